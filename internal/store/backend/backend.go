@@ -1,0 +1,63 @@
+// Package backend opens the object store that a configuration names.
+package backend
+
+import (
+	"log/slog"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+
+	"github.com/nuvola-labs/tine/internal/errcode"
+	"github.com/nuvola-labs/tine/internal/store"
+	"github.com/nuvola-labs/tine/internal/store/dir"
+)
+
+// Config names a store. Exactly one of Directory and Bucket is set. It holds no secret, so it may be logged.
+type Config struct {
+	// Directory is the root of the embedded store, for a cluster on one machine.
+	Directory string
+
+	// Bucket is an existing S3 bucket.
+	Bucket string
+	// Endpoints are URLs such as https://s3.example.com:9000 that all serve Bucket. Empty means Amazon S3.
+	Endpoints []string
+	// Region is the bucket's region. Empty means AWS_REGION, then AWS_DEFAULT_REGION, then us-east-1.
+	Region string
+	// CredentialsFile is a file in the format of ~/.aws/credentials, and then the only source of credentials.
+	// Empty means the standard chain: the environment, the shared file, then the role of the container or instance.
+	CredentialsFile string
+
+	// AddedLatency delays every request. It is for benchmarks, in which 25 ms makes a local store resemble S3.
+	AddedLatency time.Duration
+
+	Logger     *slog.Logger
+	Registerer prometheus.Registerer
+}
+
+// Open returns the store of config, with metrics. It sends no request, so it succeeds during an outage.
+// The result needs no closing.
+func Open(config Config) (store.Store, error) {
+	opened, err := openBackend(config)
+	if err != nil {
+		return nil, err
+	}
+	if config.AddedLatency > 0 {
+		opened = store.WithLatency(opened, config.AddedLatency)
+	}
+	return store.WithMetrics(opened, config.Registerer), nil
+}
+
+func openBackend(config Config) (store.Store, error) {
+	switch {
+	case config.AddedLatency < 0:
+		return nil, errcode.InvalidArgument.Errorf("the store's added latency is %v, and must not be negative", config.AddedLatency)
+	case config.Directory == "" && config.Bucket == "":
+		return nil, errcode.InvalidArgument.Errorf("no object store is configured: set a store directory or an S3 bucket")
+	case config.Directory != "" && (config.Bucket != "" || len(config.Endpoints) > 0):
+		return nil, errcode.InvalidArgument.Errorf("store directory %q is set together with an S3 bucket or endpoints: keep one of them", config.Directory)
+	case config.Directory != "":
+		return dir.Open(config.Directory)
+	default:
+		return nil, errcode.Unsupported.Errorf("this build has no S3 back end")
+	}
+}
