@@ -1,0 +1,63 @@
+package pack
+
+import (
+	"sync"
+
+	"github.com/klauspost/compress/zstd"
+
+	"github.com/nuvola-labs/tine/internal/errcode"
+)
+
+const (
+	// MaxFrameSize bounds a frame, stored or decoded.
+	MaxFrameSize = 4 << 20
+	// minCompressedSize is the size below which compression saves too little to repay a decoder's set-up.
+	minCompressedSize = 256
+
+	codecRaw  = 0
+	codecZstd = 1
+)
+
+// The constructors fail only on invalid options, and these are constants. Digests make zstd's checksum redundant.
+var (
+	getEncoder = sync.OnceValue(func() *zstd.Encoder {
+		encoder, _ := zstd.NewWriter(nil, zstd.WithEncoderCRC(false), zstd.WithWindowSize(512<<10))
+		return encoder
+	})
+	getDecoder = sync.OnceValue(func() *zstd.Decoder {
+		decoder, _ := zstd.NewReader(nil, zstd.WithDecoderConcurrency(0), zstd.WithDecoderMaxMemory(MaxFrameSize))
+		return decoder
+	})
+)
+
+// EncodeFrame returns the stored form of data, which is one or more objects: a codec byte, then the payload.
+func EncodeFrame(data []byte) []byte {
+	frame := make([]byte, 1, 1+len(data))
+	if len(data) >= minCompressedSize {
+		if compressed := getEncoder().EncodeAll(data, frame); len(compressed) < len(data)-len(data)/16 {
+			compressed[0] = codecZstd
+			return compressed
+		}
+	}
+	frame[0] = codecRaw
+	return append(frame, data...)
+}
+
+// DecodeFrame is the inverse of EncodeFrame. The result does not share memory with frame.
+func DecodeFrame(frame []byte) ([]byte, error) {
+	if len(frame) == 0 {
+		return nil, errcode.Corrupt.Errorf("frame is empty")
+	}
+	switch codec, payload := frame[0], frame[1:]; codec {
+	case codecRaw:
+		return append([]byte(nil), payload...), nil
+	case codecZstd:
+		data, err := getDecoder().DecodeAll(payload, nil)
+		if err != nil {
+			return nil, errcode.Corrupt.Errorf("decompress frame: %w", err)
+		}
+		return data, nil
+	default:
+		return nil, errcode.Corrupt.Errorf("frame has unknown codec %d", codec)
+	}
+}

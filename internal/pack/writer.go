@@ -1,0 +1,128 @@
+package pack
+
+import (
+	"context"
+	"fmt"
+	"sync"
+
+	"golang.org/x/sync/errgroup"
+)
+
+const (
+	// Header starts every pack. Its last byte is the format version.
+	Header = "TINEPAK\x01"
+	// targetSize is the size at which a pack is uploaded.
+	targetSize = 8 << 20
+	// MaxSize bounds a pack.
+	MaxSize = targetSize + MaxFrameSize
+	// maxConcurrentUploads bounds a Writer's memory.
+	maxConcurrentUploads = 8
+)
+
+// Stream is a class of objects that are read together, and so are stored next to each other.
+type Stream int
+
+const (
+	// SmallFiles holds the files that are a single blob.
+	SmallFiles Stream = iota
+	// LargeFiles holds the chunks and index nodes of the other files.
+	LargeFiles
+	// SmallTrees holds the nodes of directories whose whole subtree is worth fetching at once.
+	SmallTrees
+	// LargeTrees holds the nodes of the directories above those, which most jobs pass through.
+	LargeTrees
+	streamCount
+)
+
+// Info describes an uploaded pack.
+type Info struct {
+	ID   ID
+	Size int64
+}
+
+// WriterConfig configures a Writer.
+type WriterConfig struct {
+	// Workspace, Epoch and Attempt name the new packs.
+	Workspace, Epoch, Attempt uint64
+	// Upload stores a pack durably. It is called concurrently, and may keep data.
+	Upload func(ctx context.Context, id ID, data []byte) error
+}
+
+// Writer appends frames to new packs and uploads each pack when it is full. It is safe for concurrent use.
+type Writer struct {
+	config  WriterConfig
+	ctx     context.Context //nolint:containedctx // It scopes the uploads, which outlive the Append that starts them.
+	uploads *errgroup.Group
+
+	mutex       sync.Mutex
+	sharedBytes int
+	open        [streamCount]openPack
+	packs       []Info
+}
+
+type openPack struct {
+	id   ID
+	data []byte
+}
+
+// NewWriter returns a Writer whose uploads end with ctx. The caller must call Finish.
+// All streams share one pack for the first sharedBytes bytes, so a small checkpoint is one upload.
+func NewWriter(ctx context.Context, config WriterConfig, sharedBytes int) *Writer {
+	uploads, ctx := errgroup.WithContext(ctx)
+	uploads.SetLimit(maxConcurrentUploads)
+	return &Writer{config: config, ctx: ctx, uploads: uploads, sharedBytes: sharedBytes}
+}
+
+// Append adds the result of EncodeFrame to stream. It blocks while too many uploads are running.
+func (w *Writer) Append(stream Stream, frame []byte) (Extent, error) {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	if w.ctx.Err() != nil {
+		return Extent{}, context.Cause(w.ctx)
+	}
+	if w.sharedBytes > 0 {
+		w.sharedBytes -= len(frame)
+		stream = SmallFiles
+	}
+	open := &w.open[stream]
+	if open.data == nil {
+		*open = openPack{id: NewID(w.config.Workspace, w.config.Epoch, w.config.Attempt), data: []byte(Header)}
+	}
+	if len(open.data) > targetSize/8 && cap(open.data) < targetSize {
+		open.data = append(make([]byte, 0, targetSize+targetSize/16), open.data...)
+	}
+	extent := Extent{Pack: open.id, Offset: uint32(len(open.data)), Length: uint32(len(frame))}
+	open.data = append(open.data, frame...)
+	if len(open.data) >= targetSize {
+		w.startUpload(open)
+	}
+	return extent, nil
+}
+
+func (w *Writer) startUpload(open *openPack) {
+	full := *open
+	*open = openPack{}
+	w.packs = append(w.packs, Info{ID: full.id, Size: int64(len(full.data))})
+	w.uploads.Go(func() error {
+		if err := w.config.Upload(w.ctx, full.id, full.data); err != nil {
+			return fmt.Errorf("upload pack %s: %w", full.id, err)
+		}
+		return nil
+	})
+}
+
+// Finish uploads the open packs and returns all packs once every one is durable.
+func (w *Writer) Finish() ([]Info, error) {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	if w.ctx.Err() != nil {
+		_ = w.uploads.Wait() // The context's cause is the first upload error, if there was one.
+		return nil, context.Cause(w.ctx)
+	}
+	for stream := range w.open {
+		if w.open[stream].data != nil {
+			w.startUpload(&w.open[stream])
+		}
+	}
+	return w.packs, w.uploads.Wait()
+}
