@@ -1,0 +1,135 @@
+package pki
+
+import (
+	"bytes"
+	"crypto/tls"
+	"crypto/x509"
+	"fmt"
+	"log/slog"
+	"os"
+	"sync"
+	"time"
+
+	"github.com/nuvola-labs/tine/internal/errcode"
+)
+
+// reloadInterval bounds how often handshakes read the files again.
+const reloadInterval = time.Second
+
+// Credentials are one node's certificate, key and trusted authorities. They are safe for concurrent use.
+//
+// Credentials from Load follow their files: a handshake uses what they held at most a second earlier.
+// Established connections are not checked again.
+type Credentials struct {
+	identity        Identity
+	bundlePath      string
+	certificatePath string
+	logger          *slog.Logger
+
+	mutex    sync.Mutex
+	current  *material
+	loadedAt time.Time
+}
+
+// material is one immutable version of the files.
+type material struct {
+	bundlePEM   []byte
+	keyPairPEM  []byte
+	identity    Identity
+	keyPair     tls.Certificate
+	authorities *x509.CertPool
+}
+
+// Load reads a bundle of CA certificates, and a file with a node's certificate and key. The logger may be nil.
+func Load(bundlePath, certificatePath string, logger *slog.Logger) (*Credentials, error) {
+	if logger == nil {
+		logger = slog.Default()
+	}
+	credentials := &Credentials{bundlePath: bundlePath, certificatePath: certificatePath, logger: logger, loadedAt: time.Now()}
+	loaded, err := credentials.readFiles()
+	if err != nil {
+		return nil, err
+	}
+	credentials.current, credentials.identity = loaded, loaded.identity
+	return credentials, nil
+}
+
+// Decode returns credentials that never change, from the contents of the files that Load reads.
+func Decode(bundlePEM, keyPairPEM []byte) (*Credentials, error) {
+	decoded, err := decodeMaterial(bundlePEM, keyPairPEM)
+	if err != nil {
+		return nil, err
+	}
+	return &Credentials{identity: decoded.identity, current: decoded}, nil
+}
+
+// Identity returns the node's own identity, which a reload never changes.
+func (c *Credentials) Identity() Identity { return c.identity }
+
+// GetExpiry returns the time at which the node's current certificate expires.
+func (c *Credentials) GetExpiry() time.Time { return c.getMaterial().keyPair.Leaf.NotAfter }
+
+// getMaterial returns the newest usable version of the files, so that a botched rotation causes no outage.
+func (c *Credentials) getMaterial() *material {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if c.certificatePath == "" || time.Since(c.loadedAt) < reloadInterval {
+		return c.current
+	}
+	c.loadedAt = time.Now()
+	loaded, err := c.readFiles()
+	if err == nil && loaded.identity != c.identity {
+		err = fmt.Errorf("certificate %s is for %v, expected %v", c.certificatePath, loaded.identity, c.identity)
+	}
+	if err != nil {
+		c.logger.Error("keeping the previous certificates", "error", err)
+	} else if loaded != c.current {
+		c.logger.Info("reloaded certificates", "expires_at", loaded.keyPair.Leaf.NotAfter)
+		c.current = loaded
+	}
+	return c.current
+}
+
+func (c *Credentials) readFiles() (*material, error) {
+	bundlePEM, err := os.ReadFile(c.bundlePath)
+	if err != nil {
+		return nil, fmt.Errorf("read the CA bundle that `tine cluster init` writes: %w", err)
+	}
+	keyPairPEM, err := os.ReadFile(c.certificatePath)
+	if err != nil {
+		return nil, fmt.Errorf("read the node certificate that `tine cluster issue` writes: %w", err)
+	}
+	if c.current != nil && bytes.Equal(bundlePEM, c.current.bundlePEM) && bytes.Equal(keyPairPEM, c.current.keyPairPEM) {
+		return c.current, nil
+	}
+	decoded, err := decodeMaterial(bundlePEM, keyPairPEM)
+	if err != nil {
+		return nil, fmt.Errorf("certificate %s with CA bundle %s: %w", c.certificatePath, c.bundlePath, err)
+	}
+	return decoded, nil
+}
+
+func decodeMaterial(bundlePEM, keyPairPEM []byte) (*material, error) {
+	decoded := &material{bundlePEM: bundlePEM, keyPairPEM: keyPairPEM, authorities: x509.NewCertPool()}
+	if !decoded.authorities.AppendCertsFromPEM(bundlePEM) {
+		return nil, errcode.InvalidArgument.Errorf("the CA bundle holds no PEM certificate")
+	}
+	var err error
+	if decoded.keyPair, err = tls.X509KeyPair(keyPairPEM, keyPairPEM); err != nil {
+		return nil, errcode.InvalidArgument.Errorf("expected a PEM certificate and its private key: %w", err)
+	}
+	// Expiry is for peers to judge: a host with an expired certificate must still restart and serve its mounts.
+	decoded.identity, err = decoded.verifyCertificate(decoded.keyPair.Leaf, decoded.keyPair.Leaf.NotBefore.Add(clockSkewAllowance))
+	if err != nil {
+		return nil, err
+	}
+	return decoded, nil
+}
+
+func (m *material) verifyCertificate(certificate *x509.Certificate, now time.Time) (Identity, error) {
+	options := x509.VerifyOptions{Roots: m.authorities, CurrentTime: now, KeyUsages: []x509.ExtKeyUsage{x509.ExtKeyUsageAny}}
+	if _, err := certificate.Verify(options); err != nil {
+		return Identity{}, errcode.PermissionDenied.Errorf("certificate %q: %w", certificate.Subject, err)
+	}
+	return decodeIdentity(certificate)
+}

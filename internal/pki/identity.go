@@ -1,0 +1,84 @@
+// Package pki issues and checks the certificates with which a cluster's processes authenticate each other.
+//
+// A certificate names a cluster, a role and a node, not an address, so a node may move and a connection may pass
+// through a proxy or an address translation.
+package pki
+
+import (
+	"crypto/rand"
+	"crypto/tls"
+	"crypto/x509"
+	"crypto/x509/pkix"
+	"encoding/hex"
+	"regexp"
+
+	"github.com/nuvola-labs/tine/internal/errcode"
+)
+
+// Role says which kind of process holds a certificate.
+type Role string
+
+// The roles of a cluster's nodes.
+const (
+	RoleServer Role = "server"
+	RoleHost   Role = "host"
+)
+
+// Identity is what a certificate asserts about its holder.
+type Identity struct {
+	ClusterID string
+	Role      Role
+	Name      string
+}
+
+// A name is also used as a file name, and X.509 limits a common name to 64 characters.
+var namePattern = regexp.MustCompile(`^[A-Za-z0-9][A-Za-z0-9._-]{0,63}$`)
+
+// NewClusterID returns a random cluster id of 16 hexadecimal digits.
+func NewClusterID() string {
+	var id [8]byte
+	rand.Read(id[:])
+	return hex.EncodeToString(id[:])
+}
+
+// ValidateName returns an error unless name can be a node's name.
+func ValidateName(name string) error {
+	if !namePattern.MatchString(name) {
+		return errcode.InvalidArgument.Errorf(
+			"node name %q: use 1 to 64 letters, digits, '.', '_' or '-', starting with a letter or digit", name)
+	}
+	return nil
+}
+
+func (i Identity) validate() error {
+	if i.Role != RoleServer && i.Role != RoleHost {
+		return errcode.InvalidArgument.Errorf("role %q: expected %q or %q", i.Role, RoleServer, RoleHost)
+	}
+	return ValidateName(i.Name)
+}
+
+func (i Identity) encodeSubject() pkix.Name {
+	return pkix.Name{Organization: []string{i.ClusterID}, OrganizationalUnit: []string{string(i.Role)}, CommonName: i.Name}
+}
+
+func decodeIdentity(certificate *x509.Certificate) (Identity, error) {
+	subject := certificate.Subject
+	if len(subject.Organization) != 1 || len(subject.OrganizationalUnit) != 1 {
+		return Identity{}, errcode.PermissionDenied.Errorf(
+			"certificate subject %q is not O=CLUSTER_ID,OU=ROLE,CN=NAME; issue one with `tine cluster issue`", subject)
+	}
+	identity := Identity{ClusterID: subject.Organization[0], Role: Role(subject.OrganizationalUnit[0]), Name: subject.CommonName}
+	if err := identity.validate(); err != nil {
+		return Identity{}, errcode.PermissionDenied.Errorf("certificate subject %q: %w", subject, err)
+	}
+	return identity, nil
+}
+
+// GetPeerIdentity returns the identity of the other end of a connection.
+// It is authenticated only if the connection used a configuration from Credentials. A nil state is refused.
+func GetPeerIdentity(state *tls.ConnectionState) (Identity, error) {
+	if state == nil || len(state.PeerCertificates) == 0 {
+		return Identity{}, errcode.PermissionDenied.Errorf("the peer presented no certificate")
+	}
+	return decodeIdentity(state.PeerCertificates[0])
+}
