@@ -1,0 +1,87 @@
+// Package fusedev creates the kernel side of the lower filesystem: the mount, its negotiated FUSE connection and the
+// shared memory that must live exactly as long as that connection.
+package fusedev
+
+import (
+	"errors"
+	"fmt"
+	"os"
+
+	"golang.org/x/sys/unix"
+
+	"github.com/nuvola-labs/tine/internal/errcode"
+)
+
+// Connection is a mounted FUSE filesystem whose INIT exchange is complete. Any process that inherits Device and
+// InodeTable can serve it, one process at a time.
+type Connection struct {
+	MountPoint string
+	// Device is the /dev/fuse descriptor. The kernel aborts the connection when its last copy is closed.
+	Device *os.File
+	// InodeTable is a memfd, empty until the first server formats it.
+	InodeTable *os.File
+}
+
+// Mount replaces whatever a crash left at mountPoint by a new read-only mount. Requests wait until a server starts.
+func Mount(mountPoint string) (*Connection, error) {
+	if os.Geteuid() != 0 {
+		return nil, errcode.PermissionDenied.Errorf("mounting %s needs root, but the effective uid is %d: run with sudo",
+			mountPoint, os.Geteuid())
+	}
+	if err := Abort(mountPoint); err != nil {
+		return nil, err
+	}
+	if err := os.MkdirAll(mountPoint, 0o700); err != nil {
+		return nil, err
+	}
+	device, err := unix.Open("/dev/fuse", unix.O_RDWR|unix.O_CLOEXEC, 0)
+	if err != nil {
+		return nil, errcode.Unsupported.Errorf(
+			"open /dev/fuse: %w: load the fuse module, and in a container pass the device through", err)
+	}
+	c := &Connection{MountPoint: mountPoint, Device: os.NewFile(uintptr(device), "/dev/fuse")}
+	if err := c.mount(device); err != nil {
+		return nil, errors.Join(err, c.Close())
+	}
+	return c, nil
+}
+
+func (c *Connection) mount(device int) error {
+	table, err := unix.MemfdCreate("tine-inodes", unix.MFD_CLOEXEC)
+	if err != nil {
+		return fmt.Errorf("create the inode table's memfd: %w", err)
+	}
+	c.InodeTable = os.NewFile(uintptr(table), "tine-inodes")
+
+	options := fmt.Sprintf("fd=%d,rootmode=40000,user_id=0,group_id=0,allow_other,default_permissions,max_read=%d",
+		device, MaxReplyBytes)
+	const flags = unix.MS_RDONLY | unix.MS_NOSUID | unix.MS_NODEV | unix.MS_NOATIME
+	if err := unix.Mount("tine", c.MountPoint, "fuse.tine", flags, options); err != nil {
+		return fmt.Errorf("mount FUSE on %s (needs CAP_SYS_ADMIN): %w", c.MountPoint, err)
+	}
+	return negotiate(device)
+}
+
+// Close aborts the connection and unmounts it. Overlays that still use it get ENOTCONN for whatever is not cached.
+func (c *Connection) Close() error {
+	err := errors.Join(Abort(c.MountPoint), c.Device.Close())
+	if c.InodeTable != nil {
+		err = errors.Join(err, c.InodeTable.Close())
+	}
+	return err
+}
+
+// Abort fails every request of the FUSE mount at mountPoint, if there is one, and detaches the mount.
+//
+// Closing the device is not always enough: a killed server with a thread inside its own mount cannot exit, so it keeps
+// its descriptor open. Call Abort after killing both a supervisor and its worker.
+func Abort(mountPoint string) error {
+	for {
+		switch err := unix.Unmount(mountPoint, unix.MNT_FORCE|unix.MNT_DETACH|unix.UMOUNT_NOFOLLOW); {
+		case errors.Is(err, unix.EINVAL), errors.Is(err, unix.ENOENT):
+			return nil
+		case err != nil:
+			return fmt.Errorf("unmount %s (needs CAP_SYS_ADMIN): %w", mountPoint, err)
+		}
+	}
+}

@@ -1,0 +1,84 @@
+package supervisor
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"net"
+	"os"
+	"path/filepath"
+	"strconv"
+	"strings"
+	"time"
+
+	"golang.org/x/sys/unix"
+)
+
+// Files in the data directory.
+const (
+	supervisorLockFileName = "supervisor.lock"
+	workerLockFileName     = "worker.lock"
+	// WorkerPIDFileName holds the current worker's pid in decimal. It is stale after a crash of the supervisor.
+	WorkerPIDFileName = "worker.pid"
+)
+
+// lockFile takes an exclusive lock that lasts until the file is closed, or fails with EWOULDBLOCK.
+func lockFile(path string) (*os.File, error) {
+	file, err := os.OpenFile(path, os.O_RDWR|os.O_CREATE, 0o600)
+	if err != nil {
+		return nil, err
+	}
+	if err := unix.Flock(int(file.Fd()), unix.LOCK_EX|unix.LOCK_NB); err != nil {
+		return nil, errors.Join(fmt.Errorf("lock %s: %w", path, err), file.Close())
+	}
+	return file, nil
+}
+
+// waitForWorkerLock takes the lock that a worker holds until its last thread has exited.
+func waitForWorkerLock(ctx context.Context, dataDirectory string) (*os.File, error) {
+	const pollInterval = 2 * time.Millisecond
+	path := filepath.Join(dataDirectory, workerLockFileName)
+	for {
+		lock, err := lockFile(path)
+		if !errors.Is(err, unix.EWOULDBLOCK) {
+			return lock, err
+		}
+		select {
+		case <-time.After(pollInterval):
+		case <-ctx.Done():
+			return nil, fmt.Errorf("an earlier worker still holds %s; see lslocks for its pid: %w", path, ctx.Err())
+		}
+	}
+}
+
+// writeWorkerPID replaces the pid file atomically. It does not sync, because a pid means nothing after a power loss.
+func writeWorkerPID(dataDirectory string, pid int) error {
+	path := filepath.Join(dataDirectory, WorkerPIDFileName)
+	if err := os.WriteFile(path+".new", fmt.Appendln(nil, pid), 0o600); err != nil {
+		return err
+	}
+	return os.Rename(path+".new", path)
+}
+
+// ReadWorkerPID returns the pid of the latest worker that a supervisor started on dataDirectory.
+func ReadWorkerPID(dataDirectory string) (int, error) {
+	text, err := os.ReadFile(filepath.Join(dataDirectory, WorkerPIDFileName))
+	if err != nil {
+		return 0, err
+	}
+	return strconv.Atoi(strings.TrimSpace(string(text)))
+}
+
+// notifySystemd sends a state as sd_notify(3) does, if systemd asked for notifications.
+func notifySystemd(state string) error {
+	address := os.Getenv("NOTIFY_SOCKET")
+	if address == "" {
+		return nil
+	}
+	conn, err := net.DialUnix("unixgram", nil, &net.UnixAddr{Name: address, Net: "unixgram"})
+	if err != nil {
+		return err
+	}
+	_, err = conn.Write([]byte(state))
+	return errors.Join(err, conn.Close())
+}

@@ -1,0 +1,70 @@
+package supervisor
+
+import (
+	"errors"
+	"log/slog"
+	"sync"
+	"time"
+
+	"golang.org/x/sys/unix"
+)
+
+// thawRequest is FITHAW, _IOWR('X', 120, int).
+const thawRequest = 0xc0045878
+
+// freezeGuard thaws the filesystems that one worker has frozen, when they are overdue or the worker is dead.
+//
+// A thaw can precede the freeze that it is meant to undo, because the report is sent first and FIFREEZE takes time.
+// So it is repeated until the worker reports its own thaw or has exited.
+type freezeGuard struct {
+	logger  *slog.Logger
+	timeout time.Duration
+
+	mutex     sync.Mutex
+	deadlines map[string]time.Time
+}
+
+func (g *freezeGuard) recordFreeze(path string) {
+	g.mutex.Lock()
+	defer g.mutex.Unlock()
+	g.deadlines[path] = time.Now().Add(g.timeout)
+}
+
+func (g *freezeGuard) recordThaw(path string) {
+	g.mutex.Lock()
+	defer g.mutex.Unlock()
+	delete(g.deadlines, path)
+}
+
+func (g *freezeGuard) thawOverdue(workerIsDead bool) {
+	var paths []string
+	g.mutex.Lock()
+	for path, deadline := range g.deadlines {
+		if workerIsDead || time.Now().After(deadline) {
+			paths = append(paths, path)
+		}
+	}
+	g.mutex.Unlock()
+
+	var thaws sync.WaitGroup
+	for _, path := range paths {
+		thaws.Go(func() {
+			switch err := thawFilesystem(path); {
+			case err == nil:
+				g.logger.Warn("thawed a filesystem for the worker", "path", path, "worker_is_dead", workerIsDead)
+			case !errors.Is(err, unix.EINVAL): // EINVAL: it is not frozen.
+				g.logger.Error("cannot thaw a filesystem; run fsfreeze --unfreeze", "path", path, "error", err)
+				g.recordThaw(path)
+			}
+		})
+	}
+	thaws.Wait()
+}
+
+func thawFilesystem(path string) error {
+	descriptor, err := unix.Open(path, unix.O_RDONLY|unix.O_DIRECTORY|unix.O_NOFOLLOW|unix.O_CLOEXEC, 0)
+	if err != nil {
+		return err
+	}
+	return errors.Join(unix.IoctlSetInt(descriptor, thawRequest, 0), unix.Close(descriptor))
+}

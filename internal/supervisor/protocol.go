@@ -1,0 +1,90 @@
+package supervisor
+
+import (
+	"encoding/json"
+	"net"
+	"os"
+	"time"
+)
+
+// The supervisor outlives upgrades, so a worker must understand every earlier protocolVersion that it may replace.
+const (
+	protocolVersion = 1
+	// startupVariable is the environment variable that holds a startupParameters as JSON.
+	startupVariable = "TINE_SUPERVISOR"
+
+	heartbeatInterval = 100 * time.Millisecond
+	maxMessageBytes   = 32 << 10
+)
+
+// Descriptors that a worker inherits. Listeners follow in the order of startupParameters.ListenerNames.
+const (
+	controlDescriptor = 3 + iota
+	deviceDescriptor
+	inodeTableDescriptor
+	firstListenerDescriptor
+)
+
+type startupParameters struct {
+	Version       int      `json:"version"`
+	DataDirectory string   `json:"data_directory"`
+	MountPoint    string   `json:"mount_point"`
+	ListenerNames []string `json:"listener_names"`
+	Generation    int      `json:"generation"`
+	UpgradeError  string   `json:"upgrade_error,omitempty"`
+}
+
+type messageKind string
+
+const (
+	heartbeatMessage messageKind = "heartbeat"
+	readyMessage     messageKind = "ready"
+	frozenMessage    messageKind = "frozen"
+	thawedMessage    messageKind = "thawed"
+	// upgradeMessage is the only kind that the supervisor answers.
+	upgradeMessage messageKind = "upgrade"
+)
+
+// message is one packet on the control socket. Path is bytes because a path need not be UTF-8.
+type message struct {
+	Kind  messageKind `json:"kind"`
+	Path  []byte      `json:"path,omitempty"`
+	Error string      `json:"error,omitempty"`
+}
+
+// controlSocket is one end of the SOCK_SEQPACKET pair between the supervisor and a worker.
+type controlSocket struct {
+	net.Conn
+	buffer []byte
+}
+
+// newControlSocket takes ownership of descriptor.
+func newControlSocket(descriptor int) (*controlSocket, error) {
+	file := os.NewFile(uintptr(descriptor), "supervisor-control")
+	defer file.Close()
+	conn, err := net.FileConn(file)
+	if err != nil {
+		return nil, err
+	}
+	return &controlSocket{Conn: conn, buffer: make([]byte, maxMessageBytes)}, nil
+}
+
+// send is safe for concurrent use.
+func (s *controlSocket) send(m message) error {
+	packet, err := json.Marshal(m)
+	if err != nil {
+		return err
+	}
+	_, err = s.Write(packet)
+	return err
+}
+
+// receive is not safe for concurrent use.
+func (s *controlSocket) receive() (message, error) {
+	var m message
+	length, err := s.Read(s.buffer)
+	if err == nil {
+		err = json.Unmarshal(s.buffer[:length], &m)
+	}
+	return m, err
+}

@@ -1,0 +1,165 @@
+// Package supervisor keeps a host's FUSE connection and listening sockets open while the worker process that serves
+// them is replaced. Run is the supervisor's side and Inherit the worker's.
+package supervisor
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"maps"
+	"net"
+	"os"
+	"path/filepath"
+	"runtime"
+	"slices"
+	"sync"
+	"time"
+
+	"golang.org/x/sys/unix"
+
+	"github.com/nuvola-labs/tine/internal/errcode"
+	"github.com/nuvola-labs/tine/internal/lowerfs/fusedev"
+)
+
+// Config configures Run. A zero duration selects the default.
+type Config struct {
+	// DataDirectory is created if needed, and locked against a second supervisor.
+	DataDirectory string
+	// MountPoint is where the lower filesystem is mounted.
+	MountPoint string
+	// WorkerCommand is the worker's argv. Its first element is an absolute path.
+	WorkerCommand []string
+	// Listen, if not nil, opens the TCP and Unix listeners that each worker inherits by name. It is called with the data
+	// directory locked, so it may remove stale socket files. Run closes the listeners.
+	Listen func() (map[string]net.Listener, error)
+	Logger *slog.Logger
+
+	// HangTimeout is how long a worker may sleep without a heartbeat; default 2 s. One that is runnable or waits for a
+	// disk gets 15 times as long. One that is dead or stopped is replaced at once.
+	HangTimeout time.Duration
+	// FreezeTimeout is how long a worker may keep a filesystem frozen; default 10 s.
+	FreezeTimeout time.Duration
+	// UpgradeTimeout is how long an upgraded worker may take to become ready; default 30 s.
+	UpgradeTimeout time.Duration
+	// StopTimeout is the time from SIGTERM to SIGKILL; default 10 s.
+	StopTimeout time.Duration
+}
+
+type supervisor struct {
+	Config
+	connection *fusedev.Connection
+	listeners  []*os.File
+	parameters startupParameters
+
+	// binary is what the next worker runs, unless upgrade is set. An upgrade becomes binary when its worker is ready.
+	binary, upgrade *executable
+	wasEverReady    bool
+
+	background   sync.WaitGroup
+	pidFileMutex sync.Mutex
+}
+
+// Run mounts the lower filesystem and keeps a worker running until ctx ends. It then stops the worker, unmounts and
+// returns nil. It also returns, with an error, if a worker exits by itself before any was ready.
+func Run(ctx context.Context, config Config) (err error) {
+	if len(config.WorkerCommand) == 0 || config.DataDirectory == "" || config.MountPoint == "" {
+		return errcode.InvalidArgument.Errorf("supervisor needs WorkerCommand, DataDirectory and MountPoint")
+	}
+	config.Logger = cmp.Or(config.Logger, slog.Default())
+	config.HangTimeout = cmp.Or(config.HangTimeout, 2*time.Second)
+	config.FreezeTimeout = cmp.Or(config.FreezeTimeout, 10*time.Second)
+	config.UpgradeTimeout = cmp.Or(config.UpgradeTimeout, 30*time.Second)
+	config.StopTimeout = cmp.Or(config.StopTimeout, 10*time.Second)
+	s := &supervisor{Config: config, parameters: startupParameters{
+		Version: protocolVersion, DataDirectory: config.DataDirectory, MountPoint: config.MountPoint,
+	}}
+
+	lock, err := lockDataDirectory(s.DataDirectory)
+	if err != nil {
+		return err
+	}
+	defer lock.Close()
+	if s.binary, err = openExecutable(s.WorkerCommand[0]); err != nil {
+		return err
+	}
+	defer func() {
+		s.binary.close()
+		s.upgrade.close()
+	}()
+	// Mounting comes before listening: it releases a crashed worker that is blocked in the old mount with the ports open.
+	if s.connection, err = fusedev.Mount(s.MountPoint); err != nil {
+		return err
+	}
+	defer func() {
+		err = errors.Join(err, s.connection.Close())
+		s.background.Wait()
+		err = errors.Join(err, os.RemoveAll(filepath.Join(s.DataDirectory, WorkerPIDFileName)))
+	}()
+	if err := waitForCrashedWorker(ctx, s.DataDirectory, s.StopTimeout); err != nil {
+		return err
+	}
+	closeListeners, err := s.openListeners()
+	defer closeListeners()
+	if err != nil {
+		return err
+	}
+	runtime.LockOSThread()
+	defer runtime.UnlockOSThread()
+	return s.runWorkers(ctx)
+}
+
+func lockDataDirectory(directory string) (*os.File, error) {
+	if err := os.MkdirAll(directory, 0o700); err != nil {
+		return nil, err
+	}
+	lock, err := lockFile(filepath.Join(directory, supervisorLockFileName))
+	if errors.Is(err, unix.EWOULDBLOCK) {
+		return nil, errcode.Busy.Errorf("another host daemon uses data directory %s: stop it or choose another directory",
+			directory)
+	}
+	return lock, err
+}
+
+// waitForCrashedWorker waits until no worker of an earlier supervisor is left.
+func waitForCrashedWorker(ctx context.Context, dataDirectory string, timeout time.Duration) error {
+	ctx, cancel := context.WithTimeout(ctx, timeout)
+	defer cancel()
+	lock, err := waitForWorkerLock(ctx, dataDirectory)
+	if err != nil {
+		return err
+	}
+	return lock.Close()
+}
+
+// openListeners returns a function that closes what it opened, even with an error.
+func (s *supervisor) openListeners() (closeAll func(), err error) {
+	var listeners map[string]net.Listener
+	closeAll = func() {
+		for _, listener := range listeners {
+			_ = listener.Close() // A listening socket has nothing to flush.
+		}
+		for _, file := range s.listeners {
+			_ = file.Close()
+		}
+	}
+	if s.Listen != nil {
+		if listeners, err = s.Listen(); err != nil {
+			return closeAll, err
+		}
+	}
+	s.parameters.ListenerNames = slices.Sorted(maps.Keys(listeners))
+	for _, name := range s.parameters.ListenerNames {
+		socket, ok := listeners[name].(interface{ File() (*os.File, error) })
+		if !ok {
+			return closeAll, fmt.Errorf("listener %q is a %T, expected a TCP or Unix listener", name, listeners[name])
+		}
+		file, err := socket.File()
+		if err != nil {
+			return closeAll, err
+		}
+		s.listeners = append(s.listeners, file)
+	}
+	return closeAll, nil
+}

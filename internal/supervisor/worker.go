@@ -1,0 +1,149 @@
+package supervisor
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"net"
+	"os"
+	"sync"
+	"time"
+
+	"golang.org/x/sys/unix"
+
+	"github.com/nuvola-labs/tine/internal/errcode"
+	"github.com/nuvola-labs/tine/internal/lowerfs/fusedev"
+)
+
+// Worker is a worker process's view of its supervisor. A worker starts in this order: Inherit, start RunHeartbeat,
+// serve Connection, WaitForPreviousWorkers, recover its own state, ReportReady. SIGTERM asks it to exit.
+type Worker struct {
+	// Connection belongs to the supervisor: do not close it.
+	Connection *fusedev.Connection
+	// Listeners are the sockets of Config.Listen. Connections queue on them while a worker is replaced.
+	Listeners map[string]net.Listener
+	// Generation counts the workers of this FUSE connection, from 1.
+	Generation int
+	// UpgradeError says why the latest upgrade was rolled back. It is empty otherwise.
+	UpgradeError string
+
+	dataDirectory string
+	control       *controlSocket
+	upgradeMutex  sync.Mutex
+}
+
+// Inherit adopts the descriptors that Run passed to this process. Call it once.
+func Inherit() (*Worker, error) {
+	var parameters startupParameters
+	if err := json.Unmarshal([]byte(os.Getenv(startupVariable)), &parameters); err != nil {
+		return nil, errcode.InvalidArgument.Errorf("a worker must be started by its supervisor: run `tine host`")
+	}
+	if parameters.Version != protocolVersion {
+		return nil, errcode.Unsupported.Errorf("supervisor protocol version %d, expected %d: drain and restart the host",
+			parameters.Version, protocolVersion)
+	}
+	if err := os.Unsetenv(startupVariable); err != nil {
+		return nil, err
+	}
+	control, err := newControlSocket(controlDescriptor)
+	if err != nil {
+		return nil, fmt.Errorf("inherit the control socket: %w", err)
+	}
+	w := &Worker{
+		Connection: &fusedev.Connection{
+			MountPoint: parameters.MountPoint,
+			Device:     inheritFile(deviceDescriptor, "/dev/fuse"),
+			InodeTable: inheritFile(inodeTableDescriptor, "tine-inodes"),
+		},
+		Listeners:     map[string]net.Listener{},
+		Generation:    parameters.Generation,
+		UpgradeError:  parameters.UpgradeError,
+		dataDirectory: parameters.DataDirectory,
+		control:       control,
+	}
+	for index, name := range parameters.ListenerNames {
+		file := inheritFile(firstListenerDescriptor+index, name)
+		w.Listeners[name], err = net.FileListener(file)
+		if err = errors.Join(err, file.Close()); err != nil {
+			return nil, fmt.Errorf("inherit listener %q: %w", name, err)
+		}
+	}
+	return w, nil
+}
+
+func inheritFile(descriptor int, name string) *os.File {
+	unix.CloseOnExec(descriptor)
+	return os.NewFile(uintptr(descriptor), name)
+}
+
+// IsResumed reports whether an earlier worker had this connection, so that overlays on it may exist and still work.
+// If not, the mount is new, and every overlay that survived has a dead lower layer.
+func (w *Worker) IsResumed() bool { return w.Generation > 1 }
+
+// RunHeartbeat tells the supervisor that this worker is alive, until ctx ends. It calls probe, which may be nil, before
+// each heartbeat. A probe takes the locks that a deadlock would hold: if it blocks, the worker is replaced.
+func (w *Worker) RunHeartbeat(ctx context.Context, probe func()) error {
+	ticker := time.NewTicker(heartbeatInterval)
+	defer ticker.Stop()
+	for {
+		if probe != nil {
+			probe()
+		}
+		if err := w.control.send(message{Kind: heartbeatMessage}); err != nil {
+			return fmt.Errorf("send a heartbeat: %w", err)
+		}
+		select {
+		case <-ticker.C:
+		case <-ctx.Done():
+			return nil
+		}
+	}
+}
+
+// WaitForPreviousWorkers returns once every earlier worker of this data directory has exited completely. Call it once.
+//
+// A killed worker can have a thread inside a system call on the FUSE mount, such as mount(2) of an overlay. That call
+// completes, and the old worker's file locks are released, only after this worker has answered its request.
+// So serve Connection first, and change mounts and layers only afterwards.
+func (w *Worker) WaitForPreviousWorkers(ctx context.Context) error {
+	lock, err := waitForWorkerLock(ctx, w.dataDirectory)
+	if err != nil {
+		return err
+	}
+	// The duplicate has no finalizer and is never closed, so the lock lasts until this process is gone.
+	_, err = unix.FcntlInt(lock.Fd(), unix.F_DUPFD_CLOEXEC, 0)
+	return errors.Join(err, lock.Close())
+}
+
+// ReportReady ends start-up: it commits an upgrade, and the first one tells systemd that the service is ready.
+func (w *Worker) ReportReady() error {
+	return w.control.send(message{Kind: readyMessage})
+}
+
+// ReportFrozen must be called with true before FIFREEZE on the filesystem mounted at path, and with false after FITHAW.
+// In between, the supervisor thaws it if this worker dies or Config.FreezeTimeout passes. The worker's own FITHAW then
+// fails with EINVAL, which means that whatever it copied is not a point-in-time image.
+func (w *Worker) ReportFrozen(path string, frozen bool) error {
+	kind := thawedMessage
+	if frozen {
+		kind = frozenMessage
+	}
+	return w.control.send(message{Kind: kind, Path: []byte(path)})
+}
+
+// RequestUpgrade asks that this worker be replaced by the executable at the absolute path binary, with the same
+// arguments. After a nil result this process gets SIGTERM; it should finish its replies and exit, serving Connection
+// to the end. If the new worker does not become ready, the present executable starts again with UpgradeError set.
+func (w *Worker) RequestUpgrade(binary string) error {
+	w.upgradeMutex.Lock()
+	defer w.upgradeMutex.Unlock()
+	if err := w.control.send(message{Kind: upgradeMessage, Path: []byte(binary)}); err != nil {
+		return err
+	}
+	reply, err := w.control.receive()
+	if err == nil && reply.Error != "" {
+		return errcode.FailedPrecondition.Errorf("upgrade to %q: %s", binary, reply.Error)
+	}
+	return err
+}
