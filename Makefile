@@ -1,0 +1,40 @@
+# `make demo` and `make test` need root, because Tine mounts filesystems.
+SHELL := bash
+.SHELLFLAGS := -euo pipefail -c
+.NOTPARALLEL:
+.PHONY: build demo test tools lint check-generated run-tests generate release clean
+
+TOOLS_PATH := PATH="$(CURDIR)/.tools/bin:$$PATH"
+
+build:
+	CGO_ENABLED=0 go build -o bin/tine ./cmd/tine
+
+demo: build
+	@scripts/demo.sh bin/tine
+
+test: tools lint check-generated run-tests
+
+tools:
+	@scripts/install-tools.sh
+
+lint: tools
+	$(TOOLS_PATH) golangci-lint run --allow-parallel-runners ./...
+	$(TOOLS_PATH) golangci-lint run --allow-parallel-runners --build-tags failpoint ./...
+	go vet ./...
+	shellcheck .ci/run $$(git ls-files '*.sh')
+
+check-generated: tools
+	@$(TOOLS_PATH) scripts/check-generated.sh
+
+# ARGS replaces the default arguments of `go test`: make run-tests ARGS='-run Rescue ./test/e2e'
+run-tests: tools
+	@$(TOOLS_PATH) scripts/run-tests.sh $(ARGS)
+
+generate: tools
+	$(TOOLS_PATH) api/generate.sh
+
+release:
+	@scripts/release.sh $(VERSION)
+
+clean:
+	rm -rf bin dist .tools

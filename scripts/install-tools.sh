@@ -1,0 +1,51 @@
+#!/usr/bin/env bash
+# Installs what the tests need and the machine lacks: Debian packages, and pinned versions under .tools/.
+set -euo pipefail
+cd "$(dirname "$0")/.."
+tools_directory=$PWD/.tools
+
+# Each Debian package, by a command that it provides.
+declare -A debian_packages=(
+  [curl]=curl [gcc]=gcc [getfattr]=attr [git]=git [ip]=iproute2 [jq]=jq [losetup]=mount [make]=make
+  [mkfs.ext4]=e2fsprogs [nft]=nftables [ps]=procps [python3]=python3 [rg]=ripgrep [rsync]=rsync
+  [shellcheck]=shellcheck [spin]=spin [sqlite3]=sqlite3 [strace]=strace [unshare]=util-linux
+)
+conda_packages=(buf=1.66.0 garage=2.2.0 git=2.56.0 golangci-lint=2.12.2)
+go_packages=(gotest.tools/gotestsum@v1.13.0)
+
+install_debian_packages() {
+  local missing=() command
+  for command in "${!debian_packages[@]}"; do
+    PATH=$PATH:/usr/sbin:/sbin command -v "$command" >/dev/null || missing+=("${debian_packages[$command]}")
+  done
+  ((${#missing[@]} > 0)) || return 0
+  if ((EUID != 0)) || ! command -v apt-get >/dev/null; then
+    echo "The tests need these Debian packages; install them, or run as root on Debian: ${missing[*]}" >&2
+    exit 1
+  fi
+  apt-get update -qq
+  DEBIAN_FRONTEND=noninteractive apt-get install -qq -y --no-install-recommends "${missing[@]}"
+}
+
+install_pinned_tools() {
+  local versions="${conda_packages[*]} ${go_packages[*]}" package
+  [[ $(cat "$tools_directory/versions" 2>/dev/null) != "$versions" ]] || return 0
+  if ! command -v micromamba >/dev/null; then
+    echo "micromamba is not on PATH. The tests use it to install ${conda_packages[*]} from conda-forge." >&2
+    echo "Install it (https://mamba.readthedocs.io) and run this again." >&2
+    exit 1
+  fi
+  echo "Installing $versions into $tools_directory"
+  rm -rf "$tools_directory"
+  mkdir -p "$tools_directory/bin"
+  micromamba create --quiet --yes --prefix "$tools_directory/conda" --channel conda-forge "${conda_packages[@]}"
+  # Only these go on PATH. The system's git stays the default, and the tests run the newest one as well.
+  ln -s ../conda/bin/{buf,garage,golangci-lint} "$tools_directory/bin/"
+  for package in "${go_packages[@]}"; do
+    GOBIN=$tools_directory/bin go install "$package"
+  done
+  echo "$versions" >"$tools_directory/versions"
+}
+
+install_debian_packages
+install_pinned_tools

@@ -1,0 +1,25 @@
+#!/usr/bin/env bash
+# Runs `go test` in private mount and PID namespaces, so that even a crashed test leaves no mount or process.
+# A skipped test is a failure. Arguments replace the default ones.
+set -euo pipefail
+cd "$(dirname "$0")/.."
+
+if ((EUID != 0)); then
+  echo "The tests mount filesystems, so they need root: sudo env PATH=\"\$PATH\" make test" >&2
+  exit 1
+fi
+(($# > 0)) || set -- ./...
+export PATH=$PATH:/usr/sbin:/sbin
+export TINE_TEST_NEWEST_GIT=$PWD/.tools/conda/bin/git
+events=$(mktemp)
+trap 'rm -f "$events"' EXIT
+
+# The shell is the namespace's init process, and reaps the daemons that the tests detach.
+unshare --mount --propagation private --pid --kill-child --mount-proc bash -c '"$@"; exit' init \
+  gotestsum --format pkgname --format-hide-empty-pkg --jsonfile "$events" -- -count=1 -timeout=15m -tags failpoint "$@"
+
+skipped=$(jq -r 'select(.Action == "skip" and .Test != null) | "\(.Package) \(.Test)"' "$events")
+if [[ -n $skipped ]]; then
+  printf 'These tests were skipped:\n%s\n' "$skipped" >&2
+  exit 1
+fi
