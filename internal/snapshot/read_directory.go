@@ -1,0 +1,85 @@
+package snapshot
+
+import (
+	"context"
+	"iter"
+	"sort"
+	"strings"
+
+	"github.com/nuvola-labs/tine/internal/errcode"
+	"github.com/nuvola-labs/tine/internal/tree"
+)
+
+// Lookup returns the entry called name in directory, or nil if there is none.
+func (r *Reader) Lookup(ctx context.Context, directory tree.Ref, name string) (*tree.Entry, error) {
+	for {
+		node, err := r.ReadNode(ctx, directory, tree.Directory)
+		if err != nil {
+			return nil, err
+		}
+		if node.Level == 0 {
+			index := sort.Search(len(node.Entries), func(i int) bool { return node.Entries[i].Name >= name })
+			if index == len(node.Entries) || node.Entries[index].Name != name {
+				return nil, nil
+			}
+			return &node.Entries[index], nil
+		}
+		index := sort.Search(len(node.Children), func(i int) bool { return node.Children[i].FirstName > name })
+		directory = node.Children[max(index-1, 0)].Ref
+	}
+}
+
+// ResolvePath returns the entry at path below root, or nil if there is none. It follows no symlink.
+func (r *Reader) ResolvePath(ctx context.Context, root tree.Entry, path string) (*tree.Entry, error) {
+	entry := &root
+	for name := range strings.FieldsFuncSeq(path, func(c rune) bool { return c == '/' }) {
+		if entry.Type != tree.Directory {
+			return nil, nil
+		}
+		var err error
+		if entry, err = r.Lookup(ctx, entry.Ref, name); entry == nil {
+			return nil, err
+		}
+	}
+	return entry, nil
+}
+
+// ReadEntries returns some consecutive entries of directory, in order of name, from index start on.
+// The result is empty only if start is at or past the end.
+func (r *Reader) ReadEntries(ctx context.Context, directory tree.Ref, start uint64) ([]tree.Entry, error) {
+	if start >= directory.Size {
+		return nil, nil
+	}
+	leaf, offset, err := r.findPart(ctx, directory, tree.Directory, start)
+	if err != nil {
+		return nil, err
+	}
+	node, err := r.ReadNode(ctx, leaf, tree.Directory)
+	if err != nil {
+		return nil, err
+	}
+	return node.Entries[offset:], nil
+}
+
+// ListEntries yields every entry of directory in order of name, or stops at the first error.
+func (r *Reader) ListEntries(ctx context.Context, directory tree.Ref) iter.Seq2[*tree.Entry, error] {
+	return func(yield func(*tree.Entry, error) bool) {
+		previousName := ""
+		for start := uint64(0); start < directory.Size; {
+			entries, err := r.ReadEntries(ctx, directory, start)
+			if err == nil && entries[0].Name <= previousName {
+				err = errcode.Corrupt.Errorf("directory %s: name %q after %q is out of order", directory.Digest, entries[0].Name, previousName)
+			}
+			if err != nil {
+				yield(nil, err)
+				return
+			}
+			for index := range entries {
+				if !yield(&entries[index], nil) {
+					return
+				}
+			}
+			start, previousName = start+uint64(len(entries)), entries[len(entries)-1].Name
+		}
+	}
+}
