@@ -9,7 +9,7 @@ import (
 
 // The limits hold on every back end, so that a store can be copied to another.
 const (
-	MaxKeyLength     = 512
+	MaxKeyLength     = 400 // Garage on LMDB refuses a key near 512 bytes.
 	MaxSegmentLength = 200
 )
 

@@ -10,6 +10,7 @@ import (
 	"github.com/nuvola-labs/tine/internal/errcode"
 	"github.com/nuvola-labs/tine/internal/store"
 	"github.com/nuvola-labs/tine/internal/store/dir"
+	"github.com/nuvola-labs/tine/internal/store/s3"
 )
 
 // Config names a store. Exactly one of Directory and Bucket is set. It holds no secret, so it may be logged.
@@ -58,6 +59,9 @@ func openBackend(config Config) (store.Store, error) {
 	case config.Directory != "":
 		return dir.Open(config.Directory)
 	default:
-		return nil, errcode.Unsupported.Errorf("this build has no S3 back end")
+		return s3.Open(s3.Config{
+			Bucket: config.Bucket, Endpoints: config.Endpoints, Region: config.Region, CredentialsFile: config.CredentialsFile,
+			Logger: config.Logger, Registerer: config.Registerer,
+		})
 	}
 }
