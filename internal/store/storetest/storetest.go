@@ -98,7 +98,7 @@ func testInvalidArguments(t *testing.T, s store.Store) {
 	}
 	require.ErrorIs(t, getLastError(s.List(t.Context(), "../", "")), errcode.InvalidArgument)
 
-	longest := strings.Repeat(strings.Repeat("a", 99)+"/", 6)[:store.MaxKeyLength]
+	longest := strings.Repeat(strings.Repeat("a", 98)+"/", 6)[:store.MaxKeyLength]
 	require.NoError(t, s.Put(t.Context(), longest, []byte("x")))
 	require.ErrorIs(t, s.Put(t.Context(), longest+"a", []byte("x")), errcode.InvalidArgument)
 }
