@@ -47,6 +47,9 @@ type Edit struct {
 // 1 to maxCount edits of different files. Two turns of three touch one file, and larger turns follow a power law.
 func PlanEdits(seed uint64, paths []string, maxCount int) []Edit {
 	r := newRandom(seed, 3)
+	if len(paths) == 0 {
+		return []Edit{{Path: fmt.Sprintf("new_%016x.go", seed), Kind: Create, seed: seed}}
+	}
 	return drawEdits(&r, paths, r.drawPareto(1, maxCount, 1.6))
 }
 

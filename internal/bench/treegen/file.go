@@ -70,6 +70,9 @@ func (t *Tree) ListFiles(packageIndex int) []File {
 		default:
 			stem += drawElement(&r, nameSuffixes)
 		}
+		if file.Target == "" {
+			file.Size = int(float64(file.Size) * t.SizeScale)
+		}
 		file.Path = names.reservePath(directory, stem, extension)
 		files[index] = file
 	}

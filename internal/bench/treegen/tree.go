@@ -24,9 +24,11 @@ type Package struct {
 	FileCount int
 }
 
-// Tree is a generated tree. It is immutable and safe for concurrent use.
+// Tree is a generated tree. Its methods are safe for concurrent use.
 type Tree struct {
 	seed uint64
+	// SizeScale multiplies every regular file's size. New sets it to 1.
+	SizeScale float64
 	// Packages is in generation order, which is unrelated to path order.
 	Packages []Package
 }
@@ -37,7 +39,7 @@ func New(seed uint64, fileCount int) *Tree {
 		path  string
 		depth int
 	}
-	tree, r, names := &Tree{seed: seed}, newRandom(seed), nameSet{}
+	tree, r, names := &Tree{seed: seed, SizeScale: 1}, newRandom(seed), nameSet{}
 	var groups []group
 	for remaining := fileCount; remaining > 0; {
 		// Each package adds its group to the list again, so large groups attract more packages.
