@@ -42,7 +42,7 @@ func (s *supervisor) startProcess(binary *executable) (*process, error) {
 		return nil, err
 	}
 	workerEnd := os.NewFile(uintptr(pair[1]), "worker-control")
-	defer workerEnd.Close()
+	defer func() { _ = workerEnd.Close() }()
 	control, err := newControlSocket(pair[0])
 	if err != nil {
 		return nil, err

@@ -61,7 +61,7 @@ type controlSocket struct {
 // newControlSocket takes ownership of descriptor.
 func newControlSocket(descriptor int) (*controlSocket, error) {
 	file := os.NewFile(uintptr(descriptor), "supervisor-control")
-	defer file.Close()
+	defer func() { _ = file.Close() }()
 	conn, err := net.FileConn(file)
 	if err != nil {
 		return nil, err

@@ -80,7 +80,7 @@ func Run(ctx context.Context, config Config) (err error) {
 	if err != nil {
 		return err
 	}
-	defer lock.Close()
+	defer func() { err = errors.Join(err, lock.Close()) }()
 	if s.binary, err = openExecutable(s.WorkerCommand[0]); err != nil {
 		return err
 	}

@@ -1,0 +1,142 @@
+package lowerfs
+
+import (
+	"crypto/sha256"
+	"encoding/hex"
+	"errors"
+	"fmt"
+	"path/filepath"
+	"slices"
+	"sync"
+
+	"github.com/hanwen/go-fuse/v2/fuse"
+
+	"github.com/nuvola-labs/tine/internal/errcode"
+	"github.com/nuvola-labs/tine/internal/lowerfs/inode"
+	"github.com/nuvola-labs/tine/internal/tree"
+)
+
+// treeName is the snapshot's root inside its holder directory. Dropping the dentries below a name locks the parent for
+// as long as that takes, seconds for a large tree. The holder takes that lock, so other snapshots can still be attached.
+const treeName = "tree"
+
+// holderType is the Type of a holder directory's inode. It is not a type of stored entries.
+const holderType tree.Type = 0
+
+type attachment struct {
+	name string
+	root tree.Entry
+	key  inode.Key
+	// useCount counts the Attach calls that no Detach has matched. It is guarded by attachments.mutex, as is dropped.
+	useCount int
+	// dropped is set while the dentries are being dropped, and closed afterwards.
+	dropped chan struct{}
+}
+
+func (a *attachment) getHolderKey() *inode.Key {
+	return &inode.Key{Snapshot: a.key.Snapshot, Mode: privateMode, Type: holderType}
+}
+
+type attachments struct {
+	mutex  sync.Mutex
+	byName map[string]*attachment
+	// idle holds the attachments with no user, oldest first.
+	idle         []*attachment
+	maxIdleCount int
+}
+
+func newAttachments(maxIdleCount int) *attachments {
+	return &attachments{byName: map[string]*attachment{}, maxIdleCount: maxIdleCount}
+}
+
+func formatName(id inode.SnapshotID) string { return hex.EncodeToString(id[:]) }
+
+// Attach returns the path of a directory that shows the snapshot root, with every inode owned by uid and gid.
+// It does no I/O. The path depends on the arguments alone, so a restarted worker gets the directory that existing
+// overlays use. Each call needs one Detach.
+func (f *Filesystem) Attach(root tree.Entry, uid, gid uint32) (string, error) {
+	if root.Type != tree.Directory {
+		return "", errcode.InvalidArgument.Errorf("snapshot root has type %d, expected a directory", root.Type)
+	}
+	digest := sha256.Sum256(fmt.Appendf(tree.EncodeRoot(root), "/%d:%d", uid, gid))
+	id := inode.SnapshotID(digest[:len(inode.SnapshotID{})])
+	added := &attachment{name: formatName(id), root: root, key: inode.Key{
+		Ref: root.Ref, ModTime: root.ModTime, Snapshot: id, Owner: inode.Owner{UID: uid, GID: gid},
+		Mode: root.Mode & tree.ModeMask, Type: tree.Directory,
+	}}
+	for dropped := f.attachments.acquire(added); dropped != nil; dropped = f.attachments.acquire(added) {
+		<-dropped
+	}
+	return filepath.Join(f.connection.MountPoint, added.name, treeName), nil
+}
+
+// Detach releases a result of Attach, after the overlay on it is unmounted. The last Detach drops the kernel's dentries,
+// inodes and pages of this snapshot, or of an older one (see Config.MaxIdleSnapshots), in time proportional to their
+// number. An overlay that is still mounted somewhere keeps working.
+func (f *Filesystem) Detach(path string) error {
+	evicted, err := f.attachments.release(filepath.Base(filepath.Dir(path)))
+	if evicted == nil {
+		return err
+	}
+	if holder, isKnown := f.inodes.Find(evicted.getHolderKey()); isKnown {
+		err = f.connection.InvalidateEntry(uint64(holder), treeName)
+	}
+	err = errors.Join(err, f.connection.InvalidateEntry(fuse.FUSE_ROOT_ID, evicted.name))
+	f.attachments.remove(evicted)
+	if err != nil {
+		return fmt.Errorf("drop the dentries of snapshot directory %s: %w", evicted.name, err)
+	}
+	return nil
+}
+
+// acquire counts a use of added, or of its equal. If that is being dropped, it returns a channel to wait on instead.
+func (s *attachments) acquire(added *attachment) <-chan struct{} {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	existing := s.byName[added.name]
+	switch {
+	case existing == nil:
+		existing, s.byName[added.name] = added, added
+	case existing.dropped != nil:
+		return existing.dropped
+	case existing.useCount == 0:
+		s.idle = slices.DeleteFunc(s.idle, func(idle *attachment) bool { return idle == existing })
+	}
+	existing.useCount++
+	return nil
+}
+
+// release ends a use of name. The caller must drop and remove the attachment that it returns, if any.
+func (s *attachments) release(name string) (*attachment, error) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	released := s.byName[name]
+	if released == nil || released.useCount == 0 {
+		return nil, errcode.NotFound.Errorf("snapshot directory %q is not attached", name)
+	}
+	if released.useCount--; released.useCount == 0 {
+		s.idle = append(s.idle, released)
+	}
+	if len(s.idle) <= s.maxIdleCount {
+		return nil, nil
+	}
+	evicted := s.idle[0]
+	s.idle, evicted.dropped = slices.Delete(s.idle, 0, 1), make(chan struct{})
+	return evicted, nil
+}
+
+func (s *attachments) remove(evicted *attachment) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	delete(s.byName, evicted.name)
+	close(evicted.dropped)
+}
+
+func (s *attachments) find(name string) *attachment {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if found := s.byName[name]; found != nil && found.dropped == nil {
+		return found
+	}
+	return nil
+}

@@ -1,0 +1,69 @@
+package lowerfs
+
+import (
+	"github.com/hanwen/go-fuse/v2/fuse"
+	"golang.org/x/sys/unix"
+
+	"github.com/nuvola-labs/tine/internal/lowerfs/inode"
+	"github.com/nuvola-labs/tine/internal/tree"
+)
+
+const (
+	// validSeconds is how long the kernel may cache an entry or its attributes: 34 years.
+	validSeconds = 1 << 30
+	blockBytes   = 4096
+	sectorBytes  = 512
+	// privateMode keeps users other than root out of the mount point. An overlay enters below it.
+	privateMode = 0o700
+)
+
+// getFileType returns the S_IFMT bits. No stored type maps to a device, so a tree cannot hold a whiteout.
+func getFileType(entryType tree.Type) uint32 {
+	switch entryType {
+	case tree.File:
+		return unix.S_IFREG
+	case tree.Symlink:
+		return unix.S_IFLNK
+	default:
+		return unix.S_IFDIR
+	}
+}
+
+// buildAttributes reports one link for a directory too, which tells find(1) that the subdirectory count is unknown.
+func buildAttributes(key *inode.Key) fuse.Attr {
+	size := key.Ref.Size
+	if key.Type == tree.Directory {
+		size = blockBytes
+	}
+	seconds, nanoseconds := uint64(key.ModTime.Seconds), key.ModTime.Nanoseconds
+	return fuse.Attr{
+		Ino:    key.ComputeNumber(),
+		Size:   size,
+		Blocks: (size + blockBytes - 1) / blockBytes * (blockBytes / sectorBytes),
+		Atime:  seconds, Atimensec: nanoseconds,
+		Mtime: seconds, Mtimensec: nanoseconds,
+		Ctime: seconds, Ctimensec: nanoseconds,
+		Mode:    getFileType(key.Type) | key.Mode,
+		Nlink:   1,
+		Owner:   fuse.Owner{Uid: key.Owner.UID, Gid: key.Owner.GID},
+		Blksize: blockBytes,
+	}
+}
+
+func (h *handler) GetAttr(_ <-chan struct{}, in *fuse.GetAttrIn, out *fuse.AttrOut) fuse.Status {
+	key := inode.Key{Type: holderType, Mode: privateMode}
+	if in.NodeId != fuse.FUSE_ROOT_ID {
+		var ok bool
+		if key, _, ok = h.inodes.Get(inode.ID(in.NodeId)); !ok {
+			return h.reportError(&in.InHeader, errUnknownInode)
+		}
+	}
+	*out = fuse.AttrOut{AttrValid: validSeconds, Attr: buildAttributes(&key)}
+	return fuse.OK
+}
+
+// StatFs gives overlayfs the name length limit. An overlay reports the space of its upper layer.
+func (h *handler) StatFs(_ <-chan struct{}, _ *fuse.InHeader, out *fuse.StatfsOut) fuse.Status {
+	*out = fuse.StatfsOut{Bsize: blockBytes, Frsize: blockBytes, NameLen: tree.MaxNameLength}
+	return fuse.OK
+}

@@ -1,0 +1,101 @@
+package lowerfs
+
+import (
+	"context"
+	"strconv"
+	"sync"
+	"time"
+
+	"github.com/nuvola-labs/tine/internal/lowerfs/procstat"
+)
+
+// maintenanceInterval is about how long a killed job can stay blocked on a request.
+const maintenanceInterval = 250 * time.Millisecond
+
+// request is the context of a FUSE request that may wait for the store.
+type request struct {
+	context.Context //nolint:containedctx // It is the context.
+	cancel          context.CancelFunc
+	threadID        uint32
+	// isOld is set by the first check that sees the request.
+	isOld bool
+}
+
+// callers cancels the requests of killed jobs, which the kernel blocks uninterruptibly until they are answered.
+//
+// FUSE_INTERRUPT cannot do that. It is sent once, for the first signal of any kind. Obeying it would give EINTR or
+// SIGBUS to a job that only handles signals, and ignoring it misses the SIGKILL that follows.
+type callers struct {
+	mutex     sync.Mutex
+	requests  map[*request]struct{}
+	isStopped bool
+}
+
+func (c *callers) begin(threadID uint32) *request {
+	r := &request{threadID: threadID}
+	r.Context, r.cancel = context.WithCancel(context.Background())
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.requests[r] = struct{}{}
+	if c.isStopped {
+		r.cancel()
+	}
+	return r
+}
+
+func (c *callers) end(r *request) {
+	r.cancel()
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	delete(c.requests, r)
+}
+
+func (c *callers) count() int {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	return len(c.requests)
+}
+
+// stop cancels every request, now and later.
+func (c *callers) stop() {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.isStopped = true
+	for r := range c.requests {
+		r.cancel()
+	}
+}
+
+func (c *callers) cancelKilled() {
+	var old []*request
+	c.mutex.Lock()
+	for r := range c.requests {
+		if r.isOld {
+			old = append(old, r)
+		}
+		r.isOld = true
+	}
+	c.mutex.Unlock()
+	for _, r := range old {
+		thread, err := procstat.ReadThread("/proc/" + strconv.FormatUint(uint64(r.threadID), 10))
+		if err == nil && thread.IsKilled {
+			r.cancel()
+		}
+	}
+}
+
+func (f *Filesystem) runMaintenance(ctx context.Context) {
+	defer f.callers.stop()
+	ticker := time.NewTicker(maintenanceInterval)
+	defer ticker.Stop()
+	for {
+		select {
+		case <-ticker.C:
+			f.callers.cancelKilled()
+			count, peakCount := f.inodes.GetUsage()
+			f.metrics.recordUsage(count, peakCount, f.callers.count())
+		case <-ctx.Done():
+			return
+		}
+	}
+}

@@ -1,0 +1,79 @@
+package lowerfs
+
+import (
+	"context"
+	"sync/atomic"
+	"time"
+
+	"github.com/nuvola-labs/tine/internal/lowerfs/inode"
+	"github.com/nuvola-labs/tine/internal/tree"
+)
+
+const (
+	maxCachedDirectories = 1 << 15
+	// describeTimeout bounds the reads for a Directory that is not cached. It serves hints only, and a request that
+	// needs no store must not wait for one.
+	describeTimeout = 20 * time.Millisecond
+)
+
+// directoryState is the Filesystem's part of a Directory. Losing it costs speed only.
+type directoryState struct {
+	id         inode.ID
+	key        inode.Key
+	wasEntered atomic.Bool
+}
+
+func (f *Filesystem) cacheDirectory(id inode.ID, key *inode.Key, entry *tree.Entry, parent *Directory) *Directory {
+	directory := &Directory{Entry: *entry, Parent: parent, directoryState: directoryState{id: id, key: *key}}
+	if previous, isCached, _ := f.directories.PeekOrAdd(id, directory); isCached {
+		return previous
+	}
+	return directory
+}
+
+// describeDirectory returns the Directory of id, or nil if that cannot be had at once.
+func (f *Filesystem) describeDirectory(ctx context.Context, id inode.ID) *Directory {
+	if directory, isCached := f.directories.Get(id); isCached {
+		return directory
+	}
+	ctx, cancel := context.WithTimeout(ctx, describeTimeout)
+	defer cancel()
+	return f.rebuildDirectory(ctx, id)
+}
+
+// rebuildDirectory finds a directory's entry in its parent, because an inode record has neither name nor Layout.
+// It caches the siblings on the way, so a large parent is not scanned once for each child.
+func (f *Filesystem) rebuildDirectory(ctx context.Context, id inode.ID) *Directory {
+	key, parentID, ok := f.inodes.Get(id)
+	if !ok || key.Type != tree.Directory {
+		return nil
+	}
+	if key.Path == (inode.PathHash{}) {
+		if attached := f.attachments.find(formatName(key.Snapshot)); attached != nil {
+			return f.cacheDirectory(id, &key, &attached.root, nil)
+		}
+		return nil
+	}
+	parent, isCached := f.directories.Get(parentID)
+	if !isCached {
+		if parent = f.rebuildDirectory(ctx, parentID); parent == nil {
+			return nil
+		}
+	}
+	var result *Directory
+	for entry, err := range f.reader.ListEntries(ctx, parent.Entry.Ref) {
+		if err != nil || ctx.Err() != nil {
+			break
+		}
+		if entry.Type != tree.Directory {
+			continue
+		}
+		siblingKey := parent.key.DeriveChild(entry)
+		if siblingID, isKnown := f.inodes.Find(&siblingKey); isKnown {
+			if sibling := f.cacheDirectory(siblingID, &siblingKey, entry, parent); siblingID == id {
+				result = sibling
+			}
+		}
+	}
+	return result
+}

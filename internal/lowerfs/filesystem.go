@@ -1,0 +1,98 @@
+// Package lowerfs serves snapshots as directories of one read-only FUSE mount, the lower layer of every overlay.
+//
+// The mount holds NAME/tree for each attached snapshot, and only root can enter it. Snapshots are immutable, so the
+// kernel caches every answer without a timeout. All that is needed to answer a request is in the shared inode table:
+// a new worker serves the overlays of a killed one before it knows which snapshots they show.
+package lowerfs
+
+import (
+	"cmp"
+	"context"
+	"log/slog"
+
+	"github.com/hanwen/go-fuse/v2/fuse"
+	lru "github.com/hashicorp/golang-lru/v2"
+	"github.com/prometheus/client_golang/prometheus"
+	"golang.org/x/sync/errgroup"
+	"golang.org/x/time/rate"
+
+	"github.com/nuvola-labs/tine/internal/lowerfs/fusedev"
+	"github.com/nuvola-labs/tine/internal/lowerfs/inode"
+	"github.com/nuvola-labs/tine/internal/snapshot"
+)
+
+// Config configures a Filesystem.
+type Config struct {
+	// Connection is a new or a resumed connection. The Filesystem does not close it.
+	Connection *fusedev.Connection
+	// Reader's retry timeout decides how long a job waits for an unreachable store before it gets EIO.
+	Reader *snapshot.Reader
+	// Observer may be nil.
+	Observer Observer
+	// MaxIdleSnapshots is how many snapshots keep their kernel caches after their last Detach. The next fork of one
+	// then starts warm, and so do the files that another snapshot shares with it.
+	MaxIdleSnapshots int
+	Logger           *slog.Logger
+	Registerer       prometheus.Registerer
+}
+
+// Filesystem answers the requests of one connection. Its methods are safe for concurrent use.
+//
+// The serving process may use an overlay of the mount like any job. It must not pass a regular file of the mount itself
+// to os.Open, nor map one: both can block on a request in a state where the Go runtime cannot run the handler.
+type Filesystem struct {
+	connection *fusedev.Connection
+	reader     *snapshot.Reader
+	observer   Observer
+	logger     *slog.Logger
+	metrics    *metrics
+
+	inodes      *inode.Table
+	attachments *attachments
+	directories *lru.Cache[inode.ID, *Directory]
+	callers     callers
+	errorLog    rate.Sometimes
+}
+
+// New prepares to serve config.Connection, in constant time. Call Serve next.
+func New(config Config) (*Filesystem, error) {
+	directories, err := lru.New[inode.ID, *Directory](maxCachedDirectories)
+	if err != nil {
+		return nil, err
+	}
+	inodes, err := inode.Open(config.Connection.InodeTable, inode.MaxCount)
+	if err != nil {
+		return nil, err
+	}
+	return &Filesystem{
+		connection:  config.Connection,
+		reader:      config.Reader,
+		observer:    cmp.Or[Observer](config.Observer, nopObserver{}),
+		logger:      cmp.Or(config.Logger, slog.Default()),
+		metrics:     newMetrics(config.Registerer),
+		inodes:      inodes,
+		attachments: newAttachments(config.MaxIdleSnapshots),
+		directories: directories,
+		callers:     callers{requests: map[*request]struct{}{}},
+		errorLog:    rate.Sometimes{Interval: errorLogInterval},
+	}, nil
+}
+
+// Serve answers requests until ctx ends, which returns nil, or until the connection is aborted. Call it once.
+// A request that is unanswered when ctx ends stays pending for the next worker.
+func (f *Filesystem) Serve(ctx context.Context) error {
+	group, groupContext := errgroup.WithContext(ctx)
+	group.Go(func() error { return f.serveWithLibraryLoop(groupContext, &handler{fuse.NewDefaultRawFileSystem(), f}) })
+	group.Go(func() error { f.runMaintenance(groupContext); return nil })
+	if err := group.Wait(); ctx.Err() == nil {
+		return err
+	}
+	return nil
+}
+
+// Probe takes the locks that requests need, so it blocks if the Filesystem is deadlocked. It is for the heartbeat.
+func (f *Filesystem) Probe() {
+	f.attachments.find("")
+	f.directories.Len()
+	f.callers.count()
+}

@@ -1,0 +1,79 @@
+package inode
+
+import (
+	"crypto/sha256"
+	"encoding/binary"
+
+	"github.com/cespare/xxhash/v2"
+
+	"github.com/nuvola-labs/tine/internal/tree"
+)
+
+// PathHash identifies a path inside any snapshot. The root's is zero. It is cryptographic because jobs choose names,
+// and two paths with one inode would leak writes into each other through overlayfs.
+type PathHash [16]byte
+
+// Join returns the hash of the entry called name in the directory whose hash is p.
+func (p PathHash) Join(name string) PathHash {
+	var buffer [len(p) + tree.MaxNameLength]byte
+	digest := sha256.Sum256(append(append(buffer[:0], p[:]...), name...))
+	return PathHash(digest[:len(p)])
+}
+
+// SnapshotID identifies a snapshot's stored root together with the owner that it is shown under.
+type SnapshotID [16]byte
+
+// Owner is the user and group of every inode of an attached snapshot.
+type Owner struct{ UID, GID uint32 }
+
+// Key is everything needed to answer a request about an inode. Equal keys share an inode and its page cache.
+//
+// Ref includes the locator. So a snapshot only ever uses inodes whose locators are its own, and it does not matter
+// whether the snapshot that first looked one up still exists.
+type Key struct {
+	Ref     tree.Ref
+	ModTime tree.Timestamp
+	Path    PathHash
+	// Snapshot is zero unless Type is tree.Directory. The kernel allows a directory inode only one parent.
+	Snapshot SnapshotID
+	Owner    Owner
+	Mode     uint32
+	Type     tree.Type
+}
+
+// DeriveChild returns the key of an entry of the directory k.
+func (k *Key) DeriveChild(entry *tree.Entry) Key {
+	child := Key{
+		Ref: entry.Ref, ModTime: entry.ModTime, Path: k.Path.Join(entry.Name),
+		Owner: k.Owner, Mode: entry.Mode & tree.ModeMask, Type: entry.Type,
+	}
+	if entry.Type == tree.Directory {
+		child.Snapshot = k.Snapshot
+	}
+	return child
+}
+
+// ComputeNumber returns st_ino. It depends on path, content and metadata only, so it survives FORGET and is the same on
+// every host. It leaves the top four bits clear for the xino feature of overlayfs.
+func (k *Key) ComputeNumber() uint64 {
+	var buffer [64]byte
+	data := append(append(buffer[:0], k.Path[:]...), k.Ref.Digest[:]...)
+	data = binary.LittleEndian.AppendUint64(data, uint64(k.ModTime.Seconds))
+	data = binary.LittleEndian.AppendUint32(data, k.ModTime.Nanoseconds)
+	data = binary.LittleEndian.AppendUint32(data, k.Mode)
+	const firstNumber = 2
+	return xxhash.Sum64(data)>>5 + firstNumber
+}
+
+// hash is part of the table's format. The seed keeps a job from choosing names that share a bucket.
+func (k *Key) hash(seed uint64) uint64 {
+	var buffer [64]byte
+	data := append(append(buffer[:0], k.Path[:]...), k.Snapshot[:]...)
+	for _, word := range [...]uint64{
+		seed, k.Ref.Locator.Pack.Nonce ^ binary.LittleEndian.Uint64(k.Ref.Digest[:]),
+		uint64(k.ModTime.Seconds)<<30 ^ uint64(k.ModTime.Nanoseconds), uint64(k.Owner.UID)<<32 | uint64(k.Owner.GID),
+	} {
+		data = binary.LittleEndian.AppendUint64(data, word)
+	}
+	return xxhash.Sum64(data)
+}

@@ -1,0 +1,197 @@
+// Package inode keeps the inodes that the kernel knows in shared memory, so that a new worker can serve them at once.
+package inode
+
+import (
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"os"
+	"runtime"
+	"sync"
+	"sync/atomic"
+	"unsafe"
+
+	"golang.org/x/sys/unix"
+
+	"github.com/nuvola-labs/tine/internal/errcode"
+)
+
+const (
+	// formatVersion changes with the layout of header, record or Key, and with any hash in key.go.
+	formatVersion = 1
+	bucketCount   = 1 << 20
+	// MaxCount is the capacity of a table. It is address space only: a record takes memory when it is first used.
+	MaxCount = 1 << 26
+	// RecordBytes is the shared memory that one inode takes.
+	RecordBytes = int(unsafe.Sizeof(record{}))
+)
+
+// ErrFull reports that the kernel holds as many inodes as the table can.
+var ErrFull = errors.New("inode table is full")
+
+// ID is a FUSE node id: a generation in the high half and a record index in the low half. IDs are not reused, so a stale
+// one, such as a hint or the target of a notification, cannot name another file. No ID is below 1<<32.
+type ID uint64
+
+type header struct {
+	version  atomic.Uint32
+	capacity uint32
+	seed     uint64
+	// lastIndex is the highest record index ever used. Index 0 ends a list.
+	lastIndex atomic.Uint32
+	freeList  atomic.Uint32
+	liveCount atomic.Int64
+	buckets   [bucketCount]atomic.Uint32
+}
+
+type record struct {
+	key         Key
+	parent      ID
+	lookupCount atomic.Uint64
+	generation  atomic.Uint32
+	// next links the record into a bucket or into the free list.
+	next atomic.Uint32
+}
+
+// Table is a hash table from Key to ID, with the kernel's lookup count for each.
+//
+// The process may be killed after any instruction, and the next one uses the memory as it is, with no scan or repair.
+// So a record joins or leaves a list by one atomic store, and is complete before it joins a bucket. A kill can leak one
+// record, or leave a lookup count too high; it cannot make an ID that the kernel holds invalid.
+// One process uses a table at a time. Its methods are safe for concurrent use.
+type Table struct {
+	mutex   sync.Mutex
+	header  *header
+	records []record
+}
+
+// Open maps the table in file, and formats it for capacity records if it is new.
+// The mapping lasts until the Table is unreachable.
+func Open(file *os.File, capacity uint32) (*Table, error) {
+	const headerBytes = int(unsafe.Sizeof(header{}))
+	const size = headerBytes + (MaxCount+1)*RecordBytes
+	info, err := file.Stat()
+	if err == nil && info.Size() == 0 {
+		err = file.Truncate(int64(size))
+	}
+	if err != nil {
+		return nil, fmt.Errorf("size the inode table: %w", err)
+	}
+	memory, err := unix.Mmap(int(file.Fd()), 0, size, unix.PROT_READ|unix.PROT_WRITE, unix.MAP_SHARED|unix.MAP_NORESERVE)
+	if err != nil {
+		return nil, fmt.Errorf("map %d bytes of address space for the inode table: %w", size, err)
+	}
+	t := &Table{header: (*header)(unsafe.Pointer(&memory[0]))}
+	runtime.AddCleanup(t, func(memory []byte) { _ = unix.Munmap(memory) }, memory)
+	switch version := t.header.version.Load(); version {
+	case 0:
+		t.header.capacity, t.header.seed = min(capacity, MaxCount), rand.Uint64()
+		t.header.version.Store(formatVersion)
+	case formatVersion:
+	default:
+		return nil, errcode.Unsupported.Errorf(
+			"inode table has format version %d, and this release uses version %d: drain and restart the host",
+			version, formatVersion)
+	}
+	t.records = unsafe.Slice((*record)(unsafe.Pointer(&memory[headerBytes])), t.header.capacity+1)
+	return t, nil
+}
+
+// Acquire returns the ID of key, creating it if needed, and adds one to its lookup count. Call it before the reply that
+// gives the ID to the kernel. parent is the directory in which key was found.
+func (t *Table) Acquire(key *Key, parent ID) (ID, error) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	bucket := t.getBucket(key)
+	index := t.search(bucket, key).Load()
+	if index == 0 {
+		if index = t.allocate(); index == 0 {
+			return 0, ErrFull
+		}
+		r := &t.records[index]
+		r.key = *key
+		r.generation.Store(max(r.generation.Load()+1, 1))
+		r.next.Store(bucket.Load())
+		bucket.Store(index)
+		t.header.liveCount.Add(1)
+	}
+	t.records[index].parent = parent
+	t.records[index].lookupCount.Add(1)
+	return t.getID(index), nil
+}
+
+// Find returns the ID of key, if the kernel holds it.
+func (t *Table) Find(key *Key) (ID, bool) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	id := t.getID(t.search(t.getBucket(key), key).Load())
+	return id, t.getRecord(id) != nil
+}
+
+// Get returns the key of id and the parent of its latest Acquire. A directory has one parent, which outlives it.
+// A file has one in each snapshot that shares it, so its parent is a hint and may be stale.
+func (t *Table) Get(id ID) (key Key, parent ID, ok bool) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	if r := t.getRecord(id); r != nil {
+		return r.key, r.parent, true
+	}
+	return Key{}, 0, false
+}
+
+// Release subtracts count from the lookup count of id, and frees the record at zero. It ignores an unknown id.
+func (t *Table) Release(id ID, count uint64) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	r := t.getRecord(id)
+	if r == nil || r.lookupCount.Add(-min(count, r.lookupCount.Load())) > 0 {
+		return
+	}
+	t.search(t.getBucket(&r.key), &r.key).Store(r.next.Load())
+	r.next.Store(t.header.freeList.Load())
+	t.header.freeList.Store(uint32(id))
+	t.header.liveCount.Add(-1)
+}
+
+// GetUsage returns the number of inodes, which a kill may leave off by one, and the most that there have ever been.
+func (t *Table) GetUsage() (count, peakCount int) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	return int(t.header.liveCount.Load()), int(t.header.lastIndex.Load())
+}
+
+func (t *Table) getBucket(key *Key) *atomic.Uint32 {
+	return &t.header.buckets[key.hash(t.header.seed)%bucketCount]
+}
+
+// search returns the link that points to key's record, or the final link of the list, which holds 0.
+func (t *Table) search(link *atomic.Uint32, key *Key) *atomic.Uint32 {
+	for index := link.Load(); index != 0 && t.records[index].key != *key; index = link.Load() {
+		link = &t.records[index].next
+	}
+	return link
+}
+
+// allocate returns the index of a record that is in no list and has no lookups, or 0.
+func (t *Table) allocate() uint32 {
+	if index := t.header.freeList.Load(); index != 0 {
+		t.header.freeList.Store(t.records[index].next.Load())
+		return index
+	}
+	if t.header.lastIndex.Load() == t.header.capacity {
+		return 0
+	}
+	return t.header.lastIndex.Add(1)
+}
+
+func (t *Table) getID(index uint32) ID {
+	return ID(t.records[index].generation.Load())<<32 | ID(index)
+}
+
+func (t *Table) getRecord(id ID) *record {
+	index := uint32(id)
+	if index > t.header.lastIndex.Load() || t.getID(index) != id || t.records[index].lookupCount.Load() == 0 {
+		return nil
+	}
+	return &t.records[index]
+}

@@ -1,0 +1,67 @@
+package lowerfs
+
+import (
+	"github.com/hanwen/go-fuse/v2/fuse"
+	"golang.org/x/sys/unix"
+
+	"github.com/nuvola-labs/tine/internal/lowerfs/inode"
+	"github.com/nuvola-labs/tine/internal/tree"
+)
+
+func (h *handler) Lookup(_ <-chan struct{}, header *fuse.InHeader, name string, out *fuse.EntryOut) fuse.Status {
+	h.metrics.lookups.Inc()
+	if len(name) > tree.MaxNameLength {
+		return fuse.Status(unix.ENAMETOOLONG)
+	}
+	if header.NodeId == fuse.FUSE_ROOT_ID {
+		attached := h.attachments.find(name)
+		if attached == nil {
+			return fuse.ENOENT // An error is not cached, unlike a negative entry.
+		}
+		return h.fillEntry(header, attached.getHolderKey(), out)
+	}
+	key, _, ok := h.inodes.Get(inode.ID(header.NodeId))
+	if !ok {
+		return h.reportError(header, errUnknownInode)
+	}
+	if key.Type == holderType {
+		attached := h.attachments.find(formatName(key.Snapshot))
+		if attached == nil || name != treeName {
+			return fuse.ENOENT
+		}
+		return h.fillEntry(header, &attached.key, out)
+	}
+
+	request := h.callers.begin(header.Pid)
+	defer h.callers.end(request)
+	directory := h.describeDirectory(request, inode.ID(header.NodeId))
+	if directory != nil && !directory.wasEntered.Swap(true) {
+		h.observer.ObserveDirectory(directory, false)
+	}
+	entry, err := h.reader.Lookup(request, key.Ref, name)
+	switch {
+	case err != nil:
+		return h.reportError(header, err)
+	case entry == nil:
+		*out = fuse.EntryOut{EntryValid: validSeconds} // Node id 0 is a negative entry.
+		return fuse.OK
+	}
+	child := key.DeriveChild(entry)
+	status := h.fillEntry(header, &child, out)
+	if status.Ok() && entry.Type == tree.Directory && directory != nil {
+		h.cacheDirectory(inode.ID(out.NodeId), &child, entry, directory)
+	}
+	return status
+}
+
+// fillEntry counts a lookup of key in the directory header.NodeId.
+func (h *handler) fillEntry(header *fuse.InHeader, key *inode.Key, out *fuse.EntryOut) fuse.Status {
+	id, err := h.inodes.Acquire(key, inode.ID(header.NodeId))
+	if err != nil {
+		return h.reportError(header, err)
+	}
+	*out = fuse.EntryOut{NodeId: uint64(id), EntryValid: validSeconds, AttrValid: validSeconds, Attr: buildAttributes(key)}
+	return fuse.OK
+}
+
+func (h *handler) Forget(id, count uint64) { h.inodes.Release(inode.ID(id), count) }

@@ -1,0 +1,44 @@
+package lowerfs
+
+import (
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
+
+	"github.com/nuvola-labs/tine/internal/lowerfs/inode"
+)
+
+type metrics struct {
+	lookups, listings, reads, readlinks prometheus.Counter
+	errors, readBytes                   prometheus.Counter
+	inodes, tableBytes, pendingRequests prometheus.Gauge
+}
+
+func newMetrics(registerer prometheus.Registerer) *metrics {
+	factory := promauto.With(registerer)
+	newCounter := func(name, help string) prometheus.Counter {
+		return factory.NewCounter(prometheus.CounterOpts{Name: name, Help: help})
+	}
+	newGauge := func(name, help string) prometheus.Gauge {
+		return factory.NewGauge(prometheus.GaugeOpts{Name: name, Help: help})
+	}
+	requests := factory.NewCounterVec(prometheus.CounterOpts{
+		Name: "tine_fuse_requests_total", Help: "FUSE requests that missed the kernel's caches.",
+	}, []string{"operation"})
+	return &metrics{
+		lookups:         requests.WithLabelValues("lookup"),
+		listings:        requests.WithLabelValues("readdir"),
+		reads:           requests.WithLabelValues("read"),
+		readlinks:       requests.WithLabelValues("readlink"),
+		errors:          newCounter("tine_fuse_errors_total", "FUSE requests answered with EIO."),
+		readBytes:       newCounter("tine_fuse_read_bytes_total", "File bytes in replies to FUSE reads."),
+		inodes:          newGauge("tine_fuse_inodes", "Snapshot inodes that the kernel holds."),
+		tableBytes:      newGauge("tine_fuse_inode_table_bytes", "Shared memory of the inode records."),
+		pendingRequests: newGauge("tine_fuse_pending_requests", "FUSE requests that are being answered."),
+	}
+}
+
+func (m *metrics) recordUsage(inodeCount, peakInodeCount, pendingCount int) {
+	m.inodes.Set(float64(inodeCount))
+	m.tableBytes.Set(float64(peakInodeCount * inode.RecordBytes))
+	m.pendingRequests.Set(float64(pendingCount))
+}

@@ -1,0 +1,96 @@
+package lowerfs
+
+import (
+	"bytes"
+	"context"
+
+	"github.com/hanwen/go-fuse/v2/fuse"
+	"golang.org/x/sys/unix"
+
+	"github.com/nuvola-labs/tine/internal/errcode"
+	"github.com/nuvola-labs/tine/internal/lowerfs/inode"
+	"github.com/nuvola-labs/tine/internal/tree"
+)
+
+// Read is never short before the end of the file, which the kernel would take for a truncation.
+func (h *handler) Read(_ <-chan struct{}, in *fuse.ReadIn, buffer []byte) (fuse.ReadResult, fuse.Status) {
+	h.metrics.reads.Inc()
+	key, parentID, ok := h.inodes.Get(inode.ID(in.NodeId))
+	if !ok {
+		return nil, h.reportError(&in.InHeader, errUnknownInode)
+	}
+	request := h.callers.begin(in.Pid)
+	defer h.callers.end(request)
+	if in.Offset == 0 {
+		if directory := h.describeDirectory(request, parentID); directory != nil {
+			h.observer.ObserveRead(directory, key.Ref)
+		}
+	}
+	count, err := h.reader.ReadAt(request, key.Ref, buffer[:in.Size], in.Offset)
+	if err != nil {
+		return nil, h.reportError(&in.InHeader, err)
+	}
+	h.metrics.readBytes.Add(float64(count))
+	return fuse.ReadResultData(buffer[:count]), fuse.OK
+}
+
+func (h *handler) Readlink(_ <-chan struct{}, header *fuse.InHeader) ([]byte, fuse.Status) {
+	h.metrics.readlinks.Inc()
+	key, _, ok := h.inodes.Get(inode.ID(header.NodeId))
+	if !ok {
+		return nil, h.reportError(header, errUnknownInode)
+	}
+	request := h.callers.begin(header.Pid)
+	defer h.callers.end(request)
+	target, err := h.reader.ReadBlob(request, key.Ref)
+	if err == nil && bytes.IndexByte(target, 0) >= 0 {
+		err = errcode.Corrupt.Errorf("symlink target %s contains a NUL byte", key.Ref.Digest)
+	}
+	if err != nil {
+		return nil, h.reportError(header, err)
+	}
+	return target, fuse.OK
+}
+
+// Lseek answers SEEK_DATA and SEEK_HOLE. Without it, overlayfs would fill the holes of a sparse file that it copies up.
+func (h *handler) Lseek(_ <-chan struct{}, in *fuse.LseekIn, out *fuse.LseekOut) fuse.Status {
+	key, _, ok := h.inodes.Get(inode.ID(in.NodeId))
+	if !ok {
+		return h.reportError(&in.InHeader, errUnknownInode)
+	}
+	request := h.callers.begin(in.Pid)
+	defer h.callers.end(request)
+	offset, err := h.findChunk(request, key.Ref, in.Offset, in.Whence == unix.SEEK_HOLE)
+	switch {
+	case err != nil:
+		return h.reportError(&in.InHeader, err)
+	case in.Offset >= key.Ref.Size, offset == key.Ref.Size && in.Whence == unix.SEEK_DATA:
+		return fuse.Status(unix.ENXIO)
+	}
+	out.Offset = offset
+	return fuse.OK
+}
+
+// findChunk returns the first offset from start on that is in a hole, or that is not, or else content.Size.
+func (f *Filesystem) findChunk(ctx context.Context, content tree.Ref, start uint64, isHole bool) (uint64, error) {
+	if start >= content.Size || (content.Level == 0 && content.Locator.IsStored() == isHole) {
+		return content.Size, nil
+	}
+	if content.Level == 0 {
+		return start, nil
+	}
+	node, err := f.reader.ReadNode(ctx, content, tree.File)
+	if err != nil {
+		return 0, err
+	}
+	position := uint64(0)
+	for index := range node.Children {
+		child := node.Children[index].Ref
+		offset, err := f.findChunk(ctx, child, start-min(start, position), isHole)
+		if err != nil || offset < child.Size {
+			return position + offset, err
+		}
+		position += child.Size
+	}
+	return content.Size, nil
+}

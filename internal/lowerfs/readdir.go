@@ -1,0 +1,61 @@
+package lowerfs
+
+import (
+	"github.com/hanwen/go-fuse/v2/fuse"
+	"golang.org/x/sys/unix"
+
+	"github.com/nuvola-labs/tine/internal/lowerfs/inode"
+	"github.com/nuvola-labs/tine/internal/tree"
+)
+
+// dotEntryCount is the directory offset of the first stored entry, after "." and "..".
+const dotEntryCount = 2
+
+// ReadDirPlus is the only way that the kernel lists a directory. The mount point and the holders list as empty.
+func (h *handler) ReadDirPlus(_ <-chan struct{}, in *fuse.ReadIn, list *fuse.DirEntryList) fuse.Status {
+	h.metrics.listings.Inc()
+	if in.NodeId == fuse.FUSE_ROOT_ID {
+		return fuse.OK
+	}
+	key, parentID, ok := h.inodes.Get(inode.ID(in.NodeId))
+	if !ok {
+		return h.reportError(&in.InHeader, errUnknownInode)
+	}
+	request := h.callers.begin(in.Pid)
+	defer h.callers.end(request)
+	if in.Offset == 0 {
+		if directory := h.describeDirectory(request, inode.ID(in.NodeId)); directory != nil {
+			directory.wasEntered.Store(true)
+			h.observer.ObserveDirectory(directory, true)
+		}
+		list.AddDirLookupEntry(fuse.DirEntry{Name: ".", Mode: unix.S_IFDIR, Ino: key.ComputeNumber()})
+	}
+	if list.Offset == 1 {
+		parent, _, _ := h.inodes.Get(parentID)
+		list.AddDirLookupEntry(fuse.DirEntry{Name: "..", Mode: unix.S_IFDIR, Ino: parent.ComputeNumber()})
+	}
+	for {
+		entries, err := h.reader.ReadEntries(request, key.Ref, list.Offset-dotEntryCount)
+		if err != nil && list.Offset <= max(in.Offset, dotEntryCount) {
+			return h.reportError(&in.InHeader, err)
+		}
+		// After some entries an error ends the reply instead, so that their lookups are not lost. The next request has it.
+		if len(entries) == 0 || !h.appendEntries(&in.InHeader, &key, entries, list) {
+			return fuse.OK
+		}
+	}
+}
+
+// appendEntries reports whether all entries fit into list.
+func (h *handler) appendEntries(header *fuse.InHeader, directory *inode.Key, entries []tree.Entry, list *fuse.DirEntryList) bool {
+	for index := range entries {
+		key := directory.DeriveChild(&entries[index])
+		out := list.AddDirLookupEntry(fuse.DirEntry{Name: entries[index].Name, Mode: getFileType(key.Type), Ino: key.ComputeNumber()})
+		if out == nil {
+			return false
+		}
+		// On failure out stays zero: the name is listed without a dentry, and its own lookup reports the error.
+		h.fillEntry(header, &key, out)
+	}
+	return true
+}
