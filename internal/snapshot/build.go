@@ -1,0 +1,182 @@
+package snapshot
+
+import (
+	"context"
+	"errors"
+	"runtime"
+	"sync"
+	"sync/atomic"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/nuvola-labs/tine/internal/errcode"
+	"github.com/nuvola-labs/tine/internal/object"
+	"github.com/nuvola-labs/tine/internal/pack"
+	"github.com/nuvola-labs/tine/internal/tree"
+)
+
+// singlePackBytes is how much a build on top of a head stores before it separates trees from file data.
+const singlePackBytes = 4 << 20
+
+// BuildConfig configures Build.
+type BuildConfig struct {
+	// Head is the snapshot that the changes apply to, and Base the one that FromBase names. Either may be nil.
+	// The result may refer to objects of both.
+	Head, Base *tree.Entry
+	// References are further snapshots whose objects the result reuses where the same path has the same content.
+	References []tree.Entry
+	Packs      pack.WriterConfig
+	Rewrite    RewriteHint
+	// ReportProgress, if set, is called concurrently with the files and bytes read since its last call.
+	ReportProgress func(fileCount, byteCount int64)
+}
+
+// BuildResult is a snapshot whose objects are all durable.
+type BuildResult struct {
+	Root  tree.Entry
+	Packs []pack.Info
+	// UsedReferences holds the indexes of the References that Root may refer to.
+	UsedReferences []int
+}
+
+// GetUploadedBytes returns the total size of the new packs.
+func (r *BuildResult) GetUploadedBytes() int64 {
+	var total int64
+	for _, info := range r.Packs {
+		total += info.Size
+	}
+	return total
+}
+
+// Build applies changes, uploads the objects that are new, and returns the resulting snapshot.
+// If that equals the head, it returns the head and no packs.
+func Build(ctx context.Context, reader *Reader, changes Change, config BuildConfig) (*BuildResult, error) {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	sharedBytes := 0
+	if config.Head != nil || config.Base != nil {
+		sharedBytes = singlePackBytes
+	}
+	b := newBuilder(reader, config)
+	b.writer = pack.NewWriter(ctx, config.Packs, sharedBytes)
+	b.rewriter = newRewriter(reader, config.Rewrite)
+	root, err := b.run(ctx, changes)
+	isUnchanged := err == nil && config.Head != nil && root.IsEquivalent(config.Head)
+	if err != nil || isUnchanged {
+		cancel()
+	}
+	packs, uploadErr := b.writer.Finish()
+	switch {
+	case err != nil:
+		return nil, err
+	case isUnchanged:
+		return &BuildResult{Root: *config.Head}, nil
+	case uploadErr != nil:
+		return nil, uploadErr
+	}
+	result := &BuildResult{Root: root, Packs: packs}
+	for index := range config.References {
+		if b.isReferenceUsed[index].Load() {
+			result.UsedReferences = append(result.UsedReferences, index)
+		}
+	}
+	return result, nil
+}
+
+// Preview is Build without storage. The Reader that it returns reads the directories of the resulting snapshot,
+// but not its new files, so it serves for comparing that snapshot with others.
+func Preview(ctx context.Context, reader *Reader, changes Change, config BuildConfig) (tree.Entry, *Reader, error) {
+	derived := *reader
+	derived.unstoredNodes = map[object.Digest]*tree.Node{}
+	b := newBuilder(reader, config)
+	b.unstoredNodes = derived.unstoredNodes
+	b.rewriter = &rewriter{}
+	root, err := b.run(ctx, changes)
+	return root, &derived, err
+}
+
+// builder is a pipeline of three stages, which keeps path order in the packs while it uses every core:
+//
+//   - One goroutine walks the changes depth first and groups consecutive files into batches.
+//   - A goroutine per batch reads, hashes and compresses its files into one frame.
+//   - One goroutine takes the batches in order, appends each frame to a pack, and then stores the directories whose
+//     last file was in that batch. By then all of their children have locators.
+type builder struct {
+	reader   *Reader
+	config   BuildConfig
+	rewriter *rewriter
+	// writer is nil in a preview, which collects its nodes in unstoredNodes.
+	writer        *pack.Writer
+	unstoredMutex sync.Mutex
+	unstoredNodes map[object.Digest]*tree.Node
+
+	isReferenceUsed []atomic.Bool
+	group           *errgroup.Group
+	openBatch       *batch
+	batches         chan *batch
+}
+
+func newBuilder(reader *Reader, config BuildConfig) *builder {
+	if config.ReportProgress == nil {
+		config.ReportProgress = func(int64, int64) {}
+	}
+	return &builder{
+		reader:          reader,
+		config:          config,
+		isReferenceUsed: make([]atomic.Bool, len(config.References)),
+		openBatch:       newBatch(),
+		batches:         make(chan *batch, min(max(2*runtime.GOMAXPROCS(0), 8), 32)),
+	}
+}
+
+func (b *builder) run(ctx context.Context, changes Change) (tree.Entry, error) {
+	if changes.Type != tree.Directory || changes.Deleted {
+		return tree.Entry{}, errcode.InvalidArgument.Errorf("the root of a snapshot must be a directory")
+	}
+	var root tree.Entry
+	b.group, ctx = errgroup.WithContext(ctx)
+	b.group.Go(func() error {
+		defer close(b.batches)
+		if err := b.walkRoot(ctx, &changes, &root); err != nil {
+			return err
+		}
+		return b.submitBatch(ctx)
+	})
+	b.group.Go(func() error {
+		for next := range b.batches {
+			if err := b.storeBatch(ctx, next); err != nil {
+				return err
+			}
+		}
+		return nil
+	})
+	err := b.group.Wait()
+	return root, err
+}
+
+// storeFrame compresses data and appends it to stream. In a preview it returns the zero Extent.
+func (b *builder) storeFrame(stream pack.Stream, data []byte) (pack.Extent, error) {
+	return b.appendFrame(stream, b.encodeFrame(data))
+}
+
+func (b *builder) encodeFrame(data []byte) []byte {
+	if b.writer == nil || len(data) == 0 {
+		return nil
+	}
+	return pack.EncodeFrame(data)
+}
+
+func (b *builder) appendFrame(stream pack.Stream, frame []byte) (pack.Extent, error) {
+	if frame == nil {
+		return pack.Extent{}, nil
+	}
+	return b.writer.Append(stream, frame)
+}
+
+// ignoreUnreadable drops the error of a read that could only have saved an upload.
+func ignoreUnreadable(ctx context.Context, err error) error {
+	if errors.Is(err, errcode.Corrupt) || errors.Is(err, errcode.Unavailable) {
+		return ctx.Err()
+	}
+	return err
+}

@@ -1,0 +1,136 @@
+package snapshot
+
+import (
+	"context"
+	"sort"
+
+	"github.com/nuvola-labs/tine/internal/object"
+	"github.com/nuvola-labs/tine/internal/pack"
+	"github.com/nuvola-labs/tine/internal/tree"
+)
+
+// leaf is a part of a directory that is being built: either new entries, or a leaf of its origin that no edit touches.
+type leaf struct {
+	entries   []tree.Entry
+	unchanged tree.Child
+}
+
+// storeDirectory stores the nodes of d, whose edits are complete, and sets d.result.
+func (b *builder) storeDirectory(ctx context.Context, d *directory) error {
+	if len(d.edits) == 0 && d.origin != nil && !d.hasRewrites {
+		d.result.Ref, d.result.Layout = d.origin.Ref, d.origin.Layout
+		return nil
+	}
+	leaves, err := b.applyEdits(ctx, d)
+	if err != nil {
+		return err
+	}
+	var reusable reusableObjects
+	if !d.hasRewrites {
+		if reusable, err = b.listReusable(ctx, d.candidates); err != nil {
+			return err
+		}
+	}
+	switch {
+	case len(leaves) == 0:
+		d.result.Ref = tree.EmptyDirectory
+		return nil
+	case len(leaves) == 1 && leaves[0].entries != nil:
+		return b.storeSingleLeaf(d.result, leaves[0].entries, reusable)
+	}
+	parts := make([]tree.Child, len(leaves))
+	for index, part := range leaves {
+		if parts[index] = part.unchanged; part.entries != nil {
+			stored, _, err := b.storeNode(&tree.Node{Entries: part.entries}, tree.Directory, pack.LargeTrees, reusable)
+			if err != nil {
+				return err
+			}
+			parts[index] = tree.Child{FirstName: part.entries[0].Name, Ref: stored.ref}
+		}
+	}
+	d.result.Ref, err = b.storeIndex(parts, tree.Directory, reusable)
+	d.result.Layout = addOwnNode(&tree.Layout{}, d.result.Ref)
+	return err
+}
+
+func (b *builder) storeSingleLeaf(result *tree.Entry, entries []tree.Entry, reusable reusableObjects) error {
+	layout := planLayout(entries)
+	stream := pack.LargeTrees
+	if layout.Complete {
+		stream = pack.SmallTrees
+	}
+	stored, isNew, err := b.storeNode(&tree.Node{Entries: entries}, tree.Directory, stream, reusable)
+	if result.Ref, result.Layout = stored.ref, stored.layout; isNew {
+		result.Layout = addOwnNode(layout, stored.ref)
+	}
+	return err
+}
+
+// applyEdits merges d.edits into the leaves of d.origin, and reads only the leaves that change.
+func (b *builder) applyEdits(ctx context.Context, d *directory) ([]leaf, error) {
+	parts, err := b.reader.listParts(ctx, getDirectoryRef(d.origin), tree.Directory, nil)
+	if err != nil {
+		return nil, err
+	}
+	var splitter leafSplitter
+	edits := d.edits
+	for index, part := range parts {
+		count := len(edits)
+		if index+1 < len(parts) {
+			count = sort.Search(count, func(i int) bool { return edits[i].entry.Name >= parts[index+1].FirstName })
+		}
+		if count == 0 && len(splitter.open) == 0 && len(parts) > 1 && !b.rewriter.isHinted(part.Ref) {
+			splitter.leaves = append(splitter.leaves, leaf{unchanged: part})
+			continue
+		}
+		node, err := b.reader.ReadNode(ctx, part.Ref, tree.Directory)
+		if err != nil {
+			return nil, err
+		}
+		splitter.merge(node.Entries, edits[:count])
+		edits = edits[count:]
+	}
+	splitter.merge(nil, edits)
+	splitter.closeLeaf()
+	return splitter.leaves, nil
+}
+
+// leafSplitter cuts a sorted sequence of entries into leaves.
+type leafSplitter struct {
+	leaves []leaf
+	open   []tree.Entry
+}
+
+func (s *leafSplitter) merge(entries []tree.Entry, edits []edit) {
+	for len(entries) > 0 || len(edits) > 0 {
+		if s.open == nil {
+			s.open = make([]tree.Entry, 0, min(len(entries)+len(edits), 2*minChildCount))
+		}
+		if len(edits) == 0 || (len(entries) > 0 && entries[0].Name < edits[0].entry.Name) {
+			s.add(&entries[0])
+			entries = entries[1:]
+			continue
+		}
+		if len(entries) > 0 && entries[0].Name == edits[0].entry.Name {
+			entries = entries[1:]
+		}
+		if !edits[0].isDeleted {
+			s.add(&edits[0].entry)
+		}
+		edits = edits[1:]
+	}
+}
+
+func (s *leafSplitter) add(entry *tree.Entry) {
+	s.open = append(s.open, *entry)
+	if isBoundary(len(s.open), func() object.Digest { return object.Hash([]byte(entry.Name)) }) {
+		s.closeLeaf()
+	}
+}
+
+func (s *leafSplitter) closeLeaf() {
+	if len(s.open) > 0 {
+		s.leaves = append(s.leaves, leaf{entries: s.open})
+		s.open = nil
+	}
+}

@@ -1,0 +1,105 @@
+package snapshot
+
+import (
+	"context"
+	"sync"
+
+	"github.com/nuvola-labs/tine/internal/object"
+	"github.com/nuvola-labs/tine/internal/pack"
+	"github.com/nuvola-labs/tine/internal/tree"
+)
+
+// windowSize is how much of a large file is in memory at once. Its chunks are hashed and compressed in parallel.
+const windowSize = 16 * object.MaxChunkSize
+
+var (
+	windowPool   = sync.Pool{New: func() any { return new([windowSize]byte) }}
+	zeroChunkRef = tree.Ref{Digest: object.ZeroChunkDigest, Size: object.MaxChunkSize}
+)
+
+func (b *builder) buildLargeFile(ctx context.Context, change *Change, candidates []candidate) (tree.Ref, error) {
+	reusable, err := b.listReusable(ctx, candidates)
+	if err != nil {
+		return tree.Ref{}, err
+	}
+	window := windowPool.Get().(*[windowSize]byte) //nolint:forcetypeassert // The pool holds one type.
+	defer windowPool.Put(window)
+	var parts []tree.Child
+	err = readContent(change, func(content Content) error {
+		for offset := int64(0); offset < change.Size; {
+			refs, err := b.storeNextChunks(content, window[:min(windowSize, change.Size-offset)], offset, change.Size, reusable)
+			if err != nil {
+				return err
+			}
+			start := offset
+			for _, ref := range refs {
+				parts = append(parts, tree.Child{Ref: ref})
+				offset += int64(ref.Size)
+			}
+			b.config.ReportProgress(0, offset-start)
+			if ctx.Err() != nil {
+				return ctx.Err()
+			}
+		}
+		return nil
+	})
+	if err != nil {
+		return tree.Ref{}, err
+	}
+	return b.storeIndex(parts, tree.File, reusable)
+}
+
+// storeNextChunks stores at least one chunk of content, from the chunk boundary at offset on.
+func (b *builder) storeNextChunks(content Content, window []byte, offset, size int64, reusable reusableObjects) ([]tree.Ref, error) {
+	var refs []tree.Ref
+	if sparse, isSparse := content.(SparseContent); isSparse {
+		dataOffset, err := sparse.FindData(offset)
+		if err != nil {
+			return nil, err
+		}
+		for range (min(dataOffset, size) - offset) / object.MaxChunkSize {
+			refs = append(refs, zeroChunkRef)
+		}
+		if len(refs) > 0 {
+			return refs, nil
+		}
+	}
+	if err := readExactly(content, window, offset); err != nil {
+		return nil, err
+	}
+	isLastWindow := offset+int64(len(window)) == size
+	var chunks [][]byte
+	for len(window) >= object.MaxChunkSize || (isLastWindow && len(window) > 0) {
+		length := object.FindChunkLength(window)
+		chunks, window = append(chunks, window[:length]), window[length:]
+	}
+	return b.storeChunks(chunks, reusable)
+}
+
+// storeChunks stores the chunks that are neither zeros nor in reusable, and adds them to reusable.
+func (b *builder) storeChunks(chunks [][]byte, reusable reusableObjects) ([]tree.Ref, error) {
+	refs, frames := make([]tree.Ref, len(chunks)), make([][]byte, len(chunks))
+	var group sync.WaitGroup
+	for index, chunk := range chunks {
+		group.Go(func() {
+			refs[index] = tree.Ref{Digest: object.Hash(chunk), Size: uint64(len(chunk))}
+			if _, isStored := reusable[reusableKey{digest: refs[index].Digest}]; !isStored && !object.IsZero(chunk) {
+				frames[index] = b.encodeFrame(chunk)
+			}
+		})
+	}
+	group.Wait()
+	for index := range refs {
+		ref := &refs[index]
+		if found, isStored := b.findReusable(reusable, *ref); isStored {
+			*ref = found.ref
+			continue
+		}
+		var err error
+		if ref.Locator.Extent, err = b.appendFrame(pack.LargeFiles, frames[index]); err != nil {
+			return nil, err
+		}
+		reusable[reusableKey{digest: ref.Digest}] = reusableObject{ref: *ref, referenceIndex: noReference}
+	}
+	return refs, nil
+}

@@ -1,0 +1,168 @@
+package snapshot
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"strings"
+
+	"github.com/nuvola-labs/tine/internal/errcode"
+	"github.com/nuvola-labs/tine/internal/tree"
+)
+
+// directory is a directory that is being built.
+type directory struct {
+	parent *directory
+	path   string
+	depth  int
+	// origin has the entries that edits apply to. It is nil if there are none.
+	origin     *tree.Entry
+	candidates []candidate
+	edits      []edit
+	// result is the directory's entry in its parent's edits.
+	result *tree.Entry
+	done   func()
+	// scope says which unchanged entries are stored again. hasRewrites is also true above such a directory.
+	scope       rewriteScope
+	hasRewrites bool
+}
+
+// edit sets or deletes one name. The pipeline's later stages fill in entry.Ref and entry.Layout.
+type edit struct {
+	entry     tree.Entry
+	isDeleted bool
+}
+
+func (b *builder) walkRoot(ctx context.Context, change *Change, result *tree.Entry) error {
+	*result = tree.Entry{Type: tree.Directory, Mode: change.Mode & tree.ModeMask, ModTime: change.ModTime}
+	root := &directory{result: result, origin: b.config.Head}
+	root.candidates = appendCandidate(root.candidates, candidate{b.config.Head, noReference}, tree.Directory)
+	root.candidates = appendCandidate(root.candidates, candidate{b.config.Base, noReference}, tree.Directory)
+	for index := range b.config.References {
+		root.candidates = appendCandidate(root.candidates, candidate{&b.config.References[index], index}, tree.Directory)
+	}
+	return b.walkDirectory(ctx, root, change)
+}
+
+func (b *builder) walkChild(ctx context.Context, parent *directory, change *Change, result *tree.Entry) (err error) {
+	child := &directory{parent: parent, path: JoinPath(parent.path, change.Name), depth: parent.depth + 1, result: result}
+	if child.depth > tree.MaxDepth {
+		return errcode.LimitExceeded.Errorf("directory %.200q is nested more than %d deep", child.path, tree.MaxDepth)
+	}
+	if change.Origin.Kind == FromParent && parent.origin != nil {
+		if child.origin, err = b.reader.Lookup(ctx, parent.origin.Ref, change.Name); err != nil {
+			return fmt.Errorf("directory %q: %w", parent.path, err)
+		}
+		if child.origin != nil && child.origin.Type != tree.Directory {
+			child.origin = nil
+		}
+	}
+	if child.candidates, err = b.appendChildCandidates(ctx, nil, parent, change.Name, tree.Directory); err != nil {
+		return err
+	}
+	return b.walkDirectory(ctx, child, change)
+}
+
+// resolveOrigin returns the entry that a FromHead or FromBase origin names, or nil if there is none.
+func (b *builder) resolveOrigin(ctx context.Context, origin Origin) (*tree.Entry, error) {
+	root := b.config.Head
+	if origin.Kind == FromBase {
+		root = b.config.Base
+	}
+	if root == nil {
+		return nil, nil
+	}
+	return b.reader.ResolvePath(ctx, *root, origin.Path)
+}
+
+func (b *builder) selectOrigin(ctx context.Context, d *directory, origin Origin) (err error) {
+	switch origin.Kind {
+	case FromParent:
+	case FromNothing:
+		d.origin = nil
+		// Every entry will be looked up in the candidates.
+		for _, c := range d.candidates {
+			b.reader.Prefetch(getLayout(c.entry).Trees...)
+		}
+	case FromHead, FromBase:
+		if d.origin, err = b.resolveOrigin(ctx, origin); err != nil {
+			return err
+		}
+		if d.origin == nil || d.origin.Type != tree.Directory {
+			return errcode.Internal.Errorf("its origin %q is not a directory of the snapshot", origin.Path)
+		}
+	}
+	d.candidates = appendCandidate(d.candidates, candidate{d.origin, noReference}, tree.Directory)
+	return nil
+}
+
+func listSorted(change *Change) ([]Change, error) {
+	if change.List == nil {
+		return nil, nil
+	}
+	changes, err := change.List()
+	if err != nil {
+		return nil, err
+	}
+	slices.SortFunc(changes, compareChanges)
+	for index := range changes {
+		if err := checkChange(&changes[index]); err != nil {
+			return nil, err
+		}
+		if index > 0 && changes[index].Name == changes[index-1].Name {
+			return nil, errcode.InvalidArgument.Errorf("name %q is listed twice", changes[index].Name)
+		}
+	}
+	return changes, nil
+}
+
+func compareChanges(a, b Change) int { return strings.Compare(a.Name, b.Name) }
+
+func checkChange(change *Change) error {
+	switch {
+	case change.Deleted, change.Type == tree.Directory:
+	case change.Type == tree.File && change.Size > tree.MaxFileSize:
+		return errcode.LimitExceeded.Errorf("file %q has %d bytes; the limit is %d", change.Name, change.Size, int64(tree.MaxFileSize))
+	case change.Type == tree.Symlink && (change.Size == 0 || change.Size > tree.MaxSymlinkLength):
+		return errcode.LimitExceeded.Errorf("symlink %q has a target of %d bytes; expected 1 to %d", change.Name, change.Size, tree.MaxSymlinkLength)
+	case change.Type != tree.File && change.Type != tree.Symlink:
+		return errcode.InvalidArgument.Errorf("entry %q has unknown type %d", change.Name, change.Type)
+	}
+	return tree.CheckName(change.Name)
+}
+
+func (b *builder) walkDirectory(ctx context.Context, d *directory, change *Change) error {
+	d.done = change.Done
+	err := b.selectOrigin(ctx, d, change.Origin)
+	var changes []Change
+	if err == nil {
+		changes, err = listSorted(change)
+	}
+	if err == nil {
+		changes, err = b.rewriter.addCopies(ctx, d, changes)
+	}
+	if err != nil {
+		return fmt.Errorf("directory %q: %w", d.path, err)
+	}
+	d.edits = make([]edit, len(changes))
+	for index := range changes {
+		child := &changes[index]
+		d.edits[index] = edit{
+			entry:     tree.Entry{Name: child.Name, Type: child.Type, Mode: child.Mode & tree.ModeMask, ModTime: child.ModTime},
+			isDeleted: child.Deleted,
+		}
+	}
+	for index := range changes {
+		switch child, entry := &changes[index], &d.edits[index].entry; {
+		case child.Deleted:
+		case child.Type == tree.Directory:
+			err = b.walkChild(ctx, d, child, entry)
+		default:
+			err = b.addFile(ctx, file{parent: d, change: child, result: entry, isRewritten: d.scope != rewriteNothing})
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return b.closeDirectory(ctx, d)
+}

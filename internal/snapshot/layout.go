@@ -1,0 +1,67 @@
+package snapshot
+
+import (
+	"cmp"
+	"slices"
+
+	"github.com/nuvola-labs/tine/internal/pack"
+	"github.com/nuvola-labs/tine/internal/tree"
+)
+
+// These shape prefetch hints, not digests. See journal/pack-layout.md.
+const (
+	// maxCompleteBytes is the largest stored subtree that has a complete layout.
+	maxCompleteBytes = 256 << 10
+	// maxExtentGap is the largest gap that is cheaper to fetch than to skip.
+	maxExtentGap = 8 << 10
+	// maxIncompleteExtentCount keeps the directories near the root, which every checkpoint stores, small.
+	maxIncompleteExtentCount = 4
+)
+
+var emptyLayout tree.Layout
+
+func getLayout(entry *tree.Entry) *tree.Layout { return cmp.Or(entry.Layout, &emptyLayout) }
+
+// ListFileExtents returns the merged extents of the single-blob files and symlinks among entries.
+func ListFileExtents(entries []tree.Entry) []pack.Extent {
+	var extents []pack.Extent
+	for index := range entries {
+		if entry := &entries[index]; !entry.Ref.IsNode(entry.Type) && entry.Ref.Locator.IsStored() &&
+			(len(extents) == 0 || extents[len(extents)-1] != entry.Ref.Locator.Extent) {
+			extents = append(extents, entry.Ref.Locator.Extent)
+		}
+	}
+	return pack.Coalesce(extents, maxExtentGap)
+}
+
+// planLayout returns the layout of a directory with the given entries, except for the directory's own node.
+func planLayout(entries []tree.Entry) *tree.Layout {
+	complete := &tree.Layout{Complete: true, Data: ListFileExtents(entries)}
+	incomplete := &tree.Layout{}
+	for index := range entries {
+		if entry := &entries[index]; entry.Type == tree.Directory && entry.Ref.Size > 0 {
+			if child := getLayout(entry); child.Complete {
+				complete.Trees, complete.Data = append(complete.Trees, child.Trees...), append(complete.Data, child.Data...)
+			} else {
+				complete.Complete, incomplete.Trees = false, append(incomplete.Trees, child.Trees...)
+			}
+		}
+	}
+	complete.Trees, complete.Data = pack.Coalesce(complete.Trees, maxExtentGap), pack.Coalesce(complete.Data, maxExtentGap)
+	if complete.Complete && len(complete.Trees) < tree.MaxExtentCount && len(complete.Data) <= tree.MaxExtentCount &&
+		pack.SumLengths(complete.Trees)+pack.SumLengths(complete.Data) <= maxCompleteBytes {
+		return complete
+	}
+	incomplete.Trees = pack.Coalesce(incomplete.Trees, maxExtentGap)
+	slices.SortStableFunc(incomplete.Trees, func(a, b pack.Extent) int { return cmp.Compare(b.Length, a.Length) })
+	incomplete.Trees = incomplete.Trees[:min(len(incomplete.Trees), maxIncompleteExtentCount-1)]
+	return incomplete
+}
+
+func addOwnNode(layout *tree.Layout, node tree.Ref) *tree.Layout {
+	if node.Locator.IsStored() {
+		layout.Trees = slices.Clone(pack.Coalesce(append(layout.Trees, node.Locator.Extent), maxExtentGap))
+		layout.Data = append([]pack.Extent(nil), layout.Data...)
+	}
+	return layout
+}
