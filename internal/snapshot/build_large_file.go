@@ -103,3 +103,20 @@ func (b *builder) storeChunks(chunks [][]byte, reusable reusableObjects) ([]tree
 	}
 	return refs, nil
 }
+
+// HasContent reports whether the file or symlink that change describes has the content expected.
+func HasContent(ctx context.Context, change Change, expected tree.Ref) (bool, error) {
+	if uint64(change.Size) != expected.Size {
+		return false, nil
+	}
+	b := newBuilder(nil, BuildConfig{})
+	b.unstoredNodes = map[object.Digest]*tree.Node{}
+	var actual tree.Entry
+	var err error
+	if change.Size > object.MaxChunkSize {
+		actual.Ref, err = b.buildLargeFile(ctx, &change, nil)
+	} else {
+		_, err = b.appendSmallFile(make([]byte, 0, change.Size), newBatch(), file{change: &change, result: &actual}, nil)
+	}
+	return err == nil && actual.Ref.Digest == expected.Digest, err
+}

@@ -100,3 +100,35 @@ type storedContent func(buffer []byte, offset int64) (int, error)
 
 func (c storedContent) ReadAt(buffer []byte, offset int64) (int, error) { return c(buffer, offset) }
 func (storedContent) Close() error                                      { return nil }
+
+// FindData returns the first offset of file at or after offset that is not in a chunk of zeros, or the file's size.
+func (r *Reader) FindData(ctx context.Context, file tree.Ref, offset uint64) (uint64, error) {
+	return r.findChunk(ctx, file, offset, true)
+}
+
+// FindHole returns the first offset of file at or after offset that is in a chunk of zeros, or the file's size.
+func (r *Reader) FindHole(ctx context.Context, file tree.Ref, offset uint64) (uint64, error) {
+	return r.findChunk(ctx, file, offset, false)
+}
+
+func (r *Reader) findChunk(ctx context.Context, part tree.Ref, offset uint64, isStored bool) (uint64, error) {
+	if offset >= part.Size || (part.Level == 0 && part.Locator.IsStored() != isStored) {
+		return part.Size, nil
+	} else if part.Level == 0 {
+		return offset, nil
+	}
+	node, err := r.ReadNode(ctx, part, tree.File)
+	if err != nil {
+		return 0, err
+	}
+	var start uint64
+	for index := range node.Children {
+		child := node.Children[index].Ref
+		found, err := r.findChunk(ctx, child, max(offset, start)-start, isStored)
+		if err != nil || found < child.Size {
+			return start + found, err
+		}
+		start += child.Size
+	}
+	return part.Size, nil
+}

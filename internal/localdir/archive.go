@@ -1,0 +1,53 @@
+package localdir
+
+import (
+	"archive/tar"
+	"context"
+	"io"
+	"slices"
+
+	"github.com/nuvola-labs/tine/internal/snapshot"
+	"github.com/nuvola-labs/tine/internal/tree"
+)
+
+// WriteArchive writes a snapshot to output as a tar archive in PAX format, which keeps long names and nanoseconds.
+func WriteArchive(ctx context.Context, reader *snapshot.Reader, root tree.Entry, output io.Writer) error {
+	archive := tar.NewWriter(output)
+	// No stored root has this mode, so the root is always a difference.
+	empty := tree.Entry{Type: tree.Directory, Mode: ^uint32(0), Ref: tree.EmptyDirectory}
+	err := reader.Diff(ctx, empty, root, func(d snapshot.Difference) error {
+		return addPath(writeMember(ctx, reader, archive, d.Path, d.New), d.Path)
+	})
+	if err != nil {
+		return err
+	}
+	return archive.Close()
+}
+
+func writeMember(ctx context.Context, reader *snapshot.Reader, archive *tar.Writer, path string, entry *tree.Entry) error {
+	header := &tar.Header{Format: tar.FormatPAX, Name: "./" + path, Mode: int64(entry.Mode), ModTime: entry.ModTime.Time()}
+	switch entry.Type {
+	case tree.Directory:
+		if header.Typeflag = tar.TypeDir; path != "" {
+			header.Name += "/"
+		}
+		if entry.Layout != nil {
+			reader.Prefetch(slices.Concat(entry.Layout.Trees, entry.Layout.Data)...)
+		}
+	case tree.Symlink:
+		target, err := reader.ReadBlob(ctx, entry.Ref)
+		if err != nil {
+			return err
+		}
+		header.Typeflag, header.Linkname = tar.TypeSymlink, string(target)
+	case tree.File:
+		header.Typeflag, header.Size, header.Mode = tar.TypeReg, int64(entry.Ref.Size), header.Mode&exportedFileModeMask
+	}
+	if err := archive.WriteHeader(header); err != nil || entry.Type != tree.File {
+		return err
+	}
+	return reader.ReadChunks(ctx, entry.Ref, func(data []byte, _ bool) error {
+		_, err := archive.Write(data)
+		return err
+	})
+}

@@ -1,0 +1,78 @@
+package localdir
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+
+	"golang.org/x/sys/unix"
+
+	"github.com/nuvola-labs/tine/internal/caller"
+	"github.com/nuvola-labs/tine/internal/snapshot"
+	"github.com/nuvola-labs/tine/internal/tree"
+)
+
+// exportedFileModeMask drops setuid and setgid, as `cp` does when it cannot keep the owner.
+// Otherwise a job could leave a program that runs as whoever exports its workspace.
+const exportedFileModeMask = tree.ModeMask &^ (unix.S_ISUID | unix.S_ISGID)
+
+// Export writes a snapshot to path, a new or empty directory, with the rights of identity.
+// If it fails, it removes what it wrote.
+func Export(ctx context.Context, reader *snapshot.Reader, root tree.Entry, path string, identity caller.Identity, reportProgress func(fileCount, byteCount int64)) error {
+	target, isCreated, err := OpenEmptyDirectory(path, identity)
+	if err != nil {
+		return err
+	}
+	defer target.Close()
+	w := &writer{
+		reader: reader, identity: identity, fileModeMask: exportedFileModeMask,
+		reportProgress: reportProgress, slots: make(chan struct{}, maxConcurrentDirectories),
+	}
+	if err := w.exportDirectory(ctx, target, snapshot.Difference{New: &root}); err != nil {
+		return errors.Join(fmt.Errorf("export to %q: %w", path, err), identity.Do(func() error {
+			if err := removeChildren(target); err != nil || !isCreated {
+				return err
+			}
+			return os.Remove(path)
+		}))
+	}
+	return nil
+}
+
+func (w *writer) exportDirectory(ctx context.Context, directory *os.File, parent snapshot.Difference) error {
+	err := w.forEachChild(ctx, parent, func(ctx context.Context, child snapshot.Difference) error {
+		if child.New.Type != tree.Directory {
+			return addPath(w.createLeaf(ctx, directory, child.New.Name, child.New), child.Path)
+		}
+		var created *os.File
+		err := w.identity.Do(func() (err error) {
+			if err := unix.Mkdirat(int(directory.Fd()), child.New.Name, 0o700); err != nil {
+				return os.NewSyscallError("mkdir", err)
+			}
+			created, err = openDirectoryAt(directory, child.New.Name)
+			return err
+		})
+		if err == nil {
+			defer created.Close()
+			err = w.exportDirectory(ctx, created, child)
+		}
+		return addPath(err, child.Path)
+	})
+	if err != nil {
+		return err
+	}
+	return w.setMetadata(directory, parent.New)
+}
+
+func removeChildren(directory *os.File) error {
+	path := GetDescriptorPath(directory)
+	entries, err := os.ReadDir(path)
+	for _, entry := range entries {
+		if removeErr := os.RemoveAll(path + "/" + entry.Name()); !errors.Is(removeErr, fs.ErrNotExist) {
+			err = errors.Join(err, removeErr)
+		}
+	}
+	return err
+}

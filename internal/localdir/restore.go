@@ -1,0 +1,108 @@
+package localdir
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"os"
+
+	"golang.org/x/sys/unix"
+
+	"github.com/nuvola-labs/tine/internal/caller"
+	"github.com/nuvola-labs/tine/internal/errcode"
+	"github.com/nuvola-labs/tine/internal/snapshot"
+	"github.com/nuvola-labs/tine/internal/tree"
+)
+
+// errConflict stops a restore at a path that holds something which neither snapshot has.
+var errConflict = errcode.UnsavedChanges.Errorf("it was written, or opened for writing, after the checkpoint that preceded the restore; stop the writer and restore again")
+
+// RestoreConfig configures Restore.
+type RestoreConfig struct {
+	// From is the snapshot that the directory holds, and To the one that it shall hold.
+	From, To tree.Entry
+	// Owner owns the new entries.
+	Owner caller.Identity
+	// IsExcluded selects paths to leave alone.
+	IsExcluded     func(path string, isDirectory bool) bool
+	ReportProgress func(fileCount, byteCount int64)
+}
+
+// Restore changes directory from one snapshot to another in place, while jobs may use it.
+// It fails with errcode.UnsavedChanges rather than remove anything that From does not hold.
+// After a crash or a failure, a call with the same snapshots continues the work.
+func Restore(ctx context.Context, reader *snapshot.Reader, directory *os.File, config RestoreConfig) error {
+	r := &restorer{isExcluded: config.IsExcluded, writer: writer{
+		reader: reader, owner: &config.Owner, fileModeMask: tree.ModeMask,
+		reportProgress: config.ReportProgress, slots: make(chan struct{}, maxConcurrentDirectories),
+	}}
+	return r.restoreChildren(ctx, directory, snapshot.Difference{Old: &config.From, New: &config.To})
+}
+
+type restorer struct {
+	writer
+	isExcluded func(path string, isDirectory bool) bool
+}
+
+func (r *restorer) restoreChildren(ctx context.Context, directory *os.File, parent snapshot.Difference) error {
+	err := r.forEachChild(ctx, parent, func(ctx context.Context, child snapshot.Difference) error {
+		if r.isExcluded(child.Path, isDirectory(cmp.Or(child.New, child.Old))) {
+			return nil
+		}
+		return addPath(r.restoreEntry(ctx, directory, child), child.Path)
+	})
+	if err != nil || !isDirectory(parent.New) {
+		return err
+	}
+	return r.setMetadata(directory, parent.New)
+}
+
+func (r *restorer) restoreEntry(ctx context.Context, directory *os.File, d snapshot.Difference) error {
+	name := cmp.Or(d.Old, d.New).Name
+	leaf := newLeafReplacement(r, directory, name, d)
+	if leaf.oldEntry != nil || leaf.newEntry != nil {
+		if err := leaf.removeLeftovers(ctx); err != nil {
+			return err
+		}
+	}
+	switch {
+	case isDirectory(d.New):
+		if leaf.oldEntry != nil && !isLocalDirectory(directory, name) {
+			if err := leaf.run(ctx); err != nil {
+				return err
+			}
+		}
+		if err := unix.Mkdirat(int(directory.Fd()), name, 0o700); err != nil && !errors.Is(err, unix.EEXIST) {
+			return os.NewSyscallError("mkdir", err)
+		}
+		return r.restoreSubdirectory(ctx, directory, name, d)
+	case isDirectory(d.Old) && isLocalDirectory(directory, name):
+		if err := r.restoreSubdirectory(ctx, directory, name, d); err != nil {
+			return err
+		}
+		// A directory that still holds excluded or new files stays.
+		if err := unix.Unlinkat(int(directory.Fd()), name, unix.AT_REMOVEDIR); err != nil && !errors.Is(err, unix.ENOTEMPTY) {
+			return os.NewSyscallError("rmdir", err)
+		}
+	}
+	if leaf.oldEntry == nil && leaf.newEntry == nil {
+		return nil
+	}
+	return leaf.run(ctx)
+}
+
+func (r *restorer) restoreSubdirectory(ctx context.Context, parent *os.File, name string, d snapshot.Difference) error {
+	directory, err := openDirectoryAt(parent, name)
+	if errors.Is(err, unix.ENOTDIR) || errors.Is(err, unix.ELOOP) || errors.Is(err, unix.ENOENT) {
+		return errConflict
+	} else if err != nil {
+		return err
+	}
+	defer directory.Close()
+	return r.restoreChildren(ctx, directory, d)
+}
+
+func isLocalDirectory(parent *os.File, name string) bool {
+	var status unix.Stat_t
+	return unix.Fstatat(int(parent.Fd()), name, &status, unix.AT_SYMLINK_NOFOLLOW) == nil && status.Mode&unix.S_IFMT == unix.S_IFDIR
+}

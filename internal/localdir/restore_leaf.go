@@ -1,0 +1,152 @@
+package localdir
+
+import (
+	"context"
+	"encoding/hex"
+	"errors"
+	"os"
+
+	"golang.org/x/sys/unix"
+
+	"github.com/nuvola-labs/tine/internal/caller"
+	"github.com/nuvola-labs/tine/internal/errcode"
+	"github.com/nuvola-labs/tine/internal/failpoint"
+	"github.com/nuvola-labs/tine/internal/object"
+	"github.com/nuvola-labs/tine/internal/snapshot"
+	"github.com/nuvola-labs/tine/internal/tree"
+)
+
+// leafReplacement creates, replaces or removes one file or symlink without losing a concurrent write.
+//
+// Checking a file and then overwriting it would leave a window for a write. So the old file is first moved to swapName,
+// where no job looks for it, and is deleted only if it still equals oldEntry there. Otherwise it is moved back.
+// The new file is written under draftName, so whatever a crash leaves at swapName is a whole file.
+type leafReplacement struct {
+	restorer                  *restorer
+	directory                 *os.File
+	name, draftName, swapName string
+	// An entry is nil if its snapshot has no file or symlink under name.
+	oldEntry, newEntry *tree.Entry
+}
+
+func newLeafReplacement(r *restorer, directory *os.File, name string, d snapshot.Difference) *leafReplacement {
+	digest := object.Hash([]byte(name))
+	suffix := hex.EncodeToString(digest[:12])
+	l := &leafReplacement{restorer: r, directory: directory, name: name, draftName: ".tine-draft-" + suffix, swapName: ".tine-swap-" + suffix}
+	if !isDirectory(d.Old) {
+		l.oldEntry = d.Old
+	}
+	if !isDirectory(d.New) {
+		l.newEntry = d.New
+	}
+	return l
+}
+
+func (l *leafReplacement) rename(from, to string, flags uint) error {
+	err := unix.Renameat2(int(l.directory.Fd()), from, int(l.directory.Fd()), to, flags)
+	if errors.Is(err, unix.EEXIST) || errors.Is(err, unix.ENOENT) {
+		return errConflict
+	}
+	return os.NewSyscallError("rename", err)
+}
+
+func (l *leafReplacement) unlink(name string) error {
+	if err := unix.Unlinkat(int(l.directory.Fd()), name, 0); !errors.Is(err, unix.ENOENT) {
+		return os.NewSyscallError("unlink", err)
+	}
+	return nil
+}
+
+// isEqual reports whether name is what entry describes, and no process has it open for writing. A nil entry means absent.
+func (l *leafReplacement) isEqual(ctx context.Context, name string, entry *tree.Entry) (bool, error) {
+	var status unix.Stat_t
+	err := unix.Fstatat(int(l.directory.Fd()), name, &status, unix.AT_SYMLINK_NOFOLLOW)
+	if isAbsent := errors.Is(err, unix.ENOENT); isAbsent || entry == nil {
+		return isAbsent && entry == nil, nil
+	} else if err != nil {
+		return false, os.NewSyscallError("stat", err)
+	}
+	local, err := describeEntry(caller.Identity{}, int(l.directory.Fd()), name, &status)
+	if err != nil || local.Type != entry.Type || local.ModTime != entry.ModTime || (local.Type == tree.File && local.Mode != entry.Mode) {
+		return false, nil //nolint:nilerr // What cannot be described is not the entry.
+	}
+	if local.Type == tree.File && l.hasWriter(name) {
+		return false, nil
+	}
+	isEqual, err := snapshot.HasContent(ctx, local, entry.Ref)
+	if errors.Is(err, snapshot.ErrChanged) {
+		return false, nil
+	}
+	return isEqual, err
+}
+
+// hasWriter relies on the kernel refusing a read lease exactly while the file is open for writing.
+func (l *leafReplacement) hasWriter(name string) bool {
+	file, err := openAt(l.directory, name, unix.O_RDONLY, 0)
+	if err != nil {
+		return true
+	}
+	defer file.Close()
+	_, err = unix.FcntlInt(file.Fd(), unix.F_SETLEASE, unix.F_RDLCK)
+	return errors.Is(err, unix.EAGAIN)
+}
+
+// removeLeftovers deletes the temporary names, unless one holds a job's write.
+func (l *leafReplacement) removeLeftovers(ctx context.Context) error {
+	if err := l.unlink(l.draftName); err != nil {
+		return err
+	}
+	for _, entry := range []*tree.Entry{nil, l.oldEntry, l.newEntry} {
+		if isEqual, err := l.isEqual(ctx, l.swapName, entry); err != nil {
+			return err
+		} else if isEqual {
+			return l.unlink(l.swapName)
+		}
+	}
+	return errcode.UnsavedChanges.Errorf("it was written during the restore, and that version is kept beside it as %q", l.swapName)
+}
+
+func (l *leafReplacement) run(ctx context.Context) error {
+	if isDone, err := l.isEqual(ctx, l.name, l.newEntry); err != nil || isDone {
+		return err
+	}
+	if isOld, err := l.isEqual(ctx, l.name, l.oldEntry); err != nil {
+		return err
+	} else if !isOld {
+		return errConflict
+	}
+	err := l.swap(ctx)
+	if cleanupErr := l.removeLeftovers(context.WithoutCancel(ctx)); cleanupErr != nil {
+		return cleanupErr
+	}
+	return err
+}
+
+func (l *leafReplacement) swap(ctx context.Context) error {
+	flags := uint(unix.RENAME_NOREPLACE)
+	if l.newEntry != nil {
+		if err := l.restorer.createLeaf(ctx, l.directory, l.draftName, l.newEntry); err != nil {
+			return err
+		}
+		if l.oldEntry == nil {
+			return l.rename(l.draftName, l.name, unix.RENAME_NOREPLACE)
+		}
+		if err := l.rename(l.draftName, l.swapName, unix.RENAME_NOREPLACE); err != nil {
+			return err
+		}
+		flags = unix.RENAME_EXCHANGE
+	}
+	failpoint.Reach("restore-before-swap")
+	if err := l.rename(l.name, l.swapName, flags); err != nil {
+		return err
+	}
+	failpoint.Reach("restore-after-swap")
+	isOld, err := l.isEqual(ctx, l.swapName, l.oldEntry)
+	if isOld {
+		return l.unlink(l.swapName)
+	}
+	if err == nil {
+		err = errConflict
+	}
+	return errors.Join(err, l.rename(l.swapName, l.name, flags))
+}

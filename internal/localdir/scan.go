@@ -1,0 +1,107 @@
+package localdir
+
+import (
+	"errors"
+	"fmt"
+	"os"
+	"sync"
+
+	"golang.org/x/sys/unix"
+
+	"github.com/nuvola-labs/tine/internal/caller"
+	"github.com/nuvola-labs/tine/internal/errcode"
+	"github.com/nuvola-labs/tine/internal/snapshot"
+	"github.com/nuvola-labs/tine/internal/tree"
+)
+
+// Scan presents a directory as the change that turns any snapshot into a copy of it.
+// Like a checkpoint, it leaves out sockets and FIFOs.
+type Scan struct {
+	// Root lists each directory only when snapshot.Build reaches it.
+	Root snapshot.Change
+
+	identity   caller.Identity
+	isExcluded func(path string, isDirectory bool) bool
+	// openDirectories is a set of *os.File.
+	openDirectories sync.Map
+}
+
+// NewScan opens the directory at path with the rights of identity. The caller must Close the result.
+func NewScan(path string, identity caller.Identity, isExcluded func(path string, isDirectory bool) bool) (*Scan, error) {
+	var root *os.File
+	err := identity.Do(func() (err error) {
+		root, err = os.OpenFile(path, os.O_RDONLY|unix.O_DIRECTORY, 0)
+		return err
+	})
+	if errors.Is(err, unix.ENOTDIR) {
+		return nil, errcode.InvalidArgument.Errorf("source %q is not a directory", path)
+	} else if err != nil {
+		return nil, fmt.Errorf("%w; the source must be a directory that uid %d can read", err, identity.UID)
+	}
+	s := &Scan{identity: identity, isExcluded: isExcluded}
+	s.openDirectories.Store(root, nil)
+	var status unix.Stat_t
+	if err := unix.Fstat(int(root.Fd()), &status); err != nil {
+		s.Close()
+		return nil, err
+	}
+	s.Root = snapshot.Change{Mode: status.Mode, ModTime: getModTime(&status)}
+	s.describeDirectory(&s.Root, "", func() (*os.File, error) { return root, nil })
+	return s, nil
+}
+
+// Close closes the directories that a failed build left open.
+func (s *Scan) Close() {
+	for directory := range s.openDirectories.Range {
+		_ = directory.(*os.File).Close() //nolint:forcetypeassert // The set holds one type, opened read-only.
+	}
+}
+
+func (s *Scan) describeDirectory(change *snapshot.Change, path string, open func() (*os.File, error)) {
+	var directory *os.File
+	change.Type, change.Origin.Kind = tree.Directory, snapshot.FromNothing
+	change.List = func() (changes []snapshot.Change, err error) {
+		err = s.identity.Do(func() error {
+			if directory, err = open(); err != nil {
+				return err
+			}
+			s.openDirectories.Store(directory, nil)
+			changes, err = s.listDirectory(directory, path)
+			return err
+		})
+		return changes, err
+	}
+	change.Done = func() {
+		s.openDirectories.Delete(directory)
+		_ = directory.Close() // It was opened read-only.
+	}
+}
+
+func (s *Scan) listDirectory(directory *os.File, path string) ([]snapshot.Change, error) {
+	names, err := directory.Readdirnames(0)
+	if err != nil {
+		return nil, err
+	}
+	descriptor := int(directory.Fd())
+	changes := make([]snapshot.Change, 0, len(names))
+	for _, name := range names {
+		var status unix.Stat_t
+		if err := unix.Fstatat(descriptor, name, &status, unix.AT_SYMLINK_NOFOLLOW); err != nil {
+			return nil, fmt.Errorf("stat %q: %w", name, err)
+		}
+		childPath, format := snapshot.JoinPath(path, name), status.Mode&unix.S_IFMT
+		if format == unix.S_IFSOCK || format == unix.S_IFIFO || s.isExcluded(childPath, format == unix.S_IFDIR) {
+			continue
+		}
+		change, err := describeEntry(s.identity, descriptor, name, &status)
+		if err != nil {
+			return nil, err
+		}
+		if change.Type == tree.Directory {
+			s.describeDirectory(&change, childPath, func() (*os.File, error) { return openDirectoryAt(directory, name) })
+		}
+		changes = append(changes, change)
+	}
+	return changes, nil
+}
+
