@@ -1,0 +1,136 @@
+package client
+
+import (
+	"cmp"
+	"context"
+	"crypto/rand"
+	"errors"
+	"fmt"
+	"net/http/httptrace"
+	"sync/atomic"
+	"syscall"
+	"time"
+
+	"connectrpc.com/connect"
+	"google.golang.org/protobuf/proto"
+	"google.golang.org/protobuf/reflect/protoreflect"
+)
+
+const (
+	// retryWindow bounds the retries after a broken connection. A killed worker is replaced well within it.
+	retryWindow     = 5 * time.Second
+	firstRetryDelay = 5 * time.Millisecond
+	maxRetryDelay   = 250 * time.Millisecond
+)
+
+// traits say how a call may be timed and repeated.
+type traits int
+
+const (
+	// readsOnly calls change nothing, so their outcome is never unknown.
+	readsOnly traits = 0
+	mutates   traits = 1 << iota
+	// reportsProgress calls run for as long as GetProgress advances. The daemon gives the others a deadline.
+	reportsProgress
+)
+
+// NewRequestID returns a random request id. A program that must resolve a call after its own crash
+// stores one before the call, and repeats the call with it afterwards.
+func NewRequestID() string { return rand.Text() }
+
+// ensureRequestID returns the request with its id, which is empty if it has no such field.
+// It leaves the original unchanged, because a caller that used it again would get the first call's result.
+func ensureRequestID[Request proto.Message](request Request) (Request, string) {
+	field := request.ProtoReflect().Descriptor().Fields().ByName("request_id")
+	if field == nil {
+		return request, ""
+	}
+	if !request.ProtoReflect().Has(field) {
+		request = proto.CloneOf(request)
+		request.ProtoReflect().Set(field, protoreflect.ValueOfString(NewRequestID()))
+	}
+	return request, request.ProtoReflect().Get(field).String()
+}
+
+type messagePointer[Message any] interface {
+	*Message
+	proto.Message
+}
+
+type unaryMethod[Request, Response any] func(context.Context, *connect.Request[Request]) (*connect.Response[Response], error)
+
+func call[Request, Response any, Pointer messagePointer[Request]](
+	ctx context.Context, c *Client, method unaryMethod[Request, Response], request Pointer, kind traits,
+) (*Response, error) {
+	if request == nil {
+		request = new(Request)
+	}
+	if _, err := proto.Marshal(request); err != nil {
+		return nil, &Error{Code: InvalidArgument, Message: fmt.Sprintf("names, paths and messages in a request must be UTF-8: %v", err)}
+	}
+	request, requestID := ensureRequestID(request)
+	var stop func()
+	if kind&reportsProgress != 0 {
+		ctx, stop = c.watchProgress(ctx, requestID)
+	} else {
+		ctx, stop = c.limitDuration(ctx)
+	}
+	defer stop()
+	var response *connect.Response[Response]
+	failure := c.send(ctx, kind&mutates != 0, requestID, func(ctx context.Context) (err error) {
+		response, err = method(ctx, connect.NewRequest((*Request)(request)))
+		return err
+	})
+	if failure == nil {
+		return response.Msg, nil
+	}
+	if failure.Code == OutcomeUnknown {
+		failure.RequestID = requestID
+	}
+	return nil, failure
+}
+
+// send makes attempts until the daemon gives a final answer, or there is no point in another.
+func (c *Client) send(ctx context.Context, isMutating bool, requestID string, attempt func(context.Context) error) *Error {
+	var hasConnected atomic.Bool
+	ctx = httptrace.WithClientTrace(ctx, &httptrace.ClientTrace{GotConn: func(httptrace.GotConnInfo) { hasConnected.Store(true) }})
+	var retryDeadline time.Time
+	mayHaveRun := false
+	for delay := firstRetryDelay; ; delay = min(2*delay, maxRetryDelay) {
+		err := attempt(ctx)
+		if err == nil {
+			return nil
+		}
+		failure := decodeAnswer(err)
+		// A refusal of a later attempt says nothing about an earlier one that got no answer.
+		if failure != nil && (failure.Code != Unavailable || !mayHaveRun) {
+			return failure
+		}
+		if failure == nil {
+			mayHaveRun = hasConnected.Load()
+			failure = c.newTransportError(cmp.Or(context.Cause(ctx), err))
+		}
+		if retryDeadline.IsZero() {
+			retryDeadline = time.Now().Add(retryWindow)
+		}
+		isRepeatable := !isMutating || requestID != ""
+		isBacklogFull := errors.Is(err, syscall.EAGAIN)
+		if (mayHaveRun && isRepeatable || !mayHaveRun && isBacklogFull) && time.Now().Before(retryDeadline) && sleep(ctx, delay) {
+			continue
+		}
+		if mayHaveRun && isMutating {
+			failure.Code, failure.Message = OutcomeUnknown, "the request may have taken effect: "+failure.Message
+		}
+		return failure
+	}
+}
+
+// sleep reports whether the whole duration passed before ctx ended.
+func sleep(ctx context.Context, duration time.Duration) bool {
+	select {
+	case <-ctx.Done():
+		return false
+	case <-time.After(duration):
+		return true
+	}
+}

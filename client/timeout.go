@@ -1,0 +1,107 @@
+package client
+
+import (
+	"context"
+	"fmt"
+	"net/http"
+	"strconv"
+	"time"
+
+	"connectrpc.com/connect"
+
+	"github.com/nuvola-labs/tine/api/tinev1"
+)
+
+const (
+	// answerAllowance is how long after its own deadline the daemon may take to say how a call ended.
+	// That turns most timeouts into a definite Unavailable.
+	answerAllowance = 500 * time.Millisecond
+	// The intervals between GetProgress calls, with and without a ProgressFunc.
+	displayInterval = 100 * time.Millisecond
+	pollInterval    = time.Second
+
+	deadlineHeader = "Connect-Timeout-Ms"
+	// idleTimeoutHeader tells the daemon how long a call without a deadline may wait for any one thing.
+	idleTimeoutHeader = "Tine-Idle-Timeout-Ms"
+)
+
+type (
+	progressKey       struct{}
+	daemonDeadlineKey struct{}
+	idleTimeoutKey    struct{}
+)
+
+// ProgressFunc receives the progress of a long call. It is never called after that call returns.
+type ProgressFunc func(*tinev1.GetProgressResponse)
+
+// WithProgress returns a context whose long calls report to receive about ten times a second.
+func WithProgress(ctx context.Context, receive ProgressFunc) context.Context {
+	return context.WithValue(ctx, progressKey{}, receive)
+}
+
+func (c *Client) newTimeoutError() error {
+	return fmt.Errorf("no progress for %s: %w", c.config.Timeout, context.DeadlineExceeded)
+}
+
+// limitDuration gives the daemon a deadline, and itself a slightly later one.
+func (c *Client) limitDuration(ctx context.Context) (context.Context, func()) {
+	deadline := time.Now().Add(c.config.Timeout)
+	if callerDeadline, exists := ctx.Deadline(); !exists || deadline.Before(callerDeadline) {
+		ctx = context.WithValue(ctx, daemonDeadlineKey{}, deadline)
+	}
+	return context.WithDeadlineCause(ctx, deadline.Add(answerAllowance), c.newTimeoutError())
+}
+
+// watchProgress returns a context that ends when the call with requestID stops advancing.
+func (c *Client) watchProgress(parent context.Context, requestID string) (context.Context, func()) {
+	ctx, cancel := context.WithCancelCause(context.WithValue(parent, idleTimeoutKey{}, c.config.Timeout))
+	timeout := c.config.Timeout + answerAllowance
+	timer := time.AfterFunc(timeout, func() { cancel(c.newTimeoutError()) })
+	interval := pollInterval
+	receive, _ := ctx.Value(progressKey{}).(ProgressFunc)
+	if receive != nil {
+		interval = displayInterval
+	}
+	stopped := make(chan struct{})
+	go func() {
+		defer close(stopped)
+		var previous *tinev1.GetProgressResponse
+		for sleep(ctx, max(min(interval, c.config.Timeout/4), firstRetryDelay)) {
+			response, err := c.service.GetProgress(ctx, connect.NewRequest(&tinev1.GetProgressRequest{RequestId: requestID}))
+			if err != nil {
+				continue // The call itself reports the failure.
+			}
+			current := response.Msg
+			// The counts start again with a new worker, so any change is progress.
+			if current.GetItemCount() != previous.GetItemCount() || current.GetByteCount() != previous.GetByteCount() {
+				timer.Reset(timeout)
+			}
+			if previous = current; receive != nil {
+				receive(current)
+			}
+		}
+	}()
+	return ctx, func() {
+		cancel(nil)
+		<-stopped
+		timer.Stop()
+	}
+}
+
+// timeoutTransport turns the timeouts in a request's context into headers.
+type timeoutTransport struct {
+	inner http.RoundTripper
+}
+
+func (t timeoutTransport) Do(request *http.Request) (*http.Response, error) {
+	formatDuration := func(duration time.Duration) string {
+		return strconv.FormatInt(min(max(duration.Milliseconds(), 1), 9_999_999_999), 10) // Connect allows ten digits.
+	}
+	if deadline, exists := request.Context().Value(daemonDeadlineKey{}).(time.Time); exists {
+		request.Header.Set(deadlineHeader, formatDuration(time.Until(deadline)))
+	}
+	if timeout, exists := request.Context().Value(idleTimeoutKey{}).(time.Duration); exists {
+		request.Header.Set(idleTimeoutHeader, formatDuration(timeout))
+	}
+	return t.inner.RoundTrip(request)
+}
