@@ -1,0 +1,12 @@
+// Command tine is the client, the control server and the host daemon of the Tine workspace cache.
+package main
+
+import (
+	"os"
+
+	"github.com/nuvola-labs/tine/internal/cli"
+)
+
+func main() {
+	os.Exit(cli.Run(os.Args[1:], os.Stdout, os.Stderr))
+}

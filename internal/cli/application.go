@@ -1,0 +1,111 @@
+package cli
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"time"
+
+	"github.com/nuvola-labs/tine/client"
+	"github.com/nuvola-labs/tine/internal/cli/output"
+	"github.com/nuvola-labs/tine/internal/config"
+	"github.com/nuvola-labs/tine/internal/errcode"
+)
+
+// application holds what all commands share: the global flags and the output streams.
+type application struct {
+	stdout, stderr io.Writer
+	printsJSON     bool
+	socket         string
+	timeout        config.Duration
+	// exitStatus is that of a command that returns no error.
+	exitStatus int
+
+	client *client.Client
+}
+
+// getSocket returns the path of the host daemon's socket. The first call fixes it, as an absolute path if possible.
+func (a *application) getSocket() string {
+	if a.socket == "" {
+		a.socket = client.FindSocket()
+	}
+	if absolute, err := makeAbsolute(a.socket); err == nil {
+		a.socket = absolute
+	}
+	return a.socket
+}
+
+// getClient returns the client of the host daemon that the global flags name.
+func (a *application) getClient() *client.Client {
+	if a.client == nil {
+		a.client = client.New(client.Config{Socket: a.getSocket(), Timeout: time.Duration(a.timeout)})
+	}
+	return a.client
+}
+
+// printResult prints result with --json, and otherwise calls printText.
+func (a *application) printResult(result any, printText func()) error {
+	if a.printsJSON {
+		return output.WriteJSON(a.stdout, result)
+	}
+	printText()
+	return nil
+}
+
+// printLine prints a line of text for people. Its arguments may hold user text.
+func (a *application) printLine(format string, arguments ...any) {
+	fmt.Fprintln(a.stdout, output.Escape(fmt.Sprintf(format, arguments...)))
+}
+
+// printNotice prints a line that is not part of the result.
+func (a *application) printNotice(format string, arguments ...any) {
+	fmt.Fprintln(a.stderr, output.Escape(fmt.Sprintf(format, arguments...)))
+}
+
+// callWithProgress makes a call, and shows its progress if stderr is a terminal.
+func callWithProgress[Request, Response any](
+	ctx context.Context, a *application, label string, method func(context.Context, Request) (Response, error), request Request,
+) (Response, error) {
+	if output.IsTerminal(a.stderr) {
+		progress := &output.Progress{Writer: a.stderr, Label: label}
+		defer progress.Clear()
+		ctx = client.WithProgress(ctx, progress.Update)
+	}
+	return method(ctx, request)
+}
+
+// resultError is a failure that also has a result. With --json, one object holds both.
+type resultError struct {
+	error
+	result output.Object
+}
+
+func (e resultError) Unwrap() error { return e.error }
+
+type errorDescription struct {
+	Code      errcode.Code `json:"code"`
+	Message   string       `json:"message"`
+	RequestID string       `json:"request_id,omitempty"`
+}
+
+func describeError(err error) errorDescription {
+	description := errorDescription{Code: errcode.Classify(err), Message: err.Error()}
+	if callError, exists := errors.AsType[*client.Error](err); exists && callError.RequestID != "" {
+		description.RequestID = callError.RequestID
+	}
+	return description
+}
+
+// reportError prints err and returns its exit status.
+func (a *application) reportError(err error) int {
+	description := describeError(err)
+	withResult, _ := errors.AsType[resultError](err)
+	if !a.printsJSON || output.WriteJSON(a.stdout, append(withResult.result, output.Field{Name: "error", Value: description})) != nil {
+		a.printNotice("tine: %s: %s", description.Code, description.Message)
+		if description.RequestID != "" {
+			a.printNotice("Repeat the command with --request-id %s to resolve the outcome.", description.RequestID)
+		}
+	}
+	return description.Code.ExitStatus()
+}

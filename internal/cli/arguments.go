@@ -1,0 +1,112 @@
+package cli
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"strings"
+	"syscall"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/nuvola-labs/tine/api/tinev1"
+	"github.com/nuvola-labs/tine/internal/errcode"
+)
+
+const maxCompletionCount = 1000
+
+// expectArguments also refuses an empty argument, which is usually an unset shell variable: it must not select a default.
+func expectArguments(minimum, maximum int) cobra.PositionalArgs {
+	return cobra.MatchAll(cobra.RangeArgs(minimum, maximum), func(_ *cobra.Command, arguments []string) error {
+		for index, argument := range arguments {
+			if argument == "" {
+				return fmt.Errorf("argument %d is empty", index+1)
+			}
+		}
+		return nil
+	})
+}
+
+// getArgument returns an optional argument, or "".
+func getArgument(arguments []string, index int) string {
+	if index < len(arguments) {
+		return arguments[index]
+	}
+	return ""
+}
+
+// makeAbsolute keeps an empty path empty. Unlike filepath.Abs it reads no directory, so a stalled mount cannot block it.
+func makeAbsolute(path string) (string, error) {
+	if path == "" || filepath.IsAbs(path) {
+		return path, nil
+	}
+	directory, err := syscall.Getwd()
+	if err != nil {
+		return "", fmt.Errorf("resolve %q against the current directory: %w", path, err)
+	}
+	return filepath.Join(directory, path), nil
+}
+
+// callOnMount stores a MOUNT argument in field and runs call. An empty argument means the current directory.
+// If no mount goes by that name or path, it tries the path that the argument resolves to, with symlinks followed.
+func callOnMount[Response any](a *application, argument string, field *string, call func() (Response, error)) (response Response, err error) {
+	if argument == "" {
+		argument = "."
+	}
+	path, pathErr := makeAbsolute(argument)
+	*field = argument
+	if argument == "." || argument == ".." || strings.Contains(argument, "/") {
+		if *field = path; pathErr != nil {
+			return response, pathErr
+		}
+	}
+	// This process must not keep the mount busy. The socket may be relative to the directory that it leaves.
+	a.getSocket()
+	if err := os.Chdir("/"); err != nil {
+		return response, err
+	}
+	response, err = call()
+	if !errors.Is(err, errcode.NotFound) || pathErr != nil {
+		return response, err
+	}
+	if resolved, resolveErr := filepath.EvalSymlinks(path); resolveErr == nil && resolved != *field {
+		*field = resolved
+		if second, secondErr := call(); !errors.Is(secondErr, errcode.NotFound) {
+			return second, secondErr
+		}
+	}
+	return response, err
+}
+
+// argumentKind selects the shell's completions for a positional argument.
+type argumentKind int
+
+const (
+	workspaceArgument argumentKind = iota
+	mountArgument
+	directoryArgument
+)
+
+func (a *application) completeArguments(kinds ...argumentKind) cobra.CompletionFunc {
+	return func(command *cobra.Command, arguments []string, _ string) ([]string, cobra.ShellCompDirective) {
+		if len(arguments) >= len(kinds) {
+			return nil, cobra.ShellCompDirectiveNoFileComp
+		}
+		kind := kinds[len(arguments)]
+		if kind == directoryArgument {
+			return nil, cobra.ShellCompDirectiveFilterDirs
+		}
+		ctx, cancel := context.WithTimeout(command.Context(), time.Second)
+		defer cancel()
+		// After an error there are no completions.
+		page, _ := a.getClient().ListWorkspaces(ctx, &tinev1.ListWorkspacesRequest{Local: kind == mountArgument, PageSize: maxCompletionCount})
+		var names []string
+		for _, workspace := range page.GetWorkspaces() {
+			names = append(names, workspace.GetName())
+		}
+		return names, cobra.ShellCompDirectiveNoFileComp
+	}
+}

@@ -1,0 +1,31 @@
+package cli
+
+import (
+	"github.com/spf13/cobra"
+
+	"github.com/nuvola-labs/tine/api/tinev1"
+)
+
+func newCheckpointCommand(a *application) *cobra.Command {
+	request := &tinev1.CreateCheckpointRequest{}
+	command := &cobra.Command{
+		Use:               "checkpoint [MOUNT]",
+		Short:             "Save a mount durably",
+		Long:              "Saves every write that finished before the call. With no changes it confirms the lease and returns the head.",
+		Example:           "  tine checkpoint\n  tine checkpoint job -m \"Tests pass\"",
+		Args:              expectArguments(0, 1),
+		ValidArgsFunction: a.completeArguments(mountArgument),
+		RunE: func(command *cobra.Command, arguments []string) error {
+			response, err := callOnMount(a, getArgument(arguments, 0), &request.Mount, func() (*tinev1.CreateCheckpointResponse, error) {
+				return callWithProgress(command.Context(), a, "Saving", a.getClient().CreateCheckpoint, request)
+			})
+			if err != nil {
+				return err
+			}
+			return a.printSavedCheckpoint(response)
+		},
+	}
+	addMessageFlag(command, &request.Message)
+	addRequestIDFlag(command, &request.RequestId)
+	return command
+}

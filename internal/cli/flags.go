@@ -1,0 +1,96 @@
+package cli
+
+import (
+	"errors"
+	"fmt"
+	"math"
+	"strconv"
+	"strings"
+	"time"
+
+	"github.com/spf13/cobra"
+	"google.golang.org/protobuf/types/known/durationpb"
+
+	"github.com/nuvola-labs/tine/api/tinev1"
+	"github.com/nuvola-labs/tine/internal/config"
+)
+
+// The functions here bind flags straight to the fields of a request.
+
+func addRequestIDFlag(command *cobra.Command, requestID *string) {
+	command.Flags().StringVar(requestID, "request-id", "", "`id` under which a repeated command returns the first outcome (default: random)")
+}
+
+func addMessageFlag(command *cobra.Command, message *string) {
+	command.Flags().StringVarP(message, "message", "m", "", "`text` to store with the checkpoint")
+}
+
+// addDurationFlag leaves the field nil unless the flag is given.
+func addDurationFlag(command *cobra.Command, field **durationpb.Duration, name, usage string) {
+	command.Flags().Func(name, usage, func(text string) error {
+		var duration config.Duration
+		err := duration.Set(text)
+		*field = durationpb.New(time.Duration(duration))
+		return err
+	})
+}
+
+func addLabelFlag(command *cobra.Command, labels *map[string]string) {
+	*labels = map[string]string{}
+	command.Flags().Func("label", "`KEY=VALUE` to store with the workspace; repeatable", func(text string) error {
+		key, value, hasValue := strings.Cut(text, "=")
+		if !hasValue || key == "" {
+			return errors.New("expected KEY=VALUE")
+		}
+		(*labels)[key] = value
+		return nil
+	})
+}
+
+func addSelectionFlags(command *cobra.Command, selector *string, olderThan **durationpb.Duration) {
+	command.Flags().StringVarP(selector, "selector", "l", "", "only workspaces with all of these `KEY=VALUE,...` labels")
+	addDurationFlag(command, olderThan, "older-than", "only workspaces older than this `duration`, such as 12h or 7d")
+}
+
+const (
+	keepLastUsage = "retain only the last `N` checkpoints; 0 retains all"
+	ttlUsage      = "delete the workspace once it has been unmounted and unchanged for this `duration`; 0 never does"
+)
+
+func addWorkspaceFlags(command *cobra.Command) *tinev1.WorkspaceOptions {
+	options := &tinev1.WorkspaceOptions{}
+	addLabelFlag(command, &options.Labels)
+	command.Flags().Uint64Var(&options.KeepLast, "keep-last", 0, keepLastUsage)
+	addDurationFlag(command, &options.Ttl, "ttl", ttlUsage)
+	command.Flags().StringArrayVar(&options.Exclude, "exclude", nil, "leave this gitignore `pattern` out of checkpoints, in later forks too; repeatable")
+	return options
+}
+
+func addMountFlags(command *cobra.Command) *tinev1.MountOptions {
+	options := &tinev1.MountOptions{}
+	flags := command.Flags()
+	flags.Func("owner", "`UID:GID` that owns the files (default: the caller)", func(text string) (err error) {
+		options.Owner, err = parseOwner(text)
+		return err
+	})
+	flags.Func("max-bytes", "limit the local changes to this `size`, such as 10GiB", func(text string) error {
+		var size config.ByteSize
+		err := size.Set(text)
+		options.MaxBytes = uint64(size)
+		return err
+	})
+	addDurationFlag(command, &options.Autosave, "autosave", "checkpoint about once in this `duration`, such as 60s")
+	flags.Var((*config.Path)(&options.ControlSocket), "control-socket", "create a socket through which the job reaches this workspace alone")
+	return options
+}
+
+func parseOwner(text string) (*tinev1.Owner, error) {
+	uidText, gidText, _ := strings.Cut(text, ":")
+	uid, uidErr := strconv.ParseUint(uidText, 10, 32)
+	gid, gidErr := strconv.ParseUint(gidText, 10, 32)
+	// The kernel reads the largest id as "leave unchanged".
+	if uidErr != nil || gidErr != nil || max(uid, gid) == math.MaxUint32 {
+		return nil, fmt.Errorf("expected UID:GID as two numbers below %d, such as 1000:1000", uint32(math.MaxUint32))
+	}
+	return &tinev1.Owner{Uid: uint32(uid), Gid: uint32(gid)}, nil
+}

@@ -1,0 +1,47 @@
+package cli
+
+import (
+	"github.com/spf13/cobra"
+
+	"github.com/nuvola-labs/tine/api/tinev1"
+	"github.com/nuvola-labs/tine/internal/errcode"
+)
+
+func newForkCommand(a *application) *cobra.Command {
+	request := &tinev1.ForkRequest{}
+	command := &cobra.Command{
+		Use:   "fork REF [PATH]",
+		Short: "Create a workspace from a snapshot and mount it",
+		Long:  "Creates a workspace from REF and mounts it at PATH, a new or empty directory.\nThe name and the path are generated if absent.",
+		Example: `  tine fork main ./job --name job
+  tine fork main@git:3f2a91c --wait --timeout 5m --json
+  tine fork job@4 --owner 1000:1000 --autosave 60s --exclude node_modules/`,
+		Args:              expectArguments(1, 2),
+		ValidArgsFunction: a.completeArguments(workspaceArgument, directoryArgument),
+		RunE: func(command *cobra.Command, arguments []string) (err error) {
+			if request.NoMount && len(arguments) > 1 {
+				return errcode.InvalidArgument.Errorf("PATH %q conflicts with --no-mount", arguments[1])
+			}
+			request.Ref = arguments[0]
+			if request.Path, err = makeAbsolute(getArgument(arguments, 1)); err != nil {
+				return err
+			}
+			response, err := a.getClient().Fork(command.Context(), request)
+			if err != nil {
+				return err
+			}
+			return a.printMount(response.GetMount())
+		},
+	}
+	addForkFlags(command, request)
+	command.Flags().BoolVar(&request.NoMount, "no-mount", false, "only create the workspace")
+	return command
+}
+
+func addForkFlags(command *cobra.Command, request *tinev1.ForkRequest) {
+	command.Flags().StringVar(&request.Name, "name", "", "`name` of the new workspace (default: generated)")
+	command.Flags().BoolVar(&request.Wait, "wait", false, "wait up to --timeout for a REF that is still being imported")
+	addRequestIDFlag(command, &request.RequestId)
+	request.WorkspaceOptions = addWorkspaceFlags(command)
+	request.MountOptions = addMountFlags(command)
+}

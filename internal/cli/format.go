@@ -1,0 +1,59 @@
+package cli
+
+import (
+	"fmt"
+	"maps"
+	"slices"
+	"strings"
+
+	"github.com/nuvola-labs/tine/api/tinev1"
+	"github.com/nuvola-labs/tine/internal/cli/output"
+)
+
+func formatRef(checkpoint *tinev1.Checkpoint) string {
+	return fmt.Sprintf("%s@%d", checkpoint.GetWorkspace(), checkpoint.GetSequence())
+}
+
+func formatLabels(labels map[string]string) string {
+	var pairs []string
+	for _, key := range slices.Sorted(maps.Keys(labels)) {
+		pairs = append(pairs, key+"="+labels[key])
+	}
+	return strings.Join(pairs, ",")
+}
+
+// savedCheckpoint is a response to a call that uploads.
+type savedCheckpoint interface {
+	GetCheckpoint() *tinev1.Checkpoint
+	GetUploadedBytes() uint64
+}
+
+func (a *application) printSavedCheckpoint(response savedCheckpoint) error {
+	return a.printResult(response, func() {
+		checkpoint := response.GetCheckpoint()
+		a.printLine("Saved %s (%s uploaded)\n%s", formatRef(checkpoint), output.FormatBytes(response.GetUploadedBytes()), checkpoint.GetDigest())
+	})
+}
+
+func (a *application) printMount(mount *tinev1.Mount) error {
+	return a.printResult(mount, func() {
+		if mount.GetPath() == "" {
+			a.printLine("Created %s", formatRef(mount.GetCheckpoint()))
+		} else {
+			a.printLine("Mounted %s at %s (%s)", formatRef(mount.GetCheckpoint()), output.Quote(mount.GetPath()), mount.GetState())
+		}
+	})
+}
+
+func (a *application) printChanges(changes []*tinev1.Change, isTruncated bool) {
+	for _, change := range changes {
+		path := change.GetPath()
+		if change.PathBytes != nil {
+			path = string(change.GetPathBytes())
+		}
+		a.printLine("%-8s  %s", change.GetKind(), output.Quote(path))
+	}
+	if isTruncated {
+		a.printNotice("This list of changes is incomplete.")
+	}
+}

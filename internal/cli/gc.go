@@ -1,0 +1,35 @@
+package cli
+
+import (
+	"github.com/spf13/cobra"
+
+	"github.com/nuvola-labs/tine/api/tinev1"
+	"github.com/nuvola-labs/tine/internal/cli/output"
+)
+
+func newGCCommand(a *application) *cobra.Command {
+	request := &tinev1.CollectGarbageRequest{}
+	command := &cobra.Command{
+		Use:     "gc",
+		Short:   "Run one garbage collection now",
+		Long:    "Deletes the packs that no retained checkpoint or mount needs. The service also does this on a schedule.",
+		Example: "  tine gc --dry-run",
+		Args:    cobra.NoArgs,
+		RunE: func(command *cobra.Command, _ []string) error {
+			response, err := callWithProgress(command.Context(), a, "Collecting", a.getClient().CollectGarbage, request)
+			if err != nil {
+				return err
+			}
+			return a.printResult(response, func() {
+				verb := "Deleted"
+				if request.DryRun {
+					verb = "Would delete"
+				}
+				a.printLine("%s %d packs (%s)", verb, response.GetDeletedPackCount(), output.FormatBytes(response.GetDeletedBytes()))
+			})
+		},
+	}
+	command.Flags().BoolVar(&request.DryRun, "dry-run", false, "only report what would be deleted")
+	addRequestIDFlag(command, &request.RequestId)
+	return command
+}

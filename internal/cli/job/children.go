@@ -1,0 +1,90 @@
+package job
+
+import (
+	"errors"
+	"fmt"
+	"os"
+	"os/signal"
+	"syscall"
+	"time"
+
+	"github.com/prometheus/procfs"
+)
+
+const (
+	scanInterval = 20 * time.Millisecond
+	// unkillableTimeout is how long processes may survive SIGKILL before they are reported.
+	unkillableTimeout = 10 * time.Second
+)
+
+// superviseChildren forwards signals until the process commandPID ends, then ends the other children.
+// One goroutine both signals and reaps, so no signal can reach a reused pid.
+func superviseChildren(commandPID int, hasOwnGroup bool, signals <-chan os.Signal, killTimeout time.Duration) (int, error) {
+	childEvents := make(chan os.Signal, 1)
+	signal.Notify(childEvents, syscall.SIGCHLD)
+	defer signal.Stop(childEvents)
+	for {
+		if status, hasEnded, _ := reapChildren(commandPID); hasEnded {
+			return status, terminateChildren(killTimeout)
+		}
+		select {
+		case <-childEvents:
+		case received := <-signals:
+			// A kill fails only if the command has just ended.
+			if hasOwnGroup {
+				_ = syscall.Kill(-commandPID, received.(syscall.Signal))
+			} else if received != syscall.SIGINT && received != syscall.SIGQUIT { // The terminal sends those itself.
+				_ = syscall.Kill(commandPID, received.(syscall.Signal))
+			}
+		}
+	}
+}
+
+// reapChildren collects every child that has ended, and returns the exit status of commandPID if it was among them.
+func reapChildren(commandPID int) (exitStatus int, hasEnded, hasChildren bool) {
+	for {
+		var status syscall.WaitStatus
+		pid, err := syscall.Wait4(-1, &status, syscall.WNOHANG, nil)
+		switch {
+		case errors.Is(err, syscall.EINTR):
+		case pid <= 0:
+			return exitStatus, hasEnded, err == nil
+		case pid == commandPID && status.Signaled():
+			exitStatus, hasEnded = signalStatusBase+int(status.Signal()), true
+		case pid == commandPID:
+			exitStatus, hasEnded = status.ExitStatus(), true
+		}
+	}
+}
+
+// terminateChildren ends what the command left running, which would keep the mount busy.
+// The children of a process that ends become children of this one, and are found by the next scan.
+func terminateChildren(killTimeout time.Duration) error {
+	start := time.Now()
+	isNotified := map[int]bool{}
+	for {
+		if _, _, hasChildren := reapChildren(0); !hasChildren {
+			return nil
+		}
+		if time.Since(start) > killTimeout+unkillableTimeout {
+			return fmt.Errorf("processes that the command started survived SIGKILL for %s: %w", unkillableTimeout, syscall.EBUSY)
+		}
+		processes, err := procfs.AllProcs()
+		if err != nil {
+			return fmt.Errorf("list processes: %w", err)
+		}
+		for _, process := range processes {
+			if stat, err := process.Stat(); err != nil || stat.PPID != os.Getpid() {
+				continue
+			}
+			// A process that cannot be signalled is reported by the timeout above.
+			if time.Since(start) >= killTimeout {
+				_ = syscall.Kill(process.PID, syscall.SIGKILL)
+			} else if !isNotified[process.PID] {
+				isNotified[process.PID] = true
+				_ = syscall.Kill(process.PID, syscall.SIGTERM)
+			}
+		}
+		time.Sleep(scanInterval)
+	}
+}

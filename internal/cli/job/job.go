@@ -1,0 +1,100 @@
+// Package job runs the command of `tine run`.
+package job
+
+import (
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"os/exec"
+	"os/signal"
+	"os/user"
+	"runtime"
+	"strconv"
+	"syscall"
+	"time"
+
+	"golang.org/x/sys/unix"
+
+	"github.com/nuvola-labs/tine/api/tinev1"
+)
+
+// Exit statuses, as a shell reports them.
+const (
+	notExecutableStatus = 126
+	notFoundStatus      = 127
+	signalStatusBase    = 128
+)
+
+var forwardedSignals = []os.Signal{syscall.SIGHUP, syscall.SIGINT, syscall.SIGQUIT, syscall.SIGTERM, syscall.SIGUSR1, syscall.SIGUSR2}
+
+// Job is a command and the conditions under which it runs.
+type Job struct {
+	Arguments []string
+	Directory string
+	// Environment is added to this process's own.
+	Environment []string
+	// Owner, if not nil, is the user that runs the command, with no supplementary groups.
+	Owner          *tinev1.Owner
+	Stdout, Stderr *os.File
+	// KillTimeout is the time from SIGTERM to SIGKILL for processes that outlive the command.
+	KillTimeout time.Duration
+}
+
+// CatchSignals keeps the signals that Run forwards from ending this process, until stop is called.
+// Call it before creating anything that needs cleaning up.
+func CatchSignals() (signals <-chan os.Signal, stop func()) {
+	channel := make(chan os.Signal, len(forwardedSignals))
+	for _, forwarded := range forwardedSignals {
+		// Under nohup the command must inherit the ignored SIGHUP.
+		if forwarded != syscall.SIGHUP || !signal.Ignored(forwarded) {
+			signal.Notify(channel, forwarded)
+		}
+	}
+	return channel, func() { signal.Stop(channel) }
+}
+
+// Run returns the command's exit status once it and all of its descendants have ended. A signal that is already
+// pending keeps it from starting. This process must have no other children, since Run ends and reaps them all.
+func (j Job) Run(signals <-chan os.Signal) (int, error) {
+	select {
+	case pending := <-signals:
+		return signalStatusBase + int(pending.(syscall.Signal)), nil
+	default:
+	}
+	// Orphans, daemons included, then become children of this process.
+	if err := unix.Prctl(unix.PR_SET_CHILD_SUBREAPER, 1, 0, 0, 0); err != nil {
+		return 0, fmt.Errorf("become a subreaper: %w", err)
+	}
+	runtime.LockOSThread() // The parent-death signal follows the thread that forked.
+	defer runtime.UnlockOSThread()
+	command := j.newCommand()
+	if err := command.Start(); err != nil {
+		fmt.Fprintf(j.Stderr, "tine: run %q: %q\n", j.Arguments[0], err)
+		if errors.Is(err, exec.ErrNotFound) || errors.Is(err, fs.ErrNotExist) {
+			return notFoundStatus, nil
+		}
+		return notExecutableStatus, nil
+	}
+	defer func() { _ = command.Process.Release() }() // reapChildren waits for it, so Wait is not called.
+	return superviseChildren(command.Process.Pid, command.SysProcAttr.Setpgid, signals, j.KillTimeout)
+}
+
+func (j Job) newCommand() *exec.Cmd {
+	command := exec.Command(j.Arguments[0], j.Arguments[1:]...)
+	command.Dir, command.Stdin, command.Stdout, command.Stderr = j.Directory, os.Stdin, j.Stdout, j.Stderr
+	command.Env = append(command.Environ(), j.Environment...)
+	// An interactive command must stay in the terminal's foreground group. Any other gets a group of its own.
+	foregroundGroup, err := unix.IoctlGetInt(syscall.Stdin, unix.TIOCGPGRP)
+	isInteractive := err == nil && foregroundGroup == syscall.Getpgrp()
+	command.SysProcAttr = &syscall.SysProcAttr{Setpgid: !isInteractive, Pdeathsig: syscall.SIGKILL}
+	if j.Owner != nil && (int(j.Owner.GetUid()) != os.Getuid() || int(j.Owner.GetGid()) != os.Getgid()) {
+		command.SysProcAttr.Credential = &syscall.Credential{Uid: j.Owner.GetUid(), Gid: j.Owner.GetGid()}
+		account, err := user.LookupId(strconv.Itoa(int(j.Owner.GetUid())))
+		if err != nil {
+			account = &user.User{HomeDir: "/", Username: strconv.Itoa(int(j.Owner.GetUid()))}
+		}
+		command.Env = append(command.Env, "HOME="+account.HomeDir, "USER="+account.Username, "LOGNAME="+account.Username)
+	}
+	return command
+}

@@ -1,0 +1,78 @@
+package cli
+
+import (
+	"fmt"
+	"strings"
+
+	"github.com/spf13/cobra"
+
+	"github.com/nuvola-labs/tine/api/tinev1"
+	"github.com/nuvola-labs/tine/internal/cli/output"
+)
+
+func newListCommand(a *application) *cobra.Command {
+	request := &tinev1.ListWorkspacesRequest{}
+	command := &cobra.Command{
+		Use:     "list",
+		Aliases: []string{"ls"},
+		Short:   "List workspaces",
+		Example: "  tine list --selector team=search --older-than 7d\n  tine list --local",
+		Args:    cobra.NoArgs,
+	}
+	addSelectionFlags(command, &request.Selector, &request.OlderThan)
+	command.Flags().BoolVar(&request.Local, "local", false, "list this host's mounts and kept layers instead")
+	pages := addPagingFlags(command)
+	command.RunE = func(command *cobra.Command, _ []string) error {
+		workspaces, err := collectRows(pages, func(size uint32, token string) ([]*tinev1.Workspace, string, error) {
+			request.PageSize, request.PageToken = size, token
+			page, err := a.getClient().ListWorkspaces(command.Context(), request)
+			return page.GetWorkspaces(), page.GetNextPageToken(), err
+		})
+		if err != nil {
+			return err
+		}
+		return a.printResult(&tinev1.ListWorkspacesResponse{Workspaces: workspaces, NextPageToken: pages.token}, func() {
+			if request.Local {
+				a.printLocalWorkspaces(workspaces)
+			} else {
+				a.printWorkspaces(workspaces...)
+			}
+			a.printNextPage(pages)
+		})
+	}
+	return command
+}
+
+func (a *application) printLocalWorkspaces(workspaces []*tinev1.Workspace) {
+	table := output.NewTable(a.stdout, "NAME", "HEAD", "STATE", "PATH")
+	for _, workspace := range workspaces {
+		table.AddRow(workspace.GetName(), workspace.GetHead().GetSequence(), workspace.GetState(), workspace.GetPath())
+	}
+	table.Flush()
+}
+
+func (a *application) printWorkspaces(workspaces ...*tinev1.Workspace) {
+	table := output.NewTable(a.stdout, "NAME", "HEAD", "SAVED", "HOLDER", "RETENTION", "LABELS")
+	for _, workspace := range workspaces {
+		sequence, savedAt := "", ""
+		if head := workspace.GetHead(); head != nil {
+			sequence, savedAt = fmt.Sprint(head.GetSequence()), output.FormatTime(head.GetCreatedAt().AsTime())
+		}
+		table.AddRow(workspace.GetName(), sequence, savedAt, workspace.GetHolder(), formatRetention(workspace), formatLabels(workspace.GetLabels()))
+	}
+	table.Flush()
+}
+
+func formatRetention(workspace *tinev1.Workspace) string {
+	var rules []string
+	if workspace.GetProtected() {
+		rules = append(rules, "protected")
+	}
+	if workspace.GetKeepLast() > 0 {
+		rules = append(rules, fmt.Sprint("keep-last=", workspace.GetKeepLast()))
+	}
+	if ttl := workspace.GetTtl().AsDuration(); ttl > 0 {
+		rules = append(rules, fmt.Sprint("ttl=", ttl))
+	}
+	return strings.Join(rules, ",")
+}

@@ -1,0 +1,49 @@
+package cli
+
+import (
+	"fmt"
+
+	"github.com/spf13/cobra"
+
+	"github.com/nuvola-labs/tine/api/tinev1"
+	"github.com/nuvola-labs/tine/internal/cli/output"
+)
+
+// shortDigestLength covers "sha256:" and 12 digits.
+const shortDigestLength = 19
+
+func newLogCommand(a *application) *cobra.Command {
+	command := &cobra.Command{
+		Use:               "log NAME",
+		Short:             "Show a workspace's checkpoints, newest first",
+		Long:              "Shows a workspace's checkpoints, newest first. On a job's control socket NAME may be left out.",
+		Example:           "  tine log main -n 10",
+		Args:              expectArguments(0, 1),
+		ValidArgsFunction: a.completeArguments(workspaceArgument),
+	}
+	pages := addPagingFlags(command)
+	command.RunE = func(command *cobra.Command, arguments []string) error {
+		checkpoints, err := collectRows(pages, func(size uint32, token string) ([]*tinev1.Checkpoint, string, error) {
+			request := &tinev1.ListCheckpointsRequest{Name: getArgument(arguments, 0), PageSize: size, PageToken: token}
+			page, err := a.getClient().ListCheckpoints(command.Context(), request)
+			return page.GetCheckpoints(), page.GetNextPageToken(), err
+		})
+		if err != nil {
+			return err
+		}
+		return a.printResult(&tinev1.ListCheckpointsResponse{Checkpoints: checkpoints, NextPageToken: pages.token}, func() {
+			table := output.NewTable(a.stdout, "REF", "CREATED", "DIGEST", "SOURCE", "MESSAGE")
+			for _, checkpoint := range checkpoints {
+				source := checkpoint.GetForkedFrom()
+				if checkpoint.GitCommit != nil && source == "" {
+					source = fmt.Sprintf("git:%.12s", checkpoint.GetGitCommit())
+				}
+				table.AddRow(formatRef(checkpoint), output.FormatTime(checkpoint.GetCreatedAt().AsTime()),
+					fmt.Sprintf("%.*s", shortDigestLength, checkpoint.GetDigest()), source, checkpoint.GetMessage())
+			}
+			table.Flush()
+			a.printNextPage(pages)
+		})
+	}
+	return command
+}

@@ -1,0 +1,34 @@
+package cli
+
+import (
+	"github.com/spf13/cobra"
+
+	"github.com/nuvola-labs/tine/api/tinev1"
+)
+
+func newRestoreCommand(a *application) *cobra.Command {
+	request := &tinev1.RestoreRequest{}
+	command := &cobra.Command{
+		Use:   "restore [MOUNT] REF",
+		Short: "Set a mount to a snapshot in place, as a new checkpoint",
+		Long: `Saves a mount's unsaved changes, then sets it to any workspace's REF, as a new checkpoint.
+Working directories and bind mounts stay valid.`,
+		Example:           "  tine restore job job@3\n  tine restore job attempt-2",
+		Args:              expectArguments(1, 2),
+		ValidArgsFunction: a.completeArguments(mountArgument, workspaceArgument),
+		RunE: func(command *cobra.Command, arguments []string) error {
+			last := len(arguments) - 1
+			request.Ref = arguments[last]
+			response, err := callOnMount(a, getArgument(arguments[:last], 0), &request.Mount, func() (*tinev1.RestoreResponse, error) {
+				return callWithProgress(command.Context(), a, "Restoring", a.getClient().Restore, request)
+			})
+			if err != nil {
+				return err
+			}
+			return a.printResult(response, func() { a.printLine("Restored %s as %s", request.Ref, formatRef(response.GetCheckpoint())) })
+		},
+	}
+	addMessageFlag(command, &request.Message)
+	addRequestIDFlag(command, &request.RequestId)
+	return command
+}

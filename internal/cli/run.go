@@ -1,0 +1,175 @@
+package cli
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/nuvola-labs/tine/api/tinev1"
+	"github.com/nuvola-labs/tine/client"
+	"github.com/nuvola-labs/tine/internal/cli/job"
+	"github.com/nuvola-labs/tine/internal/cli/output"
+	"github.com/nuvola-labs/tine/internal/config"
+)
+
+// runFailureStatus tells Tine's own failure from the exit status of the command.
+const runFailureStatus = 125
+
+type runCommand struct {
+	*application
+	fork             *tinev1.ForkRequest
+	unmount          *tinev1.UnmountRequest
+	removesWorkspace bool
+	resultPath       string
+	killTimeout      config.Duration
+}
+
+func newRunCommand(a *application) *cobra.Command {
+	r := &runCommand{
+		application: a, fork: &tinev1.ForkRequest{}, unmount: &tinev1.UnmountRequest{Checkpoint: true},
+		killTimeout: config.Duration(5 * time.Second),
+	}
+	command := &cobra.Command{
+		Use:   "run REF [flags] -- COMMAND [ARGUMENT...]",
+		Short: "Fork, run a command inside, checkpoint and unmount",
+		Long: `Forks REF, runs COMMAND in the mount, checkpoints and unmounts, whatever the command's exit status.
+
+It exits with the command's status, or with 125 if Tine itself fails; a mount that could not be saved then stays.
+Signals are forwarded, and processes that outlive the command are terminated. With --owner the command runs as
+that user. It finds its workspace in TINE_WORKSPACE, and the --control-socket in TINE_SOCKET.`,
+		Example: `  tine run main --rm -- make test
+  tine run main@git:3f2a91c --wait --name build-17 --result-file result.json -- ./ci.sh`,
+		Args: func(command *cobra.Command, arguments []string) error {
+			if command.ArgsLenAtDash() != 1 || len(arguments) < 2 {
+				return errors.New("expected REF, then --, then a command")
+			}
+			return nil
+		},
+		ValidArgsFunction: a.completeArguments(workspaceArgument),
+		RunE: func(command *cobra.Command, arguments []string) error {
+			r.fork.Ref = arguments[0]
+			return r.execute(command.Context(), arguments[1:])
+		},
+	}
+	addForkFlags(command, r.fork)
+	addMessageFlag(command, &r.unmount.Message)
+	addDiscardExcludedFlag(command, &r.unmount.DiscardExcluded)
+	command.Flags().BoolVar(&r.removesWorkspace, "rm", false, "discard the changes and delete the workspace afterwards; nothing is uploaded")
+	command.Flags().StringVar(&r.resultPath, "result-file", "", "write the JSON result to this `path`")
+	command.Flags().Var(&r.killTimeout, "kill-timeout", "time from SIGTERM to SIGKILL for processes that outlive the command")
+	command.MarkFlagsMutuallyExclusive("rm", "autosave")
+	return command
+}
+
+func (r *runCommand) execute(ctx context.Context, arguments []string) error {
+	if r.resultPath != "" {
+		// This finds a bad path before the command runs, and leaves no earlier result to be mistaken for this one.
+		if err := os.WriteFile(r.resultPath, nil, 0o666); err != nil {
+			return fmt.Errorf("--result-file: %w", err)
+		}
+		r.printsJSON = false
+	}
+	result, err := r.runInFork(ctx, arguments)
+	if r.resultPath != "" {
+		err = errors.Join(err, writeResultFile(r.resultPath, result, err))
+	}
+	if err != nil {
+		return resultError{error: err, result: result}
+	}
+	return r.printResult(result, func() {})
+}
+
+func (r *runCommand) runInFork(interruptible context.Context, arguments []string) (output.Object, error) {
+	signals, stop := job.CatchSignals()
+	defer stop()
+	if r.fork.RequestId == "" {
+		r.fork.RequestId = client.NewRequestID()
+	}
+	// A signal is for the command, and must not interrupt the cleanup. It interrupts only a fork that may wait long.
+	ctx := context.WithoutCancel(interruptible)
+	forkContext := ctx
+	if r.fork.Wait {
+		forkContext = interruptible
+	}
+	forked, err := r.getClient().Fork(forkContext, r.fork)
+	if err != nil {
+		return nil, err
+	}
+	mount := forked.GetMount()
+	var runErr error
+	r.exitStatus, runErr = r.newJob(arguments, mount).Run(signals)
+	exitCode := output.Field{Name: "exit_code", Value: r.exitStatus}
+	saved := &tinev1.UnmountResponse{Checkpoint: mount.GetCheckpoint()}
+	if r.removesWorkspace {
+		err = r.removeFork(ctx, mount)
+	} else {
+		saved, err = r.saveFork(ctx, mount)
+	}
+	if err != nil {
+		return append(output.ConvertMessage(mount), exitCode), errors.Join(err, runErr)
+	}
+	return append(output.ConvertMessage(saved), exitCode), runErr
+}
+
+func (r *runCommand) newJob(arguments []string, mount *tinev1.Mount) job.Job {
+	created := job.Job{
+		Arguments: arguments, Directory: mount.GetPath(), Owner: r.fork.GetMountOptions().GetOwner(),
+		Environment: []string{
+			"TINE_WORKSPACE=" + mount.GetCheckpoint().GetWorkspace(),
+			"TINE_SOCKET=" + cmp.Or(r.fork.GetMountOptions().GetControlSocket(), r.getSocket()),
+		},
+		Stdout: os.Stdout, Stderr: os.Stderr, KillTimeout: time.Duration(r.killTimeout),
+	}
+	if r.printsJSON {
+		created.Stdout = os.Stderr // Stdout holds one JSON object and nothing else.
+	}
+	return created
+}
+
+func (r *runCommand) saveFork(ctx context.Context, mount *tinev1.Mount) (*tinev1.UnmountResponse, error) {
+	r.unmount.Mount, r.unmount.RequestId = mount.GetPath(), r.fork.RequestId+"-unmount"
+	saved, err := callWithProgress(ctx, r.application, "Saving", r.getClient().Unmount, r.unmount)
+	if errors.Is(err, client.Busy) || errors.Is(err, client.UnsavedChanges) {
+		// The mount has to stay, but what can be saved should not depend on this host's disk.
+		request := &tinev1.CreateCheckpointRequest{RequestId: r.fork.RequestId + "-checkpoint", Mount: mount.GetPath(), Message: r.unmount.Message}
+		if checkpointed, checkpointErr := r.getClient().CreateCheckpoint(ctx, request); checkpointErr == nil {
+			mount.Checkpoint = checkpointed.GetCheckpoint()
+		}
+	}
+	if err != nil {
+		return nil, fmt.Errorf("the command exited with status %d, and its changes are kept at %s; finish with `tine unmount %s --checkpoint`: %w",
+			r.exitStatus, mount.GetPath(), mount.GetCheckpoint().GetWorkspace(), err)
+	}
+	if !r.printsJSON {
+		r.printNotice("tine: saved %s", formatRef(saved.GetCheckpoint()))
+	}
+	return saved, nil
+}
+
+func (r *runCommand) removeFork(ctx context.Context, mount *tinev1.Mount) error {
+	name := mount.GetCheckpoint().GetWorkspace()
+	if _, err := r.getClient().Discard(ctx, &tinev1.DiscardRequest{RequestId: r.fork.RequestId + "-discard", Mount: mount.GetPath()}); err != nil {
+		return fmt.Errorf("the command exited with status %d; finish with `tine discard %s` and `tine delete %[2]s`: %w", r.exitStatus, name, err)
+	}
+	if _, err := r.getClient().Delete(ctx, &tinev1.DeleteRequest{RequestId: r.fork.RequestId + "-delete", Name: name}); err != nil {
+		return fmt.Errorf("the command exited with status %d; finish with `tine delete %s`: %w", r.exitStatus, name, err)
+	}
+	return nil
+}
+
+func writeResultFile(path string, result output.Object, failure error) error {
+	if failure != nil {
+		result = append(result, output.Field{Name: "error", Value: describeError(failure)})
+	}
+	var content bytes.Buffer
+	if err := output.WriteJSON(&content, result); err != nil {
+		return err
+	}
+	return os.WriteFile(path, content.Bytes(), 0o666)
+}

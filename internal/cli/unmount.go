@@ -1,0 +1,38 @@
+package cli
+
+import (
+	"github.com/spf13/cobra"
+
+	"github.com/nuvola-labs/tine/api/tinev1"
+)
+
+func newUnmountCommand(a *application) *cobra.Command {
+	request := &tinev1.UnmountRequest{}
+	command := &cobra.Command{
+		Use:               "unmount [MOUNT]",
+		Aliases:           []string{"umount"},
+		Short:             "Unmount a workspace and release its lease",
+		Long:              "Unmounts a workspace and releases its lease. It refuses if there are unsaved changes,\nor a process or container still uses the mount.",
+		Example:           "  tine unmount job\n  tine unmount job --checkpoint --discard-excluded",
+		Args:              expectArguments(0, 1),
+		ValidArgsFunction: a.completeArguments(mountArgument),
+		RunE: func(command *cobra.Command, arguments []string) error {
+			response, err := callOnMount(a, getArgument(arguments, 0), &request.Mount, func() (*tinev1.UnmountResponse, error) {
+				return callWithProgress(command.Context(), a, "Saving", a.getClient().Unmount, request)
+			})
+			if err != nil {
+				return err
+			}
+			return a.printResult(response, func() { a.printLine("Unmounted %s", formatRef(response.GetCheckpoint())) })
+		},
+	}
+	command.Flags().BoolVar(&request.Checkpoint, "checkpoint", false, "stop writes and save first")
+	addDiscardExcludedFlag(command, &request.DiscardExcluded)
+	addMessageFlag(command, &request.Message)
+	addRequestIDFlag(command, &request.RequestId)
+	return command
+}
+
+func addDiscardExcludedFlag(command *cobra.Command, discardsExcluded *bool) {
+	command.Flags().BoolVar(discardsExcluded, "discard-excluded", false, "delete the files that --exclude keeps out of checkpoints")
+}
