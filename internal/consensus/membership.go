@@ -1,0 +1,142 @@
+package consensus
+
+import (
+	"context"
+	"encoding/json"
+	"slices"
+	"time"
+
+	"go.etcd.io/raft/v3/raftpb"
+	"go.etcd.io/raft/v3/tracker"
+
+	"github.com/nuvola-labs/tine/internal/consensus/replica"
+	"github.com/nuvola-labs/tine/internal/errcode"
+)
+
+const membershipPollInterval = 10 * time.Millisecond
+
+// AddServer adds member as a learner, and waits until it has caught up and become a voter. The new server runs Open on an
+// empty directory, before or after the call. The call is idempotent, and if it ends early the leader still promotes the learner.
+func (n *Node) AddServer(ctx context.Context, member Member) error {
+	if err := member.check(); err != nil {
+		return err
+	}
+	return n.changeMembership(ctx, func(l *loop, servers []replica.Server) (bool, error) {
+		for _, server := range servers {
+			switch {
+			case server.Name == member.Name && server.Address == member.Address:
+				return !server.IsLearner, nil
+			case server.Name == member.Name || server.Address == member.Address:
+				return false, errcode.AlreadyExists.Errorf("server %q at %s is a member; remove it first", server.Name, server.Address)
+			}
+		}
+		if len(servers) >= MaxMemberCount {
+			return false, errcode.LimitExceeded.Errorf("the cluster has %d servers, which is the limit; remove one first", len(servers))
+		}
+		added := replica.Server{Name: member.Name, Address: member.Address, IsLearner: true}
+		return false, l.proposeChange(raftpb.ConfChangeAddLearnerNode, member.Name, append(servers, added))
+	})
+}
+
+// RemoveServer removes a voter or a learner, which may be the leader. It refuses to leave the cluster without a reachable majority.
+func (n *Node) RemoveServer(ctx context.Context, name string) error {
+	wasMember := false
+	return n.changeMembership(ctx, func(l *loop, servers []replica.Server) (bool, error) {
+		if _, isMember := l.replica.GetMembership().Find(replica.DeriveID(name)); !isMember {
+			if !wasMember {
+				return false, errcode.NotFound.Errorf("server %q is not a member", name)
+			}
+			return true, nil
+		}
+		wasMember = true
+		servers = slices.DeleteFunc(servers, func(server replica.Server) bool { return server.Name == name })
+		voters := replica.Membership{Servers: servers}.BuildConfState().GetVoters()
+		voterCount := len(voters)
+		if reachable := slices.DeleteFunc(voters, func(id replica.ID) bool { return !l.isReachable(id) }); len(reachable) <= voterCount/2 {
+			return false, errcode.FailedPrecondition.Errorf(
+				"without server %q, %d of %d voters would be reachable, which is no majority; start or add a server first", name, len(reachable), voterCount)
+		}
+		return false, l.proposeChange(raftpb.ConfChangeRemoveNode, name, servers)
+	})
+}
+
+// changeMembership calls step on the loop, whenever no other change is pending, until it is done or fails.
+// step owns its copy of the servers.
+func (n *Node) changeMembership(ctx context.Context, step func(l *loop, servers []replica.Server) (isDone bool, err error)) error {
+	// The barrier makes the first answer linearizable, and tells the leader who is reachable.
+	term, err := n.ReadBarrier(ctx)
+	if err != nil {
+		return err
+	}
+	for {
+		var isDone bool
+		var err error
+		stepped := make(chan struct{})
+		event := func(l *loop) {
+			defer close(stepped)
+			_, isMember := l.replica.GetMembership().Find(l.replica.GetStatus().ID)
+			switch {
+			case l.leaderTerm != term && isMember:
+				err = errcode.OutcomeUnknown.Errorf("server %q lost the leadership during the membership change; repeat it", n.config.Name)
+			case l.canChangeMembership() || !isMember:
+				isDone, err = step(l, slices.Clone(l.replica.GetMembership().Servers))
+			}
+		}
+		if !submit(ctx, n, n.events, event, stepped) {
+			return n.describeUnfinishedChange(ctx)
+		}
+		if isDone || err != nil {
+			return err
+		}
+		select {
+		case <-time.After(membershipPollInterval):
+		case <-ctx.Done():
+			return n.describeUnfinishedChange(ctx)
+		}
+	}
+}
+
+func (n *Node) describeUnfinishedChange(ctx context.Context) error {
+	if ctx.Err() == nil {
+		return n.describeStop(errcode.OutcomeUnknown)
+	}
+	return errcode.OutcomeUnknown.Errorf("the membership change has not finished; check that every server is running, and repeat it: %w", ctx.Err())
+}
+
+// canChangeMembership holds on a leader whose log has no unapplied change, from its own term or an earlier one.
+func (l *loop) canChangeMembership() bool {
+	return l.leaderTerm != 0 && l.applied.Term == l.leaderTerm && l.applied.Index >= l.pendingChangeIndex
+}
+
+func (l *loop) proposeChange(kind raftpb.ConfChangeType, name string, servers []replica.Server) error {
+	encoded, err := json.Marshal(servers)
+	if err != nil {
+		return err
+	}
+	position, err := l.replica.ProposeConfChange(&raftpb.ConfChange{Type: kind.Enum(), NodeId: new(replica.DeriveID(name)), Context: encoded})
+	if err != nil {
+		return l.node.describeNotLeader()
+	}
+	l.pendingChangeIndex = position.Index
+	return nil
+}
+
+// promoteLearner makes a voter of one learner that is at most one maintenance period behind.
+func (l *loop) promoteLearner() {
+	requiredIndex := l.promotionIndex
+	l.promotionIndex = l.replica.GetStatus().GetCommit()
+	if !l.canChangeMembership() {
+		return
+	}
+	servers, allProgress := slices.Clone(l.replica.GetMembership().Servers), l.replica.GetProgress()
+	for i, server := range servers {
+		id := replica.DeriveID(server.Name)
+		if progress := allProgress[id]; server.IsLearner && l.isReachable(id) && progress.State == tracker.StateReplicate && progress.Match >= requiredIndex {
+			servers[i].IsLearner = false
+			if err := l.proposeChange(raftpb.ConfChangeAddNode, server.Name, servers); err != nil {
+				l.node.config.Logger.Warn("cannot promote a learner", "peer", server.Name, "error", err)
+			}
+			return
+		}
+	}
+}

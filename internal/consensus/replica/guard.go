@@ -1,0 +1,118 @@
+package replica
+
+import (
+	"slices"
+
+	"go.etcd.io/raft/v3/raftpb"
+)
+
+// Phase is a replica's progress through the rejoin guard. It only advances within one incarnation.
+type Phase int
+
+const (
+	// LearningTerm is the phase after every start. The replica takes no part in Raft.
+	LearningTerm Phase = iota
+	// CatchingUp means that the term is safe, but the log may lack entries that the replica once acknowledged.
+	CatchingUp
+	// Active is an ordinary Raft replica.
+	Active
+)
+
+func (p Phase) String() string {
+	return [...]string{"learning_term", "catching_up", "active"}[p]
+}
+
+// fenceDistance is how far a fence lies above the highest term of a majority. A candidate's term is at most one above
+// it (see Replica.stepRaft), so no earlier incarnation can have voted or acknowledged in the fence term.
+const fenceDistance = 2
+
+// guard restores the two promises that a replica breaks when it returns on an old or empty disk: its term and its log.
+// A replica cannot tell whether its disk is current, so every start passes through the guard. There are two ways out.
+//
+// With a leader: the leader appends a barrier entry and commits it while this replica is silent. That quorum excludes
+// this replica, so it proves that no higher term has a leader, and it refuses every candidate that holds a forgotten vote.
+// The barrier becomes the floor.
+//
+// Without a leader: a majority that excludes this replica reports its terms, moves to a fence term above them, and then
+// reports its logs. No forgotten vote or acknowledgement can complete a quorum after the fence, and the most up-to-date
+// of those logs holds every committed entry. It becomes the floor. This assumes at most one old or empty disk.
+//
+// The replica is active once its durable log has reached the floor. spec/rejoin.pml models both ways.
+type guard struct {
+	phase Phase
+	floor Position
+	// canVote is set in a recovery without a leader, where nobody could catch up unless a log at the floor is elected.
+	canVote   bool
+	fenceTerm uint64
+	// membership is the newest one on this disk or in any report.
+	membership Membership
+	reports    map[ID]*Report
+}
+
+// admits reports whether Raft may see m.
+func (g *guard) admits(m *raftpb.Message) bool {
+	switch {
+	case g.phase == Active:
+		return true
+	case g.phase == LearningTerm:
+		return false
+	case isVoteRequest(m):
+		return g.canVote && Position{Term: m.GetLogTerm(), Index: m.GetIndex()}.Compare(g.floor) >= 0
+	default:
+		return isFromLeader(m)
+	}
+}
+
+// recordReport returns the term that the replica must adopt, or zero.
+func (g *guard) recordReport(from ID, report *Report) (term uint64) {
+	g.reports[from] = report
+	if report.Membership.Index > g.membership.Index {
+		g.membership, g.fenceTerm = report.Membership, 0
+	}
+	if g.phase == LearningTerm && report.Barrier.Index != 0 {
+		g.phase, g.floor = CatchingUp, report.Barrier
+		return report.Barrier.Term
+	}
+	return 0
+}
+
+// recoverWithoutLeader evaluates the reports so far, and returns the term that the replica must adopt, or zero.
+func (g *guard) recoverWithoutLeader(self ID, isEmpty bool) (term uint64) {
+	if g.fenceTerm == 0 {
+		reports, _, isEnough := g.selectReports(self, isEmpty, func(report *Report) bool { return !report.HasLeader })
+		if !isEnough {
+			return 0
+		}
+		for _, report := range reports {
+			g.fenceTerm = max(g.fenceTerm, report.Term+fenceDistance)
+		}
+	}
+	reports, requiredCount, isEnough := g.selectReports(self, isEmpty, func(report *Report) bool { return report.Term >= g.fenceTerm })
+	if !isEnough {
+		return 0
+	}
+	g.phase, g.canVote, g.floor = CatchingUp, true, Position{}
+	if requiredCount > 0 {
+		// Any majority gives a safe floor. The lowest one leaves the most candidates.
+		slices.SortFunc(reports, func(a, b *Report) int { return a.Last.Compare(b.Last) })
+		g.floor = reports[requiredCount-1].Last
+	}
+	return g.fenceTerm
+}
+
+// selectReports returns the witnesses' reports that match. An empty disk is known to have lost its data,
+// so at most one takes part, this replica's own included.
+func (g *guard) selectReports(self ID, isEmpty bool, matches func(*Report) bool) (reports []*Report, requiredCount int, isEnough bool) {
+	witnesses, requiredCount, isVoter := g.membership.listWitnesses(self)
+	hasEmptyDisk := isEmpty
+	for _, id := range witnesses {
+		report := g.reports[id]
+		if report == nil || !matches(report) || (report.Last.Index == 0 && hasEmptyDisk) {
+			continue
+		}
+		hasEmptyDisk = hasEmptyDisk || report.Last.Index == 0
+		reports = append(reports, report)
+	}
+	isAloneAndEmpty := isEmpty && requiredCount == 0
+	return reports, requiredCount, isVoter && !isAloneAndEmpty && len(reports) >= requiredCount
+}
