@@ -3016,7 +3016,9 @@ type GetHostStatusResponse struct {
 	Draining              bool    `protobuf:"varint,8,opt,name=draining,proto3" json:"draining,omitempty"`
 	MountCount            uint64  `protobuf:"varint,9,opt,name=mount_count,json=mountCount,proto3" json:"mount_count,omitempty"`
 	// Live hosts that this one knows of, with itself.
-	PeerCount     uint64 `protobuf:"varint,10,opt,name=peer_count,json=peerCount,proto3" json:"peer_count,omitempty"`
+	PeerCount uint64 `protobuf:"varint,10,opt,name=peer_count,json=peerCount,proto3" json:"peer_count,omitempty"`
+	// Why the latest upgrade was rolled back.
+	UpgradeError  string `protobuf:"bytes,11,opt,name=upgrade_error,json=upgradeError,proto3" json:"upgrade_error,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3119,6 +3121,13 @@ func (x *GetHostStatusResponse) GetPeerCount() uint64 {
 		return x.PeerCount
 	}
 	return 0
+}
+
+func (x *GetHostStatusResponse) GetUpgradeError() string {
+	if x != nil {
+		return x.UpgradeError
+	}
+	return ""
 }
 
 type SetDrainingRequest struct {
@@ -3577,7 +3586,7 @@ const file_tine_v1_host_proto_rawDesc = "" +
 	"\n" +
 	"byte_count\x18\x02 \x01(\x04R\tbyteCount\x12(\n" +
 	"\x10total_byte_count\x18\x03 \x01(\x04R\x0etotalByteCount\"\x16\n" +
-	"\x14GetHostStatusRequest\"\xce\x02\n" +
+	"\x14GetHostStatusRequest\"\xf3\x02\n" +
 	"\x15GetHostStatusResponse\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x17\n" +
 	"\ahost_id\x18\x02 \x01(\tR\x06hostId\x12\x1d\n" +
@@ -3593,7 +3602,8 @@ const file_tine_v1_host_proto_rawDesc = "" +
 	"mountCount\x12\x1d\n" +
 	"\n" +
 	"peer_count\x18\n" +
-	" \x01(\x04R\tpeerCount\"i\n" +
+	" \x01(\x04R\tpeerCount\x12#\n" +
+	"\rupgrade_error\x18\v \x01(\tR\fupgradeError\"i\n" +
 	"\x12SetDrainingRequest\x12\x1a\n" +
 	"\bdraining\x18\x01 \x01(\bR\bdraining\x12\x18\n" +
 	"\aunmount\x18\x02 \x01(\bR\aunmount\x12\x1d\n" +

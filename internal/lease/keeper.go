@@ -1,0 +1,189 @@
+// Package lease is a host's side of the control protocol: it renews the host's leases, reconciles them with the
+// catalog, and publishes under them. It knows nothing of mounts or files.
+package lease
+
+import (
+	"context"
+	"errors"
+	"log/slog"
+	"math/rand/v2"
+	"sync"
+	"time"
+
+	"golang.org/x/sync/semaphore"
+
+	"github.com/nuvola-labs/tine/api/controlv1"
+	"github.com/nuvola-labs/tine/internal/errcode"
+)
+
+// maxConcurrentCalls bounds a host's calls that use a lease or pin.
+const maxConcurrentCalls = 64
+
+// Service is the part of the control service that a Keeper calls. control.Client implements it.
+type Service interface {
+	Renew(ctx context.Context, request *controlv1.RenewRequest) (*controlv1.RenewResponse, error)
+	Reconcile(ctx context.Context, request *controlv1.ReconcileRequest) (*controlv1.ReconcileResponse, error)
+	Fork(ctx context.Context, request *controlv1.ForkRequest) (*controlv1.ForkResponse, error)
+	Acquire(ctx context.Context, request *controlv1.AcquireRequest) (*controlv1.AcquireResponse, error)
+	Pin(ctx context.Context, request *controlv1.PinRequest) (*controlv1.PinResponse, error)
+	Release(ctx context.Context, request *controlv1.ReleaseRequest) (*controlv1.ReleaseResponse, error)
+	Publish(ctx context.Context, request *controlv1.PublishRequest) (*controlv1.PublishResponse, error)
+	ConfirmLease(ctx context.Context, request *controlv1.ConfirmLeaseRequest) (*controlv1.ConfirmLeaseResponse, error)
+}
+
+// Config configures a Keeper. The callbacks may be nil, and must not block.
+type Config struct {
+	Service     Service
+	HostID      string
+	PeerAddress string
+	// Deadline and Grace are those that an earlier process on this boot last saw. They hold until the first reconciliation.
+	Deadline Instant
+	Grace    time.Duration
+	// CallTimeout bounds a call that uses a lease or pin, with its retries. It defaults to 10 s.
+	CallTimeout time.Duration
+	// OnRenewal reports each new deadline.
+	OnRenewal func(deadline Instant, grace time.Duration)
+	// OnChange reports that the State of some leases may have changed.
+	OnChange func()
+	// OnPeers reports a new list of live hosts.
+	OnPeers func(peers []*controlv1.Peer)
+	Logger  *slog.Logger
+}
+
+// Keeper holds all leases of one host. It is safe for concurrent use.
+//
+// Every call runs in a session, which a reconciliation starts. A reconciliation also makes it impossible for any earlier
+// call to commit, and reports what each lease's calls did. So it is the one remedy for a restart, a lapse, a lost reply
+// and a failed release, and no call needs a durable record of its own.
+type Keeper struct {
+	config Config
+	// gate is held once by each call and wholly by a reconciliation, so their effects on a Lease never interleave.
+	gate            *semaphore.Weighted
+	reconcileSignal chan struct{}
+
+	// mutex guards the fields below and those of every Lease.
+	mutex  sync.Mutex
+	leases map[string]*Lease
+	// session is 0 while a reconciliation is needed.
+	session      uint64
+	renewalError error
+	deadline     Instant
+	grace        time.Duration
+	// connected is closed and replaced whenever calls may have become possible.
+	connected chan struct{}
+}
+
+// NewKeeper returns a Keeper with no leases. Call Adopt for each lease of an earlier process, then Run.
+func NewKeeper(config Config) *Keeper {
+	if config.CallTimeout == 0 {
+		config.CallTimeout = 10 * time.Second
+	}
+	if config.Logger == nil {
+		config.Logger = slog.New(slog.DiscardHandler)
+	}
+	return &Keeper{
+		config:          config,
+		gate:            semaphore.NewWeighted(maxConcurrentCalls),
+		reconcileSignal: make(chan struct{}, 1),
+		leases:          map[string]*Lease{},
+		deadline:        config.Deadline,
+		grace:           config.Grace,
+		connected:       make(chan struct{}),
+	}
+}
+
+// Run renews and reconciles until ctx ends. The first reconciliation releases every lease that was not adopted.
+func (k *Keeper) Run(ctx context.Context) {
+	k.requestReconciliation()
+	var group sync.WaitGroup
+	group.Go(func() { k.runReconciliations(ctx) })
+	k.runRenewals(ctx)
+	group.Wait()
+}
+
+// Status is the state of a host's connection to the control service.
+type Status struct {
+	// Deadline is when writes must have stopped. It is 0 if no renewal has been acknowledged.
+	Deadline Instant
+	Grace    time.Duration
+	// Err is nil if the host has a session and its last renewal was acknowledged.
+	Err error
+}
+
+// GetStatus returns the current Status.
+func (k *Keeper) GetStatus() Status {
+	k.mutex.Lock()
+	defer k.mutex.Unlock()
+	return Status{Deadline: k.deadline, Grace: k.grace, Err: k.checkConnected()}
+}
+
+var errNoSession = errors.New("the host has not reconciled its leases yet")
+
+func (k *Keeper) checkConnected() error {
+	if k.renewalError == nil && k.session == 0 {
+		return errNoSession
+	}
+	return k.renewalError
+}
+
+// callInSession runs call with the gate held, and again in the next session if the service refuses this one.
+func (k *Keeper) callInSession(ctx context.Context, call func(ctx context.Context, session uint64) error) error {
+	ctx, cancel := context.WithTimeout(ctx, k.config.CallTimeout)
+	defer cancel()
+	for {
+		session, err := k.enterSession(ctx)
+		if err != nil {
+			return err
+		}
+		err = call(ctx, session)
+		code := errcode.Classify(err)
+		if code == errcode.StaleSession || code == errcode.OutcomeUnknown {
+			k.requestReconciliation()
+		}
+		k.gate.Release(1)
+		if code != errcode.StaleSession {
+			return err
+		}
+	}
+}
+
+// enterSession waits until the host is connected, and returns with the gate held.
+// Sending nothing while renewals fail makes an outage's refusals certain, where a sent call would have an unknown outcome.
+func (k *Keeper) enterSession(ctx context.Context) (uint64, error) {
+	for {
+		if err := k.gate.Acquire(ctx, 1); err != nil {
+			return 0, errcode.Unavailable.Errorf("the control service is not answering this host's calls: %w", err)
+		}
+		k.mutex.Lock()
+		session, connected, err := k.session, k.connected, k.checkConnected()
+		k.mutex.Unlock()
+		if err == nil {
+			return session, nil
+		}
+		k.gate.Release(1)
+		if errcode.Classify(err) == errcode.PermissionDenied {
+			return 0, err
+		}
+		select {
+		case <-connected:
+		case <-ctx.Done():
+			return 0, errcode.Unavailable.Errorf("the control service is unavailable, and nothing was changed; retry later: %s", err.Error())
+		}
+	}
+}
+
+func (k *Keeper) notifyChange() {
+	if k.config.OnChange != nil {
+		k.config.OnChange()
+	}
+}
+
+// sleep waits for about duration, with jitter, and reports whether ctx is still live.
+func sleep(ctx context.Context, duration time.Duration) bool {
+	select {
+	case <-time.After(duration*3/4 + rand.N(duration/2+1)):
+		return true
+	case <-ctx.Done():
+		return false
+	}
+}

@@ -1,0 +1,146 @@
+package lease
+
+import (
+	"cmp"
+	"context"
+	"crypto/rand"
+	"errors"
+
+	"github.com/nuvola-labs/tine/api/controlv1"
+	"github.com/nuvola-labs/tine/internal/errcode"
+)
+
+// Phase is what a host knows about a lease.
+type Phase int
+
+const (
+	// Unconfirmed is an adopted lease before the first reconciliation.
+	Unconfirmed Phase = iota
+	// Held allows writes until the Keeper's deadline.
+	Held
+	// Pinned protects a checkpoint from collection, and never allowed writes.
+	Pinned
+	// Lost is final. The pins remain until Release.
+	Lost
+)
+
+// State is a copy of what a host knows about a lease. Its messages are shared, and must not be modified.
+type State struct {
+	Phase Phase
+	// Reason says why the lease is lost.
+	Reason      string
+	WorkspaceID uint64
+	Name        string
+	Epoch       uint64
+	// Head is the last checkpoint that this lease started from or published. It is nil in a workspace that has none.
+	Head    *controlv1.Checkpoint
+	Options *controlv1.WorkspaceOptions
+}
+
+// CheckHeld returns errcode.Fenced if the lease is lost, and errcode.FailedPrecondition if it is only a pin.
+func (s State) CheckHeld() error {
+	switch s.Phase {
+	case Lost:
+		return errcode.Fenced.Errorf("this host has lost workspace %q: %s; keep its local changes with `tine rescue`, or remove them with `tine discard`", s.Name, s.Reason)
+	case Pinned:
+		return errcode.FailedPrecondition.Errorf("workspace %q is mounted read-only, with no lease: fork or mount it to save changes", s.Name)
+	default:
+		return nil
+	}
+}
+
+// Lease is the lease and the pins of one mount, import or export.
+type Lease struct {
+	keeper  *Keeper
+	mountID string
+
+	state State
+	// attempt is the highest attempt that has begun.
+	attempt uint64
+	hint    *controlv1.RewriteHint
+}
+
+// Adopt resumes a lease of an earlier process. syncedAttempt is the highest attempt that its local state accounts for.
+func (k *Keeper) Adopt(mountID string, state State, syncedAttempt uint64) *Lease {
+	l := &Lease{keeper: k, mountID: mountID, state: state, attempt: syncedAttempt}
+	k.mutex.Lock()
+	defer k.mutex.Unlock()
+	k.leases[mountID] = l
+	return l
+}
+
+// GetMountID returns the random name by which the catalog knows the lease.
+func (l *Lease) GetMountID() string { return l.mountID }
+
+// GetState returns the current State.
+func (l *Lease) GetState() State {
+	l.keeper.mutex.Lock()
+	defer l.keeper.mutex.Unlock()
+	return l.state
+}
+
+func (l *Lease) update(change func()) {
+	l.keeper.mutex.Lock()
+	defer l.keeper.mutex.Unlock()
+	change()
+}
+
+func (l *Lease) markHeld(workspace *controlv1.Workspace) {
+	l.state = State{
+		Phase: Held, WorkspaceID: workspace.GetId(), Name: workspace.GetName(), Epoch: workspace.GetEpoch(),
+		Head: workspace.GetHead(), Options: workspace.GetOptions(),
+	}
+}
+
+func (l *Lease) markLost(reason string) {
+	if l.state.Phase != Lost {
+		l.state.Phase, l.state.Reason = Lost, cmp.Or(reason, "its lease ended")
+		l.keeper.config.Logger.Warn("lease lost", "workspace", l.state.Name, "reason", l.state.Reason)
+	}
+}
+
+// call runs a request that names the lease. If the service answers that it is lost, call records that.
+func (l *Lease) call(ctx context.Context, send func(ctx context.Context, identity *controlv1.MountIdentity) error) error {
+	return l.keeper.callInSession(ctx, func(ctx context.Context, session uint64) error {
+		err := send(ctx, &controlv1.MountIdentity{HostId: l.keeper.config.HostID, Session: session, MountId: l.mountID})
+		if errors.Is(err, errcode.Fenced) && l.GetState().Phase != Lost {
+			l.update(func() { l.markLost(err.Error()) })
+			l.keeper.notifyChange()
+			return l.GetState().CheckHeld()
+		}
+		return err
+	})
+}
+
+// open runs the first request of a new lease, which sets its state. If that fails, the lease is never claimed,
+// so the next reconciliation releases whatever the request may have taken.
+func (k *Keeper) open(ctx context.Context, send func(ctx context.Context, l *Lease, identity *controlv1.MountIdentity) error) (*Lease, error) {
+	l := &Lease{keeper: k, mountID: rand.Text()}
+	err := l.call(ctx, func(ctx context.Context, identity *controlv1.MountIdentity) error {
+		err := send(ctx, l, identity)
+		if err == nil {
+			l.update(func() { k.leases[l.mountID] = l })
+		}
+		return err
+	})
+	if err != nil {
+		return nil, err
+	}
+	return l, nil
+}
+
+// Release ends the lease and its pins. It cannot fail: if the service does not confirm it, a reconciliation follows.
+func (l *Lease) Release(ctx context.Context) {
+	k := l.keeper
+	l.update(func() { delete(k.leases, l.mountID) })
+	err := k.GetStatus().Err
+	if err == nil {
+		err = l.call(ctx, func(ctx context.Context, identity *controlv1.MountIdentity) error {
+			_, err := k.config.Service.Release(ctx, &controlv1.ReleaseRequest{Mount: identity})
+			return err
+		})
+	}
+	if err != nil {
+		k.requestReconciliation()
+	}
+}

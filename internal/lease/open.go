@@ -1,0 +1,75 @@
+package lease
+
+import (
+	"context"
+
+	"github.com/nuvola-labs/tine/api/controlv1"
+	"github.com/nuvola-labs/tine/internal/errcode"
+)
+
+// Fork creates a workspace and takes its lease. It sets request.Mount.
+// If the request id has already created the workspace, Fork takes the lease of that one, and isReplayed is true.
+func (k *Keeper) Fork(ctx context.Context, request *controlv1.ForkRequest) (l *Lease, isReplayed bool, err error) {
+	l, err = k.open(ctx, func(ctx context.Context, l *Lease, identity *controlv1.MountIdentity) error {
+		request.Mount = identity
+		response, err := k.config.Service.Fork(ctx, request)
+		if err != nil {
+			return err
+		}
+		isReplayed = response.GetWorkspace().GetHolder().GetMountId() != l.mountID && response.GetReplayed()
+		return k.holdOrAcquire(ctx, l, identity, response.GetWorkspace(), controlv1.Purpose_PURPOSE_MOUNT, isReplayed)
+	})
+	return l, isReplayed, err
+}
+
+// Acquire takes a workspace's lease. It sets request.Mount.
+func (k *Keeper) Acquire(ctx context.Context, request *controlv1.AcquireRequest) (*Lease, error) {
+	return k.open(ctx, func(ctx context.Context, l *Lease, identity *controlv1.MountIdentity) error {
+		request.Mount = identity
+		response, err := k.config.Service.Acquire(ctx, request)
+		if err != nil {
+			return err
+		}
+		l.hint = response.GetRewriteHint()
+		isReplayed := response.GetWorkspace().GetHolder().GetMountId() != l.mountID && response.GetReplayed()
+		return k.holdOrAcquire(ctx, l, identity, response.GetWorkspace(), request.GetPurpose(), isReplayed)
+	})
+}
+
+// holdOrAcquire makes l the holder of workspace. A replayed request gave the lease to a mount that a crash or a lost
+// reply has abandoned since, so the lease is taken again. That never uses force: a second takeover was not asked for.
+func (k *Keeper) holdOrAcquire(ctx context.Context, l *Lease, identity *controlv1.MountIdentity, workspace *controlv1.Workspace, purpose controlv1.Purpose, isReplayed bool) error {
+	if isReplayed {
+		response, err := k.config.Service.Acquire(ctx, &controlv1.AcquireRequest{Mount: identity, Name: workspace.GetName(), Purpose: purpose})
+		if err != nil {
+			return err
+		}
+		if response.GetWorkspace().GetId() != workspace.GetId() {
+			k.requestReconciliation()
+			return errcode.NotFound.Errorf("workspace %q, which this request id refers to, has been deleted: use a new request id", workspace.GetName())
+		}
+		workspace = response.GetWorkspace()
+	}
+	l.markHeld(workspace)
+	return nil
+}
+
+// Pin protects the checkpoint ref, which becomes the Head of a lease that allows no writes.
+func (k *Keeper) Pin(ctx context.Context, ref string) (*Lease, error) {
+	return k.open(ctx, func(ctx context.Context, l *Lease, identity *controlv1.MountIdentity) error {
+		response, err := k.config.Service.Pin(ctx, &controlv1.PinRequest{Mount: identity, Ref: ref})
+		head := response.GetCheckpoint()
+		l.state = State{Phase: Pinned, WorkspaceID: head.GetWorkspaceId(), Name: head.GetWorkspace(), Head: head, Options: response.GetOptions()}
+		return err
+	})
+}
+
+// AddPin resolves ref, and protects that checkpoint too for as long as it is among the lease's newest pins.
+func (l *Lease) AddPin(ctx context.Context, ref string) (*controlv1.Checkpoint, error) {
+	var response *controlv1.PinResponse
+	err := l.call(ctx, func(ctx context.Context, identity *controlv1.MountIdentity) (err error) {
+		response, err = l.keeper.config.Service.Pin(ctx, &controlv1.PinRequest{Mount: identity, Ref: ref})
+		return err
+	})
+	return response.GetCheckpoint(), err
+}

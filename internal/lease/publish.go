@@ -1,0 +1,72 @@
+package lease
+
+import (
+	"context"
+	"errors"
+
+	"github.com/nuvola-labs/tine/api/controlv1"
+	"github.com/nuvola-labs/tine/internal/errcode"
+)
+
+// ErrAttemptOutdated reports that the epoch or the head changed after BeginAttempt. Nothing was published, and a new attempt may succeed.
+var ErrAttemptOutdated = errcode.Unavailable.Errorf("the lease was renewed under a new epoch during the checkpoint; retry")
+
+// Attempt is one try to publish a checkpoint.
+type Attempt struct {
+	// State has the epoch that new packs must name, and the head that is the checkpoint's parent.
+	State
+	// Number must be durable in the mount's local state before Publish.
+	Number uint64
+	Hint   *controlv1.RewriteHint
+}
+
+// BeginAttempt waits until the outcomes of the lease's earlier calls are known. A lease has one attempt at a time.
+func (l *Lease) BeginAttempt(ctx context.Context) (Attempt, error) {
+	if err := l.GetState().CheckHeld(); err != nil {
+		return Attempt{}, err
+	}
+	var attempt Attempt
+	err := l.keeper.callInSession(ctx, func(context.Context, uint64) error {
+		l.update(func() {
+			l.attempt++
+			attempt = Attempt{State: l.state, Number: l.attempt, Hint: l.hint}
+		})
+		return attempt.CheckHeld()
+	})
+	return attempt, err
+}
+
+// Publish appends a checkpoint. It sets the fields of request that identify the lease and the attempt.
+// isPublished is false if the request id had been used before: the response is then that of the earlier call.
+func (l *Lease) Publish(ctx context.Context, attempt Attempt, request *controlv1.PublishRequest) (response *controlv1.PublishResponse, isPublished bool, err error) {
+	request.WorkspaceId, request.Epoch, request.Attempt = attempt.WorkspaceID, attempt.Epoch, attempt.Number
+	request.ParentSequence = attempt.Head.GetSequence()
+	err = l.call(ctx, func(ctx context.Context, identity *controlv1.MountIdentity) (err error) {
+		if state := l.GetState(); state.Phase == Held && (state.Epoch != attempt.Epoch || state.Head.GetSequence() != request.GetParentSequence()) {
+			return ErrAttemptOutdated
+		}
+		request.Mount = identity
+		if response, err = l.keeper.config.Service.Publish(ctx, request); err != nil {
+			if errors.Is(err, errcode.FailedPrecondition) {
+				l.keeper.requestReconciliation()
+			}
+			return err
+		}
+		if isPublished = !response.GetReplayed() || (response.GetMountId() == l.mountID && response.GetAttempt() == attempt.Number); isPublished {
+			l.update(func() { l.state.Head, l.hint = response.GetCheckpoint(), response.GetRewriteHint() })
+		}
+		return nil
+	})
+	return response, isPublished, err
+}
+
+// Confirm checks that the lease is held, and returns the head. If a checkpoint was published with requestID,
+// which may be empty, it returns that one instead, even if the lease is lost.
+func (l *Lease) Confirm(ctx context.Context, requestID string) (*controlv1.ConfirmLeaseResponse, error) {
+	var response *controlv1.ConfirmLeaseResponse
+	err := l.call(ctx, func(ctx context.Context, identity *controlv1.MountIdentity) (err error) {
+		response, err = l.keeper.config.Service.ConfirmLease(ctx, &controlv1.ConfirmLeaseRequest{Mount: identity, RequestId: requestID})
+		return err
+	})
+	return response, err
+}

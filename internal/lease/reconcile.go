@@ -1,0 +1,114 @@
+package lease
+
+import (
+	"context"
+	"fmt"
+	"time"
+
+	"github.com/nuvola-labs/tine/api/controlv1"
+)
+
+const (
+	reconcileTimeout  = 5 * time.Second
+	maxReconcileDelay = time.Second
+)
+
+// requestReconciliation ends the session. Calls wait for the next one.
+func (k *Keeper) requestReconciliation() {
+	k.mutex.Lock()
+	defer k.mutex.Unlock()
+	k.session = 0
+	select {
+	case k.reconcileSignal <- struct{}{}:
+	default:
+	}
+}
+
+func (k *Keeper) runReconciliations(ctx context.Context) {
+	for {
+		select {
+		case <-k.reconcileSignal:
+		case <-ctx.Done():
+			return
+		}
+		for delay := retryDelay; ; delay = min(2*delay, maxReconcileDelay) {
+			err := k.reconcile(ctx)
+			if err == nil {
+				break
+			}
+			k.config.Logger.Debug("reconciliation failed", "error", err)
+			if !sleep(ctx, delay) {
+				return
+			}
+		}
+		k.notifyChange()
+	}
+}
+
+func (k *Keeper) reconcile(ctx context.Context) error {
+	ctx, cancel := context.WithTimeout(ctx, reconcileTimeout)
+	defer cancel()
+	current, err := k.config.Service.Renew(ctx, &controlv1.RenewRequest{HostId: k.config.HostID})
+	if err != nil {
+		return err
+	}
+	if err := k.gate.Acquire(ctx, maxConcurrentCalls); err != nil {
+		return err
+	}
+	defer k.gate.Release(maxConcurrentCalls)
+
+	request := &controlv1.ReconcileRequest{HostId: k.config.HostID, ExpectedSession: current.GetSession(), PeerAddress: k.config.PeerAddress}
+	var claimed []*Lease
+	k.mutex.Lock()
+	// These claims satisfy every request so far. A later one leaves a signal.
+	select {
+	case <-k.reconcileSignal:
+	default:
+	}
+	for _, l := range k.leases {
+		claimed = append(claimed, l)
+		request.Claims = append(request.Claims, &controlv1.Claim{MountId: l.mountID, SyncedAttempt: l.attempt})
+	}
+	k.mutex.Unlock()
+
+	sentAt := Now()
+	response, err := k.config.Service.Reconcile(ctx, request)
+	if err != nil {
+		return err
+	}
+	if len(response.GetResults()) != len(claimed) {
+		return fmt.Errorf("reconciliation has %d results for %d claims", len(response.GetResults()), len(claimed))
+	}
+	k.mutex.Lock()
+	defer k.mutex.Unlock()
+	for index, result := range response.GetResults() {
+		claimed[index].applyClaimResult(result)
+	}
+	k.session = response.GetSession()
+	k.extendDeadline(sentAt, response.GetGraceNanoseconds())
+	k.setRenewalError(nil)
+	k.wakeCalls()
+	k.config.Logger.Info("reconciled leases", "session", k.session, "claim_count", len(claimed))
+	return nil
+}
+
+// applyClaimResult needs the Keeper's mutex.
+func (l *Lease) applyClaimResult(result *controlv1.ClaimResult) {
+	switch result.GetState() {
+	case controlv1.ClaimState_CLAIM_STATE_HELD:
+		// After a restore of the catalog the head may be older than this mount's last checkpoint. The layer holds
+		// everything since its base, so the next checkpoint continues from that head and loses nothing.
+		if l.state.Phase != Lost {
+			l.markHeld(result.GetWorkspace())
+		}
+	case controlv1.ClaimState_CLAIM_STATE_PINNED:
+		l.state.Phase = Pinned
+	case controlv1.ClaimState_CLAIM_STATE_LOST:
+		if published := result.GetPublished(); published != nil {
+			l.state.Head = published
+		}
+		l.markLost(result.GetReason())
+	default:
+		l.markLost("the control service has no record of this mount")
+	}
+}

@@ -1,0 +1,99 @@
+package lease
+
+import (
+	"context"
+	"time"
+
+	"github.com/nuvola-labs/tine/api/controlv1"
+)
+
+const (
+	// maxRenewalInterval is also how long a fenced mount may stay writable, and how stale the list of peers may be.
+	maxRenewalInterval = time.Second
+	renewalsPerGrace   = 8
+	renewalTimeout     = 3 * time.Second
+	retryDelay         = 100 * time.Millisecond
+)
+
+func (k *Keeper) runRenewals(ctx context.Context) {
+	var peerListVersion uint64
+	for {
+		delay := retryDelay
+		if response := k.renew(ctx, peerListVersion); response != nil {
+			if response.GetPeerListVersion() != peerListVersion && k.config.OnPeers != nil {
+				k.config.OnPeers(response.GetPeers())
+			}
+			if peerListVersion = response.GetPeerListVersion(); !response.GetMustReconcile() {
+				delay = min(maxRenewalInterval, time.Duration(response.GetGraceNanoseconds())/renewalsPerGrace)
+			}
+		}
+		if !sleep(ctx, delay) {
+			return
+		}
+	}
+}
+
+// renew returns nil if the service did not answer.
+func (k *Keeper) renew(ctx context.Context, peerListVersion uint64) *controlv1.RenewResponse {
+	k.mutex.Lock()
+	session := k.session
+	k.mutex.Unlock()
+	ctx, cancel := context.WithTimeout(ctx, renewalTimeout)
+	defer cancel()
+	sentAt := Now()
+	response, err := k.config.Service.Renew(ctx, &controlv1.RenewRequest{HostId: k.config.HostID, PeerListVersion: peerListVersion})
+
+	k.mutex.Lock()
+	k.setRenewalError(err)
+	// A lost lease is marked before the deadline moves, so the new deadline never covers it.
+	hasChanged := false
+	for _, mountID := range response.GetLostMountIds() {
+		if lost := k.leases[mountID]; lost != nil && lost.state.Phase != Lost {
+			lost.markLost("another mount took the workspace")
+			hasChanged = true
+		}
+	}
+	// A reply says nothing about a session that began or ended while it was in flight.
+	isCurrent := err == nil && session != 0 && session == k.session
+	isRenewed := isCurrent && !response.GetMustReconcile() && response.GetSession() == session
+	if isRenewed {
+		k.extendDeadline(sentAt, response.GetGraceNanoseconds())
+	}
+	k.mutex.Unlock()
+
+	if isCurrent && !isRenewed {
+		k.config.Logger.Warn("the control service ended this host's session", "session", session, "current_session", response.GetSession())
+		k.requestReconciliation()
+	}
+	if hasChanged {
+		k.notifyChange()
+	}
+	return response
+}
+
+// setRenewalError needs k.mutex.
+func (k *Keeper) setRenewalError(err error) {
+	wasFailing := k.renewalError != nil
+	switch k.renewalError = err; {
+	case err != nil && !wasFailing:
+		k.config.Logger.Warn("lease renewal failed", "error", err, "grace_remaining", k.deadline.GetRemaining())
+	case err == nil && wasFailing:
+		k.config.Logger.Info("the control service answers again")
+		k.wakeCalls()
+	}
+}
+
+// wakeCalls needs k.mutex.
+func (k *Keeper) wakeCalls() {
+	close(k.connected)
+	k.connected = make(chan struct{})
+}
+
+// extendDeadline counts from the time of sending, which is before the service restarted its own clock. It needs k.mutex.
+func (k *Keeper) extendDeadline(sentAt Instant, graceNanoseconds int64) {
+	k.grace = time.Duration(graceNanoseconds)
+	k.deadline = sentAt + Instant(k.grace)
+	if k.config.OnRenewal != nil {
+		k.config.OnRenewal(k.deadline, k.grace)
+	}
+}
