@@ -56,6 +56,12 @@ func (n nodeState) getID() string { return hex.EncodeToString(n.Key[ed25519.Seed
 // for each of dataDirectories, which must be outside directory; later calls ignore dataDirectories.
 // The program garage, version 2 or later, must be in PATH.
 func Open(directory string, dataDirectories []string) (*Cluster, error) {
+	return OpenWithAddresses(directory, dataDirectories, findFreeAddresses)
+}
+
+// OpenWithAddresses is Open for a caller that allocates ports. findAddresses returns count free loopback addresses,
+// and is called only to create a cluster.
+func OpenWithAddresses(directory string, dataDirectories []string, findAddresses func(count int) ([]string, error)) (*Cluster, error) {
 	program, err := exec.LookPath("garage")
 	if err != nil {
 		return nil, errcode.FailedPrecondition.Errorf("%w: install Garage 2 (https://garagehq.deuxfleurs.fr) or use the directory store", err)
@@ -66,7 +72,7 @@ func Open(directory string, dataDirectories []string) (*Cluster, error) {
 	c := &Cluster{directory: directory, program: program}
 	encoded, err := os.ReadFile(c.getStatePath())
 	if errors.Is(err, fs.ErrNotExist) {
-		err = c.create(dataDirectories)
+		err = c.create(dataDirectories, findAddresses)
 	} else if err == nil && (json.Unmarshal(encoded, &c.state) != nil || !c.state.isValid()) {
 		err = errcode.Corrupt.Errorf("%s is not a version %d configuration: use a new directory", c.getStatePath(), stateVersion)
 	}
@@ -96,11 +102,11 @@ func (s clusterState) isValid() bool {
 	return s.Version == stateVersion && len(s.Nodes) > 0
 }
 
-func (c *Cluster) create(dataDirectories []string) error {
+func (c *Cluster) create(dataDirectories []string, findAddresses func(count int) ([]string, error)) error {
 	if len(dataDirectories) == 0 {
 		return errcode.InvalidArgument.Errorf("%s has no cluster, and dataDirectories is empty", c.directory)
 	}
-	addresses, err := findFreeAddresses(2 * len(dataDirectories))
+	addresses, err := findAddresses(2 * len(dataDirectories))
 	if err != nil {
 		return err
 	}

@@ -1,0 +1,136 @@
+package cache
+
+import (
+	"sync/atomic"
+	"time"
+
+	"github.com/nuvola-labs/tine/internal/pack"
+)
+
+const (
+	// A segment is the unit of eviction: a 16th of the limit, at most 64 MiB unless that would take too many files.
+	minSegmentCount   = 16
+	maxSegmentCount   = 4096
+	usualSegmentBytes = 64 << 20
+	maxSegmentBytes   = 2 << 30
+	// growthDelay is how long the cache keeps out of the space that Free has released.
+	growthDelay = 30 * time.Second
+)
+
+// segmentLog is a queue of segments, oldest first, in a directory or in memory.
+type segmentLog struct {
+	directory string
+	limit     int64
+	segments  []*segment
+	cost      atomic.Int64
+}
+
+func (l *segmentLog) getSegmentLimit() int64 {
+	return min(max(min(l.limit/minSegmentCount, usualSegmentBytes), 2*l.limit/maxSegmentCount), maxSegmentBytes)
+}
+
+// Insert caches a whole pack, such as one that this host has just uploaded.
+func (d *Disk) Insert(id pack.ID, data []byte) {
+	for extent := range SplitExtent(pack.Extent{Pack: id, Length: uint32(min(len(data), pack.MaxSize))}) {
+		d.putBlocks(alignExtent(extent), data[extent.Offset:extent.End()])
+	}
+}
+
+// Free evicts at least byteCount bytes, or everything, and returns how many. Call it when the host's disk is short of
+// space. The cache then does not grow for 30 s; if it has no room left, it keeps a few blocks in memory.
+func (d *Disk) Free(byteCount int64) int64 {
+	d.writeMutex.Lock()
+	defer d.writeMutex.Unlock()
+	return d.shrink(byteCount)
+}
+
+func (d *Disk) shrink(byteCount int64) int64 {
+	if d.isClosed {
+		return 0
+	}
+	before := d.GetSize()
+	d.evictTo(&d.onDisk, before-max(byteCount, 0))
+	d.onDisk.limit, d.growAt = d.GetSize(), time.Now().Add(growthDelay)
+	return before - d.GetSize()
+}
+
+// putBlocks caches whole blocks of one stripe, unless it has all of them. data is short where the pack ends.
+func (d *Disk) putBlocks(extent pack.Extent, data []byte) {
+	d.writeMutex.Lock()
+	defer d.writeMutex.Unlock()
+	for key := range listBlocks(extent) {
+		if !d.hasBlock(key) {
+			d.appendBlocks(extent, data)
+			return
+		}
+	}
+}
+
+func (d *Disk) appendBlocks(extent pack.Extent, data []byte) {
+	if d.isClosed {
+		return
+	}
+	if d.onDisk.directory != "" && d.onDisk.limit < d.maxBytes && time.Now().After(d.growAt) {
+		d.onDisk.limit = d.maxBytes
+	}
+	if d.onDisk.limit >= MinBytes {
+		err := d.appendToLog(&d.onDisk, extent, data)
+		if err == nil {
+			return
+		}
+		d.logger.Warn("cannot write to the block cache, so it shrinks", "error", err)
+		d.shrink(1)
+	}
+	if err := d.appendToLog(&d.inMemory, extent, data); err != nil {
+		d.logger.Warn("cannot cache blocks in memory", "error", err)
+	}
+}
+
+func (d *Disk) appendToLog(log *segmentLog, extent pack.Extent, data []byte) error {
+	cost := getCost(extent, data)
+	d.evictTo(log, log.limit-cost)
+	if count := len(log.segments); count == 0 || log.segments[count-1].isSealed {
+		d.lastNumber++
+		created, err := createSegment(log.directory, d.lastNumber)
+		if err != nil {
+			return err
+		}
+		d.addSegment(log, created)
+	}
+	active := log.segments[len(log.segments)-1]
+	active.cost += cost
+	log.cost.Add(cost)
+	records, err := active.appendBlocks(extent, data)
+	if err != nil || active.cost >= log.getSegmentLimit() {
+		active.seal()
+	}
+	if err == nil {
+		d.addRecords(active, records)
+	}
+	return err
+}
+
+func (d *Disk) addSegment(log *segmentLog, s *segment) {
+	log.segments = append(log.segments, s)
+	log.cost.Add(s.cost)
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	d.segments[s.number] = s
+}
+
+// evictTo removes the oldest segments until log costs at most target.
+func (d *Disk) evictTo(log *segmentLog, target int64) {
+	for len(log.segments) > 0 && (log.cost.Load() > target || len(log.segments) > maxSegmentCount) {
+		oldest := log.segments[0]
+		log.segments[0], log.segments = nil, log.segments[1:]
+		log.cost.Add(-oldest.cost)
+		d.removeRecords(oldest)
+		if err := oldest.remove(); err != nil {
+			d.logger.Warn("cannot remove a segment of the block cache", "error", err)
+		}
+		// Only a full cache has segments that are close to eviction: the oldest quarter.
+		if count := len(log.segments) / 4; count > 0 && log.limit == d.maxBytes {
+			d.expiringNumber.Store(log.segments[count-1].number)
+		}
+	}
+}
