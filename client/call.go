@@ -3,7 +3,6 @@ package client
 import (
 	"cmp"
 	"context"
-	"crypto/rand"
 	"errors"
 	"fmt"
 	"net/http/httptrace"
@@ -12,6 +11,7 @@ import (
 	"time"
 
 	"connectrpc.com/connect"
+	"github.com/google/uuid"
 	"google.golang.org/protobuf/proto"
 	"google.golang.org/protobuf/reflect/protoreflect"
 )
@@ -36,7 +36,8 @@ const (
 
 // NewRequestID returns a random request id. A program that must resolve a call after its own crash
 // stores one before the call, and repeats the call with it afterwards.
-func NewRequestID() string { return rand.Text() }
+// It is a UUIDv7, so the service can refuse it once the result has expired, instead of running the call again.
+func NewRequestID() string { return uuid.Must(uuid.NewV7()).String() }
 
 // ensureRequestID returns the request with its id, which is empty if it has no such field.
 // It leaves the original unchanged, because a caller that used it again would get the first call's result.

@@ -22,7 +22,7 @@ const (
 	// SystemSocket is where an installed host daemon listens.
 	SystemSocket = "/run/tine/tine.sock"
 	// DevSocket belongs to the first host that `tine dev up` starts without --dir.
-	DevSocket = "/var/lib/tine-dev/host0/tine.sock"
+	DevSocket = "/var/lib/tine-dev/nodes/host0/tine.sock"
 	// DefaultTimeout is the default of Config.Timeout.
 	DefaultTimeout = time.Minute
 

@@ -1,0 +1,189 @@
+package client_test
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"net"
+	"net/http"
+	"path/filepath"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"connectrpc.com/connect"
+	"github.com/stretchr/testify/require"
+
+	"github.com/nuvola-labs/tine/api/tinev1"
+	"github.com/nuvola-labs/tine/api/tinev1/tinev1connect"
+	"github.com/nuvola-labs/tine/client"
+	"github.com/nuvola-labs/tine/internal/errcode"
+)
+
+// step is what the fake daemon does with one call.
+type step func(ctx context.Context) error
+
+func succeed(context.Context) error { return nil }
+
+func dropConnection(context.Context) error { panic(http.ErrAbortHandler) }
+
+func blockUntilDone(ctx context.Context) error {
+	<-ctx.Done()
+	return errcode.ToConnect(errcode.Unavailable.Errorf("the daemon's deadline passed"))
+}
+
+func failWith(code errcode.Code) step {
+	return func(context.Context) error { return errcode.ToConnect(code.Errorf("refused")) }
+}
+
+// fakeDaemon answers its calls with steps in order, and repeats the last one.
+type fakeDaemon struct {
+	tinev1connect.UnimplementedHostServiceHandler
+	steps []step
+	// progressSteps is how many more GetProgress calls report an advance.
+	progressSteps atomic.Int64
+
+	mutex      sync.Mutex
+	requestIDs []string
+}
+
+func (d *fakeDaemon) runStep(ctx context.Context, requestID string) error {
+	d.mutex.Lock()
+	next := d.steps[min(len(d.requestIDs), len(d.steps)-1)]
+	d.requestIDs = append(d.requestIDs, requestID)
+	d.mutex.Unlock()
+	return next(ctx)
+}
+
+func (d *fakeDaemon) getRequestIDs() []string {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	return d.requestIDs
+}
+
+func (d *fakeDaemon) Fork(ctx context.Context, r *connect.Request[tinev1.ForkRequest]) (*connect.Response[tinev1.ForkResponse], error) {
+	return connect.NewResponse(&tinev1.ForkResponse{}), d.runStep(ctx, r.Msg.GetRequestId())
+}
+
+func (d *fakeDaemon) Import(ctx context.Context, r *connect.Request[tinev1.ImportRequest]) (*connect.Response[tinev1.ImportResponse], error) {
+	return connect.NewResponse(&tinev1.ImportResponse{}), d.runStep(ctx, r.Msg.GetRequestId())
+}
+
+func (d *fakeDaemon) Upgrade(ctx context.Context, _ *connect.Request[tinev1.UpgradeRequest]) (*connect.Response[tinev1.UpgradeResponse], error) {
+	return connect.NewResponse(&tinev1.UpgradeResponse{}), d.runStep(ctx, "")
+}
+
+func (d *fakeDaemon) Diff(ctx context.Context, _ *connect.Request[tinev1.DiffRequest]) (*connect.Response[tinev1.DiffResponse], error) {
+	return connect.NewResponse(&tinev1.DiffResponse{}), d.runStep(ctx, "")
+}
+
+func (d *fakeDaemon) GetProgress(context.Context, *connect.Request[tinev1.GetProgressRequest]) (*connect.Response[tinev1.GetProgressResponse], error) {
+	return connect.NewResponse(&tinev1.GetProgressResponse{ItemCount: uint64(1000 - max(d.progressSteps.Add(-1), 0))}), nil
+}
+
+func (d *fakeDaemon) StreamArchive(ctx context.Context, _ *connect.Request[tinev1.StreamArchiveRequest], stream *connect.ServerStream[tinev1.StreamArchiveResponse]) error {
+	return errors.Join(stream.Send(&tinev1.StreamArchiveResponse{Data: []byte("first")}), d.runStep(ctx, ""))
+}
+
+func startDaemon(t *testing.T, timeout time.Duration, steps ...step) (*fakeDaemon, *client.Client) {
+	daemon := &fakeDaemon{steps: steps}
+	socket := filepath.Join(t.TempDir(), "s")
+	listener, err := net.Listen("unix", socket)
+	require.NoError(t, err)
+	_, handler := tinev1connect.NewHostServiceHandler(daemon)
+	server := &http.Server{Handler: handler}
+	go func() { _ = server.Serve(listener) }()
+	t.Cleanup(func() { require.NoError(t, server.Close()) })
+	return daemon, client.New(client.Config{Socket: socket, Timeout: timeout})
+}
+
+func TestReusedRequestGetsNewID(t *testing.T) {
+	daemon, host := startDaemon(t, time.Minute, succeed)
+	request := &tinev1.ForkRequest{Ref: "main"}
+	for range 2 {
+		_, err := host.Fork(t.Context(), request)
+		require.NoError(t, err)
+	}
+	require.NotEqual(t, daemon.getRequestIDs()[0], daemon.getRequestIDs()[1])
+}
+
+func TestBrokenConnectionIsRetriedWithSameID(t *testing.T) {
+	daemon, host := startDaemon(t, time.Minute, dropConnection, failWith(errcode.Unavailable), succeed)
+	_, err := host.Fork(t.Context(), nil)
+	require.NoError(t, err)
+	ids := daemon.getRequestIDs()
+	require.NotEmpty(t, ids[0])
+	require.Equal(t, []string{ids[0], ids[0], ids[0]}, ids)
+}
+
+func TestMutationErrorsAreClassified(t *testing.T) {
+	for name, test := range map[string]struct {
+		steps    []step
+		expected client.Code
+	}{
+		"refusal":                  {[]step{failWith(errcode.Unavailable), succeed}, client.Unavailable},
+		"fenced":                   {[]step{failWith(errcode.Fenced), succeed}, client.Fenced},
+		"unknown to daemon":        {[]step{failWith(errcode.OutcomeUnknown), succeed}, client.OutcomeUnknown},
+		"no answer":                {[]step{dropConnection}, client.OutcomeUnknown},
+		"refusal after lost reply": {[]step{dropConnection, failWith(errcode.Unavailable)}, client.OutcomeUnknown},
+		"verdict after lost reply": {[]step{dropConnection, failWith(errcode.AlreadyExists)}, client.AlreadyExists},
+		"daemon's deadline":        {[]step{blockUntilDone}, client.Unavailable},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			_, host := startDaemon(t, 2*time.Second, test.steps...)
+			_, err := host.Fork(t.Context(), &tinev1.ForkRequest{RequestId: "chosen"})
+			failure, _ := errors.AsType[*client.Error](err)
+			require.Equal(t, test.expected, failure.Code, err)
+			require.Equal(t, test.expected == client.OutcomeUnknown, failure.RequestID == "chosen")
+		})
+	}
+}
+
+func TestUnsentRequestIsNotOutcomeUnknown(t *testing.T) {
+	_, err := client.New(client.Config{Socket: filepath.Join(t.TempDir(), "absent")}).Fork(t.Context(), nil)
+	require.Equal(t, client.Unavailable, errcode.Classify(err))
+	require.ErrorContains(t, err, "tine dev up")
+
+	_, host := startDaemon(t, time.Minute, succeed)
+	_, err = host.Fork(t.Context(), &tinev1.ForkRequest{Name: "\xff"})
+	require.ErrorIs(t, err, client.InvalidArgument)
+	_, err = host.Rescue(t.Context(), nil)
+	require.ErrorIs(t, err, client.Unsupported)
+}
+
+func TestReadWithoutAnswerIsUnavailable(t *testing.T) {
+	_, host := startDaemon(t, 200*time.Millisecond, dropConnection)
+	_, err := host.Diff(t.Context(), nil)
+	require.ErrorIs(t, err, client.Unavailable)
+}
+
+func TestMutationWithoutRequestIDIsNotRepeated(t *testing.T) {
+	_, host := startDaemon(t, time.Minute, dropConnection, succeed)
+	_, err := host.Upgrade(t.Context(), nil)
+	require.ErrorIs(t, err, client.OutcomeUnknown)
+}
+
+func TestProgressExtendsTimeoutUntilItStops(t *testing.T) {
+	const advanceCount = 30 // At one poll in 100 ms, these outlast the timeout.
+	daemon, host := startDaemon(t, time.Second, blockUntilDone)
+	daemon.progressSteps.Store(advanceCount)
+	var lastCount uint64
+	ctx := client.WithProgress(t.Context(), func(progress *tinev1.GetProgressResponse) { lastCount = progress.GetItemCount() })
+	_, err := host.Import(ctx, nil)
+	require.ErrorIs(t, err, client.OutcomeUnknown)
+	require.ErrorContains(t, err, "no progress for 1s")
+	require.EqualValues(t, 1000, lastCount)
+}
+
+func TestIncompleteStreamIsError(t *testing.T) {
+	for expected, ending := range map[client.Code]step{client.Corrupt: failWith(errcode.Corrupt), client.Unavailable: dropConnection} {
+		_, host := startDaemon(t, time.Minute, ending)
+		var archive bytes.Buffer
+		require.ErrorIs(t, host.WriteArchive(t.Context(), &tinev1.StreamArchiveRequest{}, &archive), expected)
+		require.Equal(t, "first", archive.String())
+	}
+	_, host := startDaemon(t, 100*time.Millisecond, blockUntilDone)
+	require.ErrorContains(t, host.WriteArchive(t.Context(), &tinev1.StreamArchiveRequest{}, new(bytes.Buffer)), "no progress")
+}
