@@ -3,7 +3,9 @@ package config
 import (
 	"errors"
 	"fmt"
+	"reflect"
 	"strings"
+	"time"
 
 	"github.com/pelletier/go-toml/v2"
 	"golang.org/x/text/encoding/unicode"
@@ -20,6 +22,15 @@ func (v Values) Encode() ([]byte, error) {
 		table[getKey(name)] = value
 	}
 	return toml.Marshal(table)
+}
+
+// SetNonzero stores a string, slice, number or duration, unless it is empty and the default should apply.
+func (v Values) SetNonzero(name string, value any) {
+	if duration, isDuration := value.(time.Duration); isDuration && duration != 0 {
+		v[name] = duration.String()
+	} else if !reflect.ValueOf(value).IsZero() {
+		v[name] = value
+	}
 }
 
 func decodeFile(content []byte) (Values, error) {

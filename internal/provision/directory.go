@@ -51,12 +51,14 @@ func (n Node) GetCertificatePath() string { return filepath.Join(n.Directory, st
 // GetBundlePath returns the path of the node's copy of the trusted CAs.
 func (n Node) GetBundlePath() string { return filepath.Join(n.Directory, bundleFileName) }
 
-// Init creates a cluster with a new id in path, which must be absent or empty.
+// Init creates a cluster with a new id in path. It never replaces a cluster.
 // settings holds the configuration that all nodes of a role share.
 func Init(path string, settings map[pki.Role]config.Values) (*Directory, error) {
-	if entries, _ := os.ReadDir(path); len(entries) > 0 { // MkdirAll reports an unusable path.
-		return nil, errcode.AlreadyExists.Errorf(
-			"directory %s is not empty; choose another for a new cluster, or add nodes with `tine cluster issue`", path)
+	for _, name := range []string{authorityFileName, bundleFileName, "server.toml", "host.toml", "nodes"} {
+		if _, err := os.Lstat(filepath.Join(path, name)); err == nil {
+			return nil, errcode.AlreadyExists.Errorf(
+				"%s already holds %s; choose another directory for a new cluster, or add nodes with `tine cluster issue`", path, name)
+		}
 	}
 	if err := os.MkdirAll(path, 0o755); err != nil {
 		return nil, err

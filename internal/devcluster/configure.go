@@ -1,0 +1,124 @@
+package devcluster
+
+import (
+	"context"
+	"os"
+	"path/filepath"
+	"slices"
+
+	"github.com/nuvola-labs/tine/internal/config"
+	"github.com/nuvola-labs/tine/internal/garage"
+	"github.com/nuvola-labs/tine/internal/pki"
+	"github.com/nuvola-labs/tine/internal/provision"
+	"github.com/nuvola-labs/tine/internal/store/backend"
+)
+
+// createCluster writes a cluster with no nodes.
+func createCluster(directory string) (*Cluster, error) {
+	provisioned, err := provision.Init(directory, map[pki.Role]config.Values{pki.RoleServer: {}, pki.RoleHost: {}})
+	if err != nil {
+		return nil, err
+	}
+	c := &Cluster{directory: directory, state: state{Version: stateVersion, ClusterID: provisioned.ClusterID(), Directory: directory}}
+	return c, c.saveState()
+}
+
+// addNodes creates the nodes that the options ask for and the cluster lacks.
+func (c *Cluster) addNodes(ctx context.Context) error {
+	options := c.state.Options
+	var added []*Node
+	addRole := func(role string, count int) {
+		for index := len(c.selectNodes(role)); index < count; index++ {
+			added = append(added, c.newNode(role, index))
+		}
+	}
+	addRole(RoleServer, options.ServerCount)
+	addRole(RoleHost, options.HostCount)
+	addresses, err := reserveAddresses(ctx, c.directory, 2*len(added))
+	if err != nil {
+		return err
+	}
+	provisioned, err := provision.Open(c.directory)
+	if err != nil {
+		return err
+	}
+	for index, node := range added {
+		node.ListenAddress, node.Address, node.MetricsAddress = addresses[2*index], addresses[2*index], addresses[2*index+1]
+		if _, err := provisioned.Issue(pki.Role(node.Role), node.Name, pki.DefaultValidity); err != nil {
+			return err
+		}
+	}
+	if options.Store == StoreGarage {
+		addRole(RoleStore, garageNodeCount)
+	} else if len(c.selectNodes(RoleStore)) == 0 {
+		added = append(added, &Node{Name: RoleStore + "0", Role: RoleStore, DataDirectory: filepath.Join(c.directory, "store")})
+	}
+	for _, node := range added {
+		if err := os.MkdirAll(node.DataDirectory, 0o755); err != nil {
+			return err
+		}
+		if options.CustomizeNode != nil && node.hasProcess() {
+			options.CustomizeNode(node)
+		}
+	}
+	c.state.Nodes = append(c.state.Nodes, added...)
+	order := []string{RoleServer, RoleHost, RoleStore}
+	slices.SortStableFunc(c.state.Nodes, func(a, b *Node) int { return slices.Index(order, a.Role) - slices.Index(order, b.Role) })
+	return c.saveState()
+}
+
+func (c *Cluster) openGarage() (*garage.Cluster, error) {
+	var dataDirectories []string
+	for _, node := range c.selectNodes(RoleStore) {
+		dataDirectories = append(dataDirectories, node.DataDirectory)
+	}
+	return garage.Open(filepath.Join(c.directory, "garage"), dataDirectories)
+}
+
+// GetStoreConfig returns the configuration of the cluster's object store, without the added latency.
+func (c *Cluster) GetStoreConfig() (backend.Config, error) {
+	if c.state.Options.Store == StoreDirectory {
+		return backend.Config{Directory: c.selectNodes(RoleStore)[0].DataDirectory}, nil
+	}
+	store, err := c.openGarage()
+	if err != nil {
+		return backend.Config{}, err
+	}
+	return store.GetStoreConfig(), nil
+}
+
+// writeConfigurations replaces every server's and host's configuration file.
+func (c *Cluster) writeConfigurations() error {
+	store, err := c.GetStoreConfig()
+	if err != nil {
+		return err
+	}
+	var servers []string
+	for _, server := range c.selectNodes(RoleServer) {
+		servers = append(servers, server.Name+"="+server.Address)
+	}
+	options := c.state.Options
+	for _, node := range slices.Concat(c.selectNodes(RoleServer), c.selectNodes(RoleHost)) {
+		values := config.DescribeStore(store)
+		values["ca-file"], values["certificate-file"] = "ca.pem", node.Role+".pem"
+		values["servers"], values["data-dir"] = servers, node.DataDirectory
+		values["listen"], values["metrics-listen"] = node.ListenAddress, node.MetricsAddress
+		values.SetNonzero("store-latency", options.StoreLatency)
+		if node.Role == RoleServer {
+			values.SetNonzero("grace", options.Grace)
+			values.SetNonzero("collection-interval", options.CollectionInterval)
+		} else {
+			values["socket"], values["advertise"] = node.Socket, node.Address
+			values["runtime-dir"], values["mount-dir"] = "run", "mounts"
+			values.SetNonzero("cache-size", options.CacheSize)
+		}
+		content, err := values.Encode()
+		if err != nil {
+			return err
+		}
+		if err := os.WriteFile(node.ConfigPath, content, 0o644); err != nil {
+			return err
+		}
+	}
+	return nil
+}

@@ -1,0 +1,88 @@
+package devcluster
+
+import (
+	"cmp"
+	"os"
+	"path/filepath"
+	"time"
+
+	"github.com/nuvola-labs/tine/internal/consensus"
+	"github.com/nuvola-labs/tine/internal/errcode"
+)
+
+// DefaultDirectory holds the cluster of `tine dev` without --dir. Clients find its first host by themselves.
+const DefaultDirectory = "/var/lib/tine-dev"
+
+// The kinds of object store.
+const (
+	StoreDirectory = "dir"
+	StoreGarage    = "garage"
+)
+
+const (
+	maxServerCount  = consensus.MaxMemberCount
+	maxHostCount    = 1000
+	garageNodeCount = 3
+)
+
+// Options describe a cluster. A zero field takes the value from the cluster's previous Up, or else the default.
+type Options struct {
+	// Binary is the tine executable; default: the running one.
+	Binary string `json:"binary"`
+	// ServerCount is fixed once the cluster exists; default 3.
+	ServerCount int `json:"server_count"`
+	// HostCount may grow later; default 2.
+	HostCount int `json:"host_count"`
+	// Store is StoreDirectory, the default, or StoreGarage. It is fixed once the cluster exists.
+	Store string `json:"store"`
+
+	// These are the nodes' settings of the same names.
+	Grace              time.Duration `json:"grace"`
+	StoreLatency       time.Duration `json:"store_latency"`
+	CacheSize          int64         `json:"cache_size"`
+	CollectionInterval time.Duration `json:"collection_interval"`
+	// ServerArguments and HostArguments are further flags of `tine server` and `tine host`.
+	ServerArguments []string `json:"server_arguments"`
+	HostArguments   []string `json:"host_arguments"`
+
+	// CustomizeNode, if not nil, may change each new node before any address is handed to the others.
+	// To put a proxy in front of a node, forward a new address to ListenAddress and store it in Address.
+	// To run a node in a network namespace, set CommandPrefix to `nsenter --net=PATH` and set all its addresses.
+	CustomizeNode func(node *Node) `json:"-"`
+}
+
+// complete fills the zero fields, and refuses what cannot change.
+func (o *Options) complete(previous Options) error {
+	executable, err := os.Executable()
+	if err != nil {
+		return err
+	}
+	if o.Binary, err = filepath.Abs(cmp.Or(o.Binary, previous.Binary, executable)); err != nil {
+		return err
+	}
+	o.ServerCount = cmp.Or(o.ServerCount, previous.ServerCount, 3)
+	o.HostCount = cmp.Or(o.HostCount, previous.HostCount, 2)
+	o.Store = cmp.Or(o.Store, previous.Store, StoreDirectory)
+	o.Grace = cmp.Or(o.Grace, previous.Grace)
+	o.StoreLatency = cmp.Or(o.StoreLatency, previous.StoreLatency)
+	o.CacheSize = cmp.Or(o.CacheSize, previous.CacheSize)
+	o.CollectionInterval = cmp.Or(o.CollectionInterval, previous.CollectionInterval)
+	if o.ServerArguments == nil {
+		o.ServerArguments = previous.ServerArguments
+	}
+	if o.HostArguments == nil {
+		o.HostArguments = previous.HostArguments
+	}
+	switch {
+	case o.ServerCount < 1 || o.ServerCount > maxServerCount || o.HostCount < 1 || o.HostCount > maxHostCount:
+		return errcode.InvalidArgument.Errorf("%d servers and %d hosts: expected 1 to %d servers and 1 to %d hosts",
+			o.ServerCount, o.HostCount, maxServerCount, maxHostCount)
+	case o.Store != StoreDirectory && o.Store != StoreGarage:
+		return errcode.InvalidArgument.Errorf("store %q: expected %s or %s", o.Store, StoreDirectory, StoreGarage)
+	case previous.Store != "" && (o.Store != previous.Store || o.ServerCount != previous.ServerCount || o.HostCount < previous.HostCount):
+		return errcode.InvalidArgument.Errorf(
+			"this cluster has store %s, %d servers and %d hosts, and can only gain hosts; use another --dir for a different one",
+			previous.Store, previous.ServerCount, previous.HostCount)
+	}
+	return nil
+}

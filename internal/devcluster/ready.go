@@ -1,0 +1,98 @@
+package devcluster
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"net"
+	"net/http"
+	"net/url"
+	"slices"
+	"time"
+
+	"github.com/nuvola-labs/tine/api/tinev1"
+	"github.com/nuvola-labs/tine/client"
+)
+
+const probeTimeout = 2 * time.Second
+
+// WaitUntilReady returns when the store serves requests, every server takes part, and every host holds its lease.
+// All nodes must be running.
+func (c *Cluster) WaitUntilReady(ctx context.Context) error {
+	if c.state.Options.Store == StoreGarage {
+		store, err := c.openGarage()
+		if err == nil {
+			err = store.Initialize(ctx)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	for _, node := range slices.Concat(c.selectNodes(RoleServer), c.selectNodes(RoleHost)) {
+		if err := c.waitForNode(ctx, node, probeReadiness); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// probeProcess succeeds once the node answers, whatever the state of the cluster.
+func (c *Cluster) probeProcess(ctx context.Context, node *Node) error {
+	switch node.Role {
+	case RoleHost:
+		_, err := getHostStatus(ctx, node)
+		return err
+	case RoleServer:
+		_, err := getHealthStatus(ctx, node)
+		return err
+	default:
+		store, err := c.GetStoreConfig()
+		if err != nil {
+			return err
+		}
+		endpoint, err := url.Parse(store.Endpoints[slices.Index(c.selectNodes(RoleStore), node)])
+		if err != nil {
+			return err
+		}
+		connection, err := net.DialTimeout("tcp", endpoint.Host, probeTimeout)
+		if err != nil {
+			return err
+		}
+		return connection.Close()
+	}
+}
+
+func probeReadiness(ctx context.Context, node *Node) error {
+	if node.Role == RoleHost {
+		status, err := getHostStatus(ctx, node)
+		if err == nil && !status.GetConnected() {
+			err = errors.New("it holds no lease")
+		}
+		return err
+	}
+	status, err := getHealthStatus(ctx, node)
+	if err == nil && status != http.StatusOK {
+		err = fmt.Errorf("/healthz has status %d", status)
+	}
+	return err
+}
+
+func getHostStatus(ctx context.Context, node *Node) (*tinev1.GetHostStatusResponse, error) {
+	host := client.New(client.Config{Socket: node.Socket, Timeout: probeTimeout})
+	defer host.Close()
+	return host.GetHostStatus(ctx, &tinev1.GetHostStatusRequest{})
+}
+
+func getHealthStatus(ctx context.Context, node *Node) (int, error) {
+	ctx, cancel := context.WithTimeout(ctx, probeTimeout)
+	defer cancel()
+	request, err := http.NewRequestWithContext(ctx, http.MethodGet, "http://"+node.MetricsAddress+"/healthz", nil)
+	if err != nil {
+		return 0, err
+	}
+	response, err := (&http.Transport{DisableKeepAlives: true}).RoundTrip(request)
+	if err != nil {
+		return 0, err
+	}
+	return response.StatusCode, response.Body.Close()
+}

@@ -1,0 +1,133 @@
+package devcluster
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"slices"
+	"sync"
+	"syscall"
+	"time"
+
+	"github.com/prometheus/procfs"
+)
+
+const (
+	// terminationTimeout is the time from SIGTERM to SIGKILL.
+	terminationTimeout = 15 * time.Second
+	stopTimeout        = 2 * time.Minute
+)
+
+// Kill sends SIGKILL to all of a node's processes and waits for them to end. A host's overlays stay, as after a crash.
+func (c *Cluster) Kill(ctx context.Context, name string) error {
+	node, processes, err := c.findNodeProcesses(name)
+	if err != nil {
+		return err
+	}
+	return killProcesses(ctx, node, processes)
+}
+
+// Pause stops all of a node's processes until Resume.
+func (c *Cluster) Pause(ctx context.Context, name string) error {
+	return waitUntil(ctx, func() (bool, error) {
+		_, processes, err := c.findNodeProcesses(name)
+		// A supervisor replaces a stopped worker, so it has to stop first. It is the oldest.
+		index := slices.IndexFunc(processes, func(process procfs.ProcStat) bool { return process.State != "T" })
+		if err != nil || index < 0 {
+			return true, err
+		}
+		return false, signalProcesses(processes[index:index+1], syscall.SIGSTOP)
+	})
+}
+
+// Resume continues a paused node.
+func (c *Cluster) Resume(name string) error {
+	_, processes, err := c.findNodeProcesses(name)
+	if err != nil {
+		return err
+	}
+	slices.Reverse(processes)
+	return signalProcesses(processes, syscall.SIGCONT)
+}
+
+// Down stops every node and removes all mounts and loop devices. The data stays, unsaved changes included.
+func (c *Cluster) Down(ctx context.Context) error {
+	lock, err := lockDirectory(ctx, c.directory)
+	if err != nil {
+		return err
+	}
+	defer lock.Close()
+	return c.stopNodes(ctx, c.state.Nodes)
+}
+
+func (c *Cluster) findNodeProcesses(name string) (*Node, []procfs.ProcStat, error) {
+	node, err := c.getNode(name)
+	if err != nil {
+		return nil, nil, err
+	}
+	table, err := readProcessTable()
+	return node, table.findProcesses(node), err
+}
+
+// stopNodes stops the hosts before the nodes that they depend on.
+func (c *Cluster) stopNodes(ctx context.Context, nodes []*Node) (err error) {
+	ctx, cancel := context.WithTimeout(ctx, stopTimeout)
+	defer cancel()
+	table, err := readProcessTable()
+	if err != nil {
+		return err
+	}
+	for _, stopsHosts := range []bool{true, false} {
+		var group sync.WaitGroup
+		results := make([]error, len(nodes))
+		for index, node := range nodes {
+			if node.hasProcess() && (node.Role == RoleHost) == stopsHosts {
+				group.Go(func() { results[index] = stopNode(ctx, node, table.findProcesses(node)) })
+			}
+		}
+		group.Wait()
+		err = errors.Join(err, errors.Join(results...))
+	}
+	return err
+}
+
+func stopNode(ctx context.Context, node *Node, processes []procfs.ProcStat) error {
+	var err error
+	if len(processes) > 0 {
+		// Garage waits for idle connections when asked to stop, and it has synced all that it acknowledged.
+		if node.Role != RoleStore && signalProcesses(processes, syscall.SIGCONT) == nil && signalProcesses(processes[:1], syscall.SIGTERM) == nil {
+			graceful, cancel := context.WithTimeout(ctx, terminationTimeout)
+			defer cancel()
+			_ = waitUntil(graceful, func() (bool, error) { return !isProcessAlive(processes[0].PID), nil }) // SIGKILL follows.
+		}
+		err = killProcesses(ctx, node, processes)
+	}
+	if node.Role == RoleHost {
+		_ = os.Remove(node.Socket) // Only a killed host leaves it.
+		err = errors.Join(err, detachMounts(ctx, node.Directory+"/"))
+	}
+	return err
+}
+
+// killProcesses empties the session of processes. It kills on every poll, which catches a worker that was starting.
+func killProcesses(ctx context.Context, node *Node, processes []procfs.ProcStat) error {
+	if len(processes) == 0 {
+		return nil
+	}
+	err := waitUntil(ctx, func() (bool, error) {
+		table, err := readProcessTable()
+		remaining := table[processes[0].Session]
+		if err != nil || len(remaining) == 0 {
+			return true, err
+		}
+		if err := signalProcesses(remaining, syscall.SIGKILL); err != nil || node.Role != RoleHost {
+			return false, err
+		}
+		return false, releaseBlockedThreads(node.Directory + "/")
+	})
+	if err != nil {
+		return fmt.Errorf("kill %s: %w", node.Name, err)
+	}
+	return nil
+}
