@@ -1,0 +1,85 @@
+// Package devclustertest runs a local cluster of real processes for the duration of a test.
+package devclustertest
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/nuvola-labs/tine/client"
+	"github.com/nuvola-labs/tine/internal/devcluster"
+)
+
+const startTimeout = 2 * time.Minute
+
+// binary is set by RunTests.
+var binary string
+
+// RunTests builds tine with the failpoint tag, runs the package's tests and exits. Call it from TestMain.
+func RunTests(m *testing.M) {
+	directory, err := os.MkdirTemp("", "tine-binary")
+	if err == nil {
+		binary = filepath.Join(directory, "tine")
+		build := exec.Command("go", "build", "-tags", "failpoint", "-buildvcs=false", "-o", binary, "github.com/nuvola-labs/tine/cmd/tine")
+		build.Stderr = os.Stderr
+		err = errors.Join(os.Chmod(directory, 0o755), build.Run())
+	}
+	status := 1
+	if err != nil {
+		fmt.Fprintln(os.Stderr, "build tine:", err)
+	} else {
+		status = m.Run()
+	}
+	_ = os.RemoveAll(directory) // The status is that of the tests.
+	os.Exit(status)
+}
+
+// GetBinary returns the path of the executable that RunTests built.
+func GetBinary() string { return binary }
+
+// Cluster is a running cluster, and a scratch directory that is removed after the cluster's mounts are.
+type Cluster struct {
+	*devcluster.Cluster
+	// ScratchDirectory is for sources and mount points. Other users can enter it.
+	ScratchDirectory string
+}
+
+// Start returns a ready cluster. When the test ends it is stopped, and deleted unless the test failed.
+func Start(t testing.TB, options devcluster.Options) *Cluster {
+	t.Helper()
+	if options.Binary == "" {
+		require.NotEmpty(t, binary, "TestMain must call devclustertest.RunTests")
+		options.Binary = binary
+	}
+	directory, err := os.MkdirTemp("", "tine") // Unlike t.TempDir, this is short enough for sockets.
+	require.NoError(t, err)
+	require.NoError(t, os.Chmod(directory, 0o755))
+	ctx, cancel := context.WithTimeout(t.Context(), startTimeout)
+	defer cancel()
+	cluster, err := devcluster.Up(ctx, filepath.Join(directory, "cluster"), options)
+	require.NoError(t, err)
+	t.Cleanup(func() {
+		// A test may have added hosts through another handle.
+		current, err := devcluster.Open(cluster.Directory())
+		require.NoError(t, err)
+		require.NoError(t, current.Down(context.Background()))
+		if t.Failed() {
+			t.Logf("the nodes' logs are in %s/nodes/*/log", cluster.Directory())
+			return
+		}
+		require.NoError(t, os.RemoveAll(directory))
+	})
+	return &Cluster{Cluster: cluster, ScratchDirectory: directory}
+}
+
+// NewClient returns a client of the host with that index.
+func (c *Cluster) NewClient(hostIndex int) *client.Client {
+	return client.New(client.Config{Socket: c.ListNodes(devcluster.RoleHost)[hostIndex].Socket})
+}
