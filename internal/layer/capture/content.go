@@ -1,0 +1,78 @@
+package capture
+
+import (
+	"errors"
+	"fmt"
+	"io"
+
+	"golang.org/x/sys/unix"
+
+	"github.com/nuvola-labs/tine/internal/layer/fd"
+	"github.com/nuvola-labs/tine/internal/layer/overlay"
+	"github.com/nuvola-labs/tine/internal/snapshot"
+)
+
+// fileContent is a range of a file that may have holes.
+type fileContent struct {
+	descriptor  int
+	start, size int64
+	close       func() error
+}
+
+func (c *fileContent) ReadAt(buffer []byte, offset int64) (int, error) {
+	readCount := 0
+	for end := int(max(min(int64(len(buffer)), c.size-offset), 0)); readCount < end; {
+		length, err := unix.Pread(c.descriptor, buffer[readCount:end], c.start+offset+int64(readCount))
+		if errors.Is(err, unix.EINTR) {
+			continue
+		} else if err != nil {
+			return readCount, fmt.Errorf("read a file of the layer: %w", err)
+		} else if length == 0 {
+			break
+		}
+		readCount += length
+	}
+	if readCount < len(buffer) {
+		return readCount, io.EOF
+	}
+	return readCount, nil
+}
+
+func (c *fileContent) FindData(offset int64) (int64, error) { return c.seek(offset, unix.SEEK_DATA) }
+
+func (c *fileContent) seek(offset int64, whence int) (int64, error) {
+	found, err := unix.Seek(c.descriptor, c.start+offset, whence)
+	if errors.Is(err, unix.ENXIO) {
+		return c.size, nil
+	}
+	return min(found-c.start, c.size), err
+}
+
+func (c *fileContent) Close() error { return c.close() }
+
+// openInPlace opens a settled file in the layer. Any write changes the signature before it changes the content,
+// so a signature that is equal at Close proves that the bytes read were those of the capture.
+func (t *Tracker) openInPlace(file changedFile) (*fileContent, error) {
+	descriptor, err := fd.OpenBeneath(t.config.Volume.Root(), overlay.UpperDirectory+"/"+file.path)
+	if fd.IsReplaced(err) {
+		return nil, fmt.Errorf("%q: %w", file.path, snapshot.ErrChanged)
+	} else if err != nil {
+		return nil, fmt.Errorf("open %q in the layer: %w", file.path, err)
+	}
+	checkSignature := func() error {
+		current, err := t.aliases.readSignature(descriptor)
+		if err == nil && current != file.node.signature {
+			t.config.Subscription.AddInode(file.node.inode)
+			return fmt.Errorf("%q: %w", file.path, snapshot.ErrChanged)
+		}
+		return err
+	}
+	if err := checkSignature(); err != nil {
+		fd.Close(descriptor)
+		return nil, err
+	}
+	return &fileContent{descriptor: descriptor, size: file.node.size, close: func() error {
+		defer fd.Close(descriptor)
+		return checkSignature()
+	}}, nil
+}

@@ -1,0 +1,142 @@
+package capture
+
+import (
+	"slices"
+
+	"github.com/nuvola-labs/tine/internal/layer/watch"
+	"github.com/nuvola-labs/tine/internal/snapshot"
+	"github.com/nuvola-labs/tine/internal/tree"
+)
+
+// directoryVersion is an upper directory in one version of the tree. Its node is nil if it is only in the base.
+type directoryVersion struct {
+	node  *node
+	path  string
+	lower lowerDirectory
+}
+
+func (d directoryVersion) getChild(child *node) directoryVersion {
+	return directoryVersion{child, snapshot.JoinPath(d.path, child.name), d.lower.resolveChild(child)}
+}
+
+// changedFile is a regular file whose content a capture provides.
+type changedFile struct {
+	node *node
+	path string
+}
+
+// differ turns two versions of the upper tree into changes.
+//
+// A directory shows its upper entries over its lower directory. So any two directories with the same lower directory
+// differ by their upper entries alone, and one can be the origin of the other. Inode numbers only choose a close one.
+type differ struct {
+	committed, current directoryVersion
+	openFile           func(changedFile) (snapshot.Content, error)
+	files              []changedFile
+	// departed has the committed directories that are no longer at their path. It is filled on first use.
+	departed map[watch.Inode]directoryVersion
+}
+
+// diffRoots returns nil if the versions are equivalent. With no committed node, the result is relative to the base.
+func (d *differ) diffRoots() *snapshot.Change {
+	origin := snapshot.Origin{}
+	if d.committed.node == nil {
+		origin.Kind = snapshot.FromBase
+	}
+	change, isChanged := d.diffDirectory(d.committed, d.current, origin)
+	if !isChanged {
+		return nil
+	}
+	change.Name = ""
+	return &change
+}
+
+func newChange(source *node, entryType tree.Type) snapshot.Change {
+	return snapshot.Change{Name: source.name, Type: entryType, Mode: source.mode & tree.ModeMask, ModTime: source.modTime, Size: source.size}
+}
+
+func (d *differ) diffDirectory(before, after directoryVersion, origin snapshot.Origin) (change snapshot.Change, isChanged bool) {
+	var changes []snapshot.Change
+	pairChildren(before.node, after.node, func(name string, oldChild, newChild *node) {
+		if change, isChanged := d.diffEntry(before, after, oldChild, newChild); isChanged {
+			change.Name = name
+			changes = append(changes, change)
+		}
+	})
+	change = newChange(after.node, tree.Directory)
+	change.Origin, change.List = origin, func() ([]snapshot.Change, error) { return slices.Clone(changes), nil }
+	return change, len(changes) > 0 || origin.Kind != snapshot.FromParent || before.node == nil ||
+		before.node.mode != after.node.mode || before.node.modTime != after.node.modTime
+}
+
+func (d *differ) diffEntry(oldParent, newParent directoryVersion, before, after *node) (change snapshot.Change, isChanged bool) {
+	switch {
+	case after == nil || after.kind == kindHidden:
+		// The overlay leaves a whiteout wherever the lower directory has the name, so removal never uncovers an entry.
+		if before == nil {
+			return snapshot.Change{Deleted: true}, newParent.lower.exists
+		}
+		return snapshot.Change{Deleted: true}, before.kind != kindHidden
+	case after.kind == kindExcluded:
+		return snapshot.Change{}, false
+	case after.kind == kindDirectory:
+		target := newParent.getChild(after)
+		source, origin := d.findOrigin(oldParent, before, target)
+		return d.diffDirectory(source, target, origin)
+	case before != nil && before.kind == after.kind && before.signature == after.signature && before.link == after.link:
+		return snapshot.Change{}, false
+	case after.kind == kindSymlink:
+		change = newChange(after, tree.Symlink)
+		change.Open = snapshot.OpenBytes([]byte(after.link))
+	default:
+		file := changedFile{after, snapshot.JoinPath(newParent.path, after.name)}
+		d.files = append(d.files, file)
+		change = newChange(after, tree.File)
+		openFile := d.openFile
+		change.Open = func() (snapshot.Content, error) { return openFile(file) }
+	}
+	return change, true
+}
+
+// findOrigin chooses what target is described relative to. The node before had its name in the parent's origin.
+func (d *differ) findOrigin(oldParent directoryVersion, before *node, target directoryVersion) (directoryVersion, snapshot.Origin) {
+	if before.isDirectory() && before.inode == target.node.inode {
+		if source := oldParent.getChild(before); source.lower == target.lower {
+			return source, snapshot.Origin{}
+		}
+	}
+	if source, isFound := d.findDeparted(target.node.inode); isFound && source.lower == target.lower {
+		return source, snapshot.Origin{Kind: snapshot.FromHead, Path: source.path}
+	}
+	source := directoryVersion{lower: target.lower}
+	switch {
+	case !target.lower.exists:
+		return source, snapshot.Origin{Kind: snapshot.FromNothing}
+	case before == nil && target.lower == oldParent.lower.join(target.node.name):
+		return source, snapshot.Origin{} // The first copy-up: the parent's origin still has the base's directory.
+	default:
+		return source, snapshot.Origin{Kind: snapshot.FromBase, Path: target.lower.path}
+	}
+}
+
+func (d *differ) findDeparted(inode watch.Inode) (directoryVersion, bool) {
+	if d.departed == nil {
+		d.departed = map[watch.Inode]directoryVersion{}
+		d.collectDeparted(d.committed, d.current.node)
+	}
+	source, isFound := d.departed[inode]
+	return source, isFound
+}
+
+func (d *differ) collectDeparted(directory directoryVersion, current *node) {
+	pairChildren(directory.node, current, func(_ string, before, after *node) {
+		if !before.isDirectory() {
+			return
+		}
+		child := directory.getChild(before)
+		if !after.isDirectory() || after.inode != before.inode {
+			d.departed[before.inode], after = child, nil
+		}
+		d.collectDeparted(child, after)
+	})
+}

@@ -1,0 +1,141 @@
+package capture
+
+import (
+	"context"
+	"crypto/rand"
+	"slices"
+	"strconv"
+	"strings"
+
+	"github.com/nuvola-labs/tine/internal/layer/watch"
+	"github.com/nuvola-labs/tine/internal/snapshot"
+)
+
+const (
+	maxHistoryBytes   = 4 << 20
+	pathOverheadBytes = 48
+)
+
+// history records which scan last saw each path change. Its tokens name a scan of one Tracker.
+type history struct {
+	tokenPrefix string
+	scanNumber  uint64
+	// oldestScan is the first whose token can be answered. The empty token is that of scan 0.
+	oldestScan uint64
+	lastScans  map[string]uint64
+	byteCount  int
+}
+
+func newHistory() history {
+	return history{tokenPrefix: "tine:" + rand.Text() + ":", lastScans: map[string]uint64{}}
+}
+
+// forget invalidates the tokens of all earlier scans.
+func (h *history) forget() {
+	h.scanNumber++
+	h.oldestScan, h.lastScans, h.byteCount = h.scanNumber, map[string]uint64{}, 0
+}
+
+func (h *history) addPath(path string) {
+	if _, isKnown := h.lastScans[path]; !isKnown {
+		if h.byteCount += len(path) + pathOverheadBytes; h.byteCount > maxHistoryBytes {
+			h.forget()
+			return
+		}
+	}
+	h.lastScans[path] = h.scanNumber
+}
+
+// recordScan moves index to root, and records the paths that differ or that hints name.
+func (h *history) recordScan(index *index, root *node, hints *watch.Hints) {
+	previous := index.root
+	if previous == nil || hints.Incomplete {
+		index.setRoot(root)
+		h.forget()
+		return
+	}
+	h.scanNumber++
+	// A file that was open may have changed under the same signature, and an excluded one is not examined.
+	for _, path := range slices.Concat(index.listPaths(index.watched), index.listPaths(index.excluded)) {
+		h.addPath(path)
+	}
+	index.setRoot(root)
+	listDifferences("", previous, root, true, h.addPath)
+	// A directory that is gone is covered by the event on its own name.
+	for inode, names := range hints.Entries {
+		directory, isFound := index.findDirectory(inode)
+		if !isFound {
+			continue
+		}
+		for name, events := range names {
+			_, child := directory.node.findChild(name)
+			path, isMerged := index.getPath(location{inode, &node{attributes: attributes{name: name}}})
+			if !events.InvolvesDirectory() {
+				h.addPath(path)
+			} else if !events.IsOnlyMoveIn() || !isMerged || !isCopiedUp(child) {
+				h.addPath(path)
+				h.addPath(path + "/")
+			}
+		}
+	}
+}
+
+// isCopiedUp reports whether a child of a merged directory is the base's directory of the same name.
+func isCopiedUp(child *node) bool { return child.isDirectory() && !child.isOpaque && child.link == "" }
+
+// listDifferences calls addPath for what differs between two versions of a directory, in the form of ChangedSince.
+func listDifferences(directory string, before, after *node, isMerged bool, addPath func(string)) {
+	pairChildren(before, after, func(name string, before, after *node) {
+		path := snapshot.JoinPath(directory, name)
+		switch {
+		case before == nil && isMerged && isCopiedUp(after):
+			listDifferences(path, nil, after, true, addPath)
+		case before.isDirectory() && after.isDirectory() && before.inode == after.inode:
+			listDifferences(path, before, after, isMerged && isCopiedUp(after), addPath)
+		case before.isDirectory() || after.isDirectory() || after != nil && after.kind == kindHidden && before == nil:
+			// A whiteout may hide a directory.
+			addPath(path)
+			addPath(path + "/")
+		default:
+			addPath(path)
+		}
+	})
+}
+
+// ChangedSince returns every path that may have changed since token was issued, and the token for the next call.
+// A path that ends in "/" stands for everything below it. The empty token means since the layer was created.
+//
+// If isKnown is false, paths instead has everything in which the layer differs from the base now, which leaves out
+// what was created and deleted again. nextToken is valid all the same.
+func (t *Tracker) ChangedSince(ctx context.Context, token string) (paths []string, nextToken string, isKnown bool, err error) {
+	if err := t.acquireLock(ctx); err != nil {
+		return nil, "", false, err
+	}
+	defer t.releaseLock()
+	if err := t.scan(ctx, false); err != nil {
+		return nil, "", false, err
+	}
+	nextToken = t.history.tokenPrefix + strconv.FormatUint(t.history.scanNumber, 10)
+	since, isKnown := t.history.parseToken(token)
+	paths = t.index.listPaths(t.index.excluded)
+	if isKnown {
+		for path, scanNumber := range t.history.lastScans {
+			if scanNumber > since {
+				paths = append(paths, path)
+			}
+		}
+	} else {
+		listDifferences("", nil, t.index.root, true, func(path string) { paths = append(paths, path) })
+	}
+	slices.Sort(paths)
+	return slices.Compact(paths), nextToken, isKnown, nil
+}
+
+func (h *history) parseToken(token string) (scanNumber uint64, isKnown bool) {
+	if token == "" {
+		return 0, h.oldestScan == 0
+	}
+	digits, hasPrefix := strings.CutPrefix(token, h.tokenPrefix)
+	scanNumber, err := strconv.ParseUint(digits, 10, 64)
+	return scanNumber, hasPrefix && err == nil && scanNumber >= h.oldestScan && scanNumber <= h.scanNumber
+}

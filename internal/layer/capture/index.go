@@ -1,0 +1,162 @@
+package capture
+
+import (
+	"slices"
+
+	"golang.org/x/sys/unix"
+
+	"github.com/nuvola-labs/tine/internal/layer/watch"
+	"github.com/nuvola-labs/tine/internal/snapshot"
+)
+
+// location is a node with the inode of its directory, which is 0 for the root.
+type location struct {
+	parent watch.Inode
+	node   *node
+}
+
+// index is the latest version of the upper tree, with its nodes by inode.
+type index struct {
+	root *node
+	// locations has several values for hard links, and for a directory that moved during a scan.
+	locations map[watch.Inode][]location
+	// watched has the files that every scan examines, because they can change with no event.
+	watched  map[location]struct{}
+	excluded map[location]struct{}
+}
+
+func newIndex(root *node) *index {
+	created := &index{locations: map[watch.Inode][]location{}, watched: map[location]struct{}{}, excluded: map[location]struct{}{}}
+	created.setRoot(root)
+	return created
+}
+
+// setRoot moves the index to another version, at the cost of the difference.
+func (x *index) setRoot(root *node) {
+	x.replaceNode(0, x.root, root)
+	x.root = root
+}
+
+func (x *index) replaceNode(parent watch.Inode, before, after *node) {
+	if before == after {
+		return
+	}
+	if before != nil && after != nil && before.inode != after.inode {
+		x.replaceNode(parent, before, nil)
+		before = nil
+	}
+	var inode watch.Inode
+	if before != nil {
+		inode = before.inode
+		x.removeLocation(location{parent, before})
+	}
+	if after != nil {
+		inode = after.inode
+		x.addLocation(location{parent, after})
+	}
+	pairChildren(before, after, func(_ string, before, after *node) { x.replaceNode(inode, before, after) })
+}
+
+func (x *index) addLocation(added location) {
+	if added.node.kind == kindHidden {
+		return // Whiteouts share one inode, and only an event on the name can change one.
+	}
+	x.locations[added.node.inode] = append(x.locations[added.node.inode], added)
+	if added.node.isOpen || added.node.isUnsettled {
+		x.watched[added] = struct{}{}
+	}
+	if added.node.kind == kindExcluded {
+		x.excluded[added] = struct{}{}
+	}
+}
+
+func (x *index) removeLocation(removed location) {
+	locations := x.locations[removed.node.inode]
+	if position := slices.Index(locations, removed); position >= 0 {
+		locations = slices.Delete(locations, position, position+1)
+	}
+	if len(locations) == 0 {
+		delete(x.locations, removed.node.inode)
+	} else {
+		x.locations[removed.node.inode] = locations
+	}
+	// A directory that moved is added at its new location before or after it is removed at the old one.
+	if !slices.Contains(locations, removed) {
+		delete(x.watched, removed)
+		delete(x.excluded, removed)
+	}
+}
+
+func (x *index) findDirectory(inode watch.Inode) (location, bool) {
+	for _, candidate := range x.locations[inode] {
+		if candidate.node.isDirectory() {
+			return candidate, true
+		}
+	}
+	return location{}, false
+}
+
+// getPath returns the path of a location, and whether the base shows through all of its ancestors under that path.
+func (x *index) getPath(current location) (path string, isMerged bool) {
+	isMerged = true
+	var names []string
+	// The bound ends a cycle, which a scan that raced with renames can leave until the next one.
+	for current.parent != 0 && len(names) <= maxDepth {
+		names = append(names, current.node.name)
+		if current, _ = x.findDirectory(current.parent); current.node != nil {
+			isMerged = isMerged && !current.node.isOpaque && current.node.link == ""
+		}
+	}
+	for _, name := range slices.Backward(names) {
+		path = snapshot.JoinPath(path, name)
+	}
+	return path, isMerged
+}
+
+func (x *index) listPaths(locations map[location]struct{}) []string {
+	paths := make([]string, 0, len(locations))
+	for current := range locations {
+		path, _ := x.getPath(current)
+		if current.node.mode&unix.S_IFMT == unix.S_IFDIR {
+			path += "/"
+		}
+		paths = append(paths, path)
+	}
+	slices.Sort(paths)
+	return paths
+}
+
+// candidates has, by directory, the names that a scan must examine. It includes the way to each from the root.
+type candidates map[watch.Inode]map[string]struct{}
+
+func (x *index) findCandidates(hints *watch.Hints) candidates {
+	found := candidates{}
+	var addInode func(inode watch.Inode)
+	addName := func(directory watch.Inode, name string) {
+		if found[directory] == nil {
+			found[directory] = map[string]struct{}{}
+			addInode(directory)
+		}
+		found[directory][name] = struct{}{}
+	}
+	addInode = func(inode watch.Inode) {
+		for _, current := range x.locations[inode] {
+			addName(current.parent, current.node.name)
+		}
+	}
+	for directory, names := range hints.Entries {
+		for name := range names {
+			addName(directory, name)
+		}
+	}
+	for inode := range hints.Inodes {
+		addInode(inode)
+	}
+	for inode := range hints.NewDirectories {
+		addInode(inode)
+	}
+	for current := range x.watched {
+		addInode(current.node.inode)
+	}
+	return found
+}

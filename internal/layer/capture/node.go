@@ -1,0 +1,129 @@
+package capture
+
+import (
+	"slices"
+	"strings"
+
+	"golang.org/x/sys/unix"
+
+	"github.com/nuvola-labs/tine/internal/layer/watch"
+	"github.com/nuvola-labs/tine/internal/snapshot"
+	"github.com/nuvola-labs/tine/internal/tree"
+)
+
+type nodeKind uint8
+
+const (
+	kindFile nodeKind = iota + 1
+	kindDirectory
+	kindSymlink
+	// kindHidden is a whiteout, socket, FIFO or device. It is not saved, and it hides the base's entry.
+	kindHidden
+	// kindExcluded is left as the head has it.
+	kindExcluded
+)
+
+// signature identifies one version of a file. It is only ever compared for equality.
+type signature struct {
+	inode watch.Inode
+	mode  uint32
+	size  int64
+	// changeTime is in nanoseconds.
+	changeTime int64
+	modTime    tree.Timestamp
+}
+
+func newSignature(stat *unix.Stat_t) signature {
+	return signature{
+		inode: watch.Inode(stat.Ino), mode: stat.Mode, size: stat.Size, changeTime: stat.Ctim.Nano(),
+		modTime: tree.Timestamp{Seconds: stat.Mtim.Sec, Nanoseconds: uint32(stat.Mtim.Nsec)},
+	}
+}
+
+// attributes is the comparable part of a node.
+type attributes struct {
+	signature
+	name string
+	// link is a symlink's target, or a directory's overlay redirect.
+	link     string
+	kind     nodeKind
+	isOpaque bool
+	// isOpen marks a file that was open for writing, and so can change with no event.
+	isOpen bool
+	// isUnsettled marks a file whose content can still change under this signature.
+	isUnsettled bool
+}
+
+// node is an entry of the upper directory. Nodes are immutable, so versions of the tree share what did not change.
+type node struct {
+	attributes
+	// children are sorted by name.
+	children []*node
+}
+
+func (n *node) isDirectory() bool { return n != nil && n.kind == kindDirectory }
+
+func (n *node) getChildren() []*node {
+	if n == nil {
+		return nil
+	}
+	return n.children
+}
+
+func (n *node) findChild(name string) (index int, child *node) {
+	children := n.getChildren()
+	index, isFound := slices.BinarySearchFunc(children, name, func(child *node, name string) int { return strings.Compare(child.name, name) })
+	if !isFound {
+		return index, nil
+	}
+	return index, children[index]
+}
+
+// pairChildren calls visit for each name whose nodes in the two directories are not identical. Either may be nil.
+func pairChildren(before, after *node, visit func(name string, before, after *node)) {
+	left, right := before.getChildren(), after.getChildren()
+	for len(left) > 0 || len(right) > 0 {
+		switch {
+		case len(left) > 0 && len(right) > 0 && left[0] == right[0]:
+			left, right = left[1:], right[1:]
+		case len(right) == 0 || len(left) > 0 && left[0].name < right[0].name:
+			visit(left[0].name, left[0], nil)
+			left = left[1:]
+		case len(left) == 0 || right[0].name < left[0].name:
+			visit(right[0].name, nil, right[0])
+			right = right[1:]
+		default:
+			visit(left[0].name, left[0], right[0])
+			left, right = left[1:], right[1:]
+		}
+	}
+}
+
+// lowerDirectory is the directory of the base that shows through an upper directory, if there is one.
+type lowerDirectory struct {
+	exists bool
+	path   string
+}
+
+var lowerRoot = lowerDirectory{exists: true}
+
+// resolveChild applies the overlay's lookup rules to a subdirectory. It needs no access to the base,
+// because the kernel marks a directory opaque when it is created in, or moved into, a merged one.
+func (l lowerDirectory) resolveChild(child *node) lowerDirectory {
+	switch {
+	case child.isOpaque:
+		return lowerDirectory{}
+	case strings.HasPrefix(child.link, "/"):
+		return lowerDirectory{true, child.link[1:]}
+	case !l.exists:
+		return lowerDirectory{}
+	case child.link != "":
+		return l.join(child.link)
+	default:
+		return l.join(child.name)
+	}
+}
+
+func (l lowerDirectory) join(name string) lowerDirectory {
+	return lowerDirectory{l.exists, snapshot.JoinPath(l.path, name)}
+}

@@ -1,0 +1,247 @@
+package capture
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+	"sync"
+	"sync/atomic"
+
+	"golang.org/x/sys/unix"
+
+	"github.com/nuvola-labs/tine/internal/errcode"
+	"github.com/nuvola-labs/tine/internal/layer/fd"
+	"github.com/nuvola-labs/tine/internal/layer/watch"
+	"github.com/nuvola-labs/tine/internal/snapshot"
+	"github.com/nuvola-labs/tine/internal/tree"
+)
+
+const (
+	maxDepth = tree.MaxDepth
+	// helperCount bounds the extra goroutines of one scan.
+	helperCount = 7
+	// batchSize is the number of names that is worth a goroutine.
+	batchSize = 256
+)
+
+// scanner reads a new version of the upper tree. It lists only directories that the index does not have.
+type scanner struct {
+	ctx        context.Context
+	tracker    *Tracker
+	hints      *watch.Hints
+	candidates candidates
+	isFrozen   bool
+	helpers    chan struct{}
+	// examinedCount is the number of names examined.
+	examinedCount atomic.Int64
+}
+
+// position is a name being examined, in the open directory parent.
+type position struct {
+	parent int
+	name   string
+	path   string
+	depth  int
+	// isFull makes every directory below be listed.
+	isFull bool
+}
+
+// examineEntry returns the node at a position, which is previous itself if nothing changed, or nil if there is none.
+func (s *scanner) examineEntry(at position, previous *node) (*node, error) {
+	s.examinedCount.Add(1)
+	var stat unix.Stat_t
+	if err := unix.Fstatat(at.parent, at.name, &stat, unix.AT_SYMLINK_NOFOLLOW); err != nil {
+		return nil, ignoreReplaced(err, at.path)
+	}
+	fileType := stat.Mode & unix.S_IFMT
+	found := attributes{name: at.name}
+	var err error
+	switch exclude := s.tracker.exclude; {
+	case fileType != unix.S_IFREG && fileType != unix.S_IFDIR && fileType != unix.S_IFLNK:
+		found.kind = kindHidden
+	case exclude != nil && exclude(at.path, fileType == unix.S_IFDIR):
+		found.kind, found.signature = kindExcluded, signature{inode: watch.Inode(stat.Ino), mode: fileType}
+	case fileType == unix.S_IFDIR:
+		return s.examineDirectory(at, previous)
+	case fileType == unix.S_IFLNK:
+		found.kind, found.signature = kindSymlink, newSignature(&stat)
+		found.link, err = readSymlink(at.parent, at.name)
+		found.size, found.changeTime = int64(len(found.link)), 0
+	default:
+		err = s.examineFile(at, &found)
+	}
+	if err != nil {
+		return nil, ignoreReplaced(err, at.path)
+	}
+	if previous != nil && previous.attributes == found {
+		return previous, nil
+	}
+	return &node{attributes: found}, nil
+}
+
+// ignoreReplaced drops the error of a name that changed during the scan. Its event brings the next scan back to it.
+func ignoreReplaced(err error, path string) error {
+	if fd.IsReplaced(err) {
+		return nil
+	}
+	return fmt.Errorf("examine %q in the layer: %w", path, err)
+}
+
+func (s *scanner) examineFile(at position, found *attributes) error {
+	file, err := fd.OpenFile(at.parent, at.name)
+	if err != nil {
+		return err
+	}
+	defer fd.Close(file)
+	tick := s.tracker.config.Clock.getTick()
+	// Under the lease no write is in progress, and the next writer must open the file, which causes an event.
+	found.isOpen = !fd.ExcludeWriters(file)
+	found.signature, err = s.tracker.aliases.readSignature(file)
+	if !found.isOpen {
+		fd.AdmitWriters(file)
+	}
+	if err == nil && found.mode&unix.S_IFMT != unix.S_IFREG {
+		return unix.ENOENT
+	}
+	// A freeze ends writes in progress and write-protects mappings, so the next write of any kind sets the ctime.
+	found.kind, found.isUnsettled = kindFile, !s.isFrozen && (found.isOpen || s.tracker.config.Clock.canRepeat(found.changeTime, tick))
+	return err
+}
+
+func readSymlink(parent int, name string) (string, error) {
+	var buffer [unix.PathMax]byte
+	length, err := unix.Readlinkat(parent, name, buffer[:])
+	if errors.Is(err, unix.EINVAL) {
+		err = unix.ENOENT // It is no longer a symlink.
+	}
+	return string(buffer[:max(length, 0)]), err
+}
+
+func (s *scanner) examineDirectory(at position, previous *node) (*node, error) {
+	if at.depth > maxDepth {
+		return nil, errcode.LimitExceeded.Errorf("%.200q... is nested deeper than %d directories; move or delete it", at.path, maxDepth)
+	}
+	directory, err := fd.OpenDirectory(at.parent, at.name)
+	if err != nil {
+		return nil, ignoreReplaced(err, at.path)
+	}
+	defer fd.Close(directory)
+	found, err := readDirectoryAttributes(directory, at.name)
+	if err != nil {
+		return nil, ignoreReplaced(err, at.path)
+	}
+	known := previous
+	if !known.isDirectory() || known.inode != found.inode {
+		moved, _ := s.tracker.index.findDirectory(found.inode)
+		known = moved.node
+		// Exclusion depends on the path, so it is decided again for everything that moved.
+		at.isFull = at.isFull || s.tracker.exclude != nil
+	}
+	_, isNew := s.hints.NewDirectories[found.inode]
+	var names []string
+	isListed := at.isFull || isNew || known == nil
+	if !isListed {
+		names = slices.Sorted(maps.Keys(s.candidates[found.inode]))
+	} else if names, err = fd.ReadNames(directory); err != nil {
+		return nil, ignoreReplaced(err, at.path)
+	}
+	at.parent = directory
+	examined, err := s.examineNames(at, names, known)
+	if err != nil {
+		return nil, err
+	}
+	// An operation queues its event before it unlocks the directory. So none that was seen in part goes unreported.
+	fd.WaitForDirectoryLock(directory)
+	var children []*node
+	if isListed {
+		children = slices.DeleteFunc(examined, func(child *node) bool { return child == nil })
+	} else {
+		children = mergeChildren(known, names, examined)
+	}
+	if previous != nil && previous.attributes == found && slices.Equal(previous.children, children) {
+		return previous, nil
+	}
+	return &node{attributes: found, children: children}, nil
+}
+
+func readDirectoryAttributes(directory int, name string) (attributes, error) {
+	var stat unix.Stat_t
+	statErr := unix.Fstat(directory, &stat)
+	opaque, opaqueErr := readAttribute(directory, "trusted.overlay.opaque")
+	redirect, redirectErr := readAttribute(directory, "trusted.overlay.redirect")
+	found := attributes{signature: newSignature(&stat), name: name, kind: kindDirectory, isOpaque: opaque == "y", link: redirect}
+	found.size, found.changeTime = 0, 0
+	return found, errors.Join(statErr, opaqueErr, redirectErr)
+}
+
+func readAttribute(directory int, name string) (string, error) {
+	var buffer [unix.PathMax]byte
+	length, err := unix.Fgetxattr(directory, name, buffer[:])
+	if errors.Is(err, unix.ENODATA) {
+		err = nil
+	}
+	return string(buffer[:max(length, 0)]), err
+}
+
+// examineNames returns the node or nil for each name in the directory at.parent, whose last version is known.
+func (s *scanner) examineNames(at position, names []string, known *node) ([]*node, error) {
+	examined := make([]*node, len(names))
+	var nextIndex atomic.Int64
+	var firstErr atomic.Pointer[error]
+	examineRemainder := func() {
+		for index := int(nextIndex.Add(1)) - 1; index < len(names) && firstErr.Load() == nil; index = int(nextIndex.Add(1)) - 1 {
+			name := names[index]
+			_, previous := known.findChild(name)
+			child, err := s.examineEntry(position{at.parent, name, snapshot.JoinPath(at.path, name), at.depth + 1, at.isFull}, previous)
+			examined[index] = child
+			if err == nil {
+				err = s.ctx.Err()
+			}
+			if err != nil {
+				firstErr.CompareAndSwap(nil, &err)
+			}
+		}
+	}
+	var helpers sync.WaitGroup
+	for range min(len(names)-1, helperCount) {
+		if s.examinedCount.Load()+int64(len(names)) < batchSize {
+			break
+		}
+		select {
+		case s.helpers <- struct{}{}:
+			helpers.Go(func() {
+				examineRemainder()
+				<-s.helpers
+			})
+		default:
+		}
+	}
+	examineRemainder()
+	helpers.Wait()
+	if err := firstErr.Load(); err != nil {
+		return nil, *err
+	}
+	return examined, nil
+}
+
+// mergeChildren returns the children of known, with each of the sorted names replaced by its examined node.
+func mergeChildren(known *node, names []string, examined []*node) []*node {
+	if len(names) == 0 {
+		return known.children
+	}
+	merged := make([]*node, 0, len(known.children)+len(names))
+	copiedCount := 0
+	for nameIndex, name := range names {
+		childIndex, previous := known.findChild(name)
+		merged = append(merged, known.children[copiedCount:childIndex]...)
+		if copiedCount = childIndex; previous != nil {
+			copiedCount++
+		}
+		if examined[nameIndex] != nil {
+			merged = append(merged, examined[nameIndex])
+		}
+	}
+	return append(merged, known.children[copiedCount:]...)
+}

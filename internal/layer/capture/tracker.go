@@ -1,0 +1,125 @@
+// Package capture finds the changes in a layer's upper directory and takes point-in-time images of them.
+//
+// A Tracker keeps two versions of the upper tree in memory: the latest that it scanned, and the one that the
+// workspace's head was built from. Hints say which names a scan must examine; signatures say what changed.
+package capture
+
+import (
+	"context"
+	"errors"
+	"sync/atomic"
+	"time"
+
+	"github.com/nuvola-labs/tine/internal/layer/overlay"
+	"github.com/nuvola-labs/tine/internal/layer/volume"
+	"github.com/nuvola-labs/tine/internal/layer/watch"
+)
+
+// Config connects a Tracker to its layer.
+type Config struct {
+	Volume *volume.Volume
+	// Subscription may be nil. Every scan is then a full one.
+	Subscription *watch.Subscription
+	Clock        Clock
+	// SpoolDirectory is outside the volume.
+	SpoolDirectory string
+	// ReserveSpace is called before byteCount bytes are spooled, and before a freeze writes back the volume.
+	ReserveSpace func(byteCount int64)
+	// ReportFreeze is called with true before a freeze, and with false after its thaw.
+	ReportFreeze func(frozen bool) error
+	// ObserveScan and ObserveFreeze feed metrics.
+	ObserveScan   func(isFull bool, examinedCount int64)
+	ObserveFreeze func(time.Duration)
+}
+
+// ExcludeFunc reports whether a path is left out of captures. It is called concurrently.
+type ExcludeFunc func(path string, isDirectory bool) bool
+
+// Tracker follows one layer. It is safe for concurrent use.
+type Tracker struct {
+	config  Config
+	aliases aliases
+	// committed is nil if the head's relation to the layer is unknown.
+	committed  atomic.Pointer[node]
+	newExclude atomic.Pointer[ExcludeFunc]
+
+	// lock is a mutex that a context can stop waiting for. It guards the fields below.
+	lock          chan struct{}
+	index         *index
+	history       history
+	exclude       ExcludeFunc
+	needsFullScan bool
+}
+
+// NewTracker returns a tracker for a layer with an unknown history.
+func NewTracker(config Config) *Tracker {
+	return &Tracker{
+		config: config, aliases: aliases{byInode: map[watch.Inode]alias{}}, lock: make(chan struct{}, 1),
+		index: newIndex(nil), history: newHistory(), needsFullScan: true,
+	}
+}
+
+// NewEmptyTracker returns a tracker for a layer that was never mounted, and so equals the head.
+func NewEmptyTracker(ctx context.Context, config Config) (*Tracker, error) {
+	tracker := NewTracker(config)
+	if err := tracker.scan(ctx, false); err != nil {
+		return nil, err
+	}
+	tracker.committed.Store(tracker.index.root)
+	tracker.history = newHistory()
+	return tracker, nil
+}
+
+// Reset makes the next capture a full scan, relative to the base.
+func (t *Tracker) Reset() { t.committed.Store(nil) }
+
+// SetExclude replaces the exclusion rule, which may be nil. The next scan is a full one.
+func (t *Tracker) SetExclude(exclude ExcludeFunc) { t.newExclude.Store(&exclude) }
+
+// Close waits for the running scan. Every later one fails, so the volume may then be closed.
+func (t *Tracker) Close() {
+	t.lock <- struct{}{}
+	defer t.releaseLock()
+	t.index = nil
+	t.config.Subscription.Close()
+}
+
+func (t *Tracker) acquireLock(ctx context.Context) error {
+	select {
+	case t.lock <- struct{}{}:
+	case <-ctx.Done():
+		return ctx.Err()
+	}
+	if t.index == nil {
+		t.releaseLock()
+		return errors.New("the layer is closed")
+	}
+	return nil
+}
+
+func (t *Tracker) releaseLock() { <-t.lock }
+
+// scan updates the index with every operation that completed before the call.
+func (t *Tracker) scan(ctx context.Context, isFrozen bool) error {
+	if exclude := t.newExclude.Swap(nil); exclude != nil {
+		t.exclude, t.needsFullScan = *exclude, true
+	}
+	hints := t.config.Subscription.TakeHints()
+	isFull := t.needsFullScan || hints.Incomplete
+	scanner := &scanner{
+		ctx: ctx, tracker: t, hints: hints, candidates: t.index.findCandidates(hints), isFrozen: isFrozen,
+		helpers: make(chan struct{}, helperCount),
+	}
+	previous := t.index.root
+	root, err := scanner.examineDirectory(position{parent: t.config.Volume.Root(), name: overlay.UpperDirectory, isFull: isFull}, previous)
+	if err == nil && root == nil {
+		err = errors.New("the layer has no upper directory")
+	}
+	if t.needsFullScan = err != nil; t.needsFullScan { // The hints are spent.
+		t.history.forget()
+		return err
+	}
+	t.config.ObserveScan(isFull, scanner.examinedCount.Load())
+	t.history.recordScan(t.index, root, hints)
+	return nil
+}

@@ -1,0 +1,126 @@
+// Package fd has the descriptor-relative system calls that the layer's packages share. None follows a symlink.
+package fd
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"slices"
+	"strconv"
+	"strings"
+	"sync"
+
+	"golang.org/x/sys/unix"
+)
+
+var direntBuffers = sync.Pool{New: func() any { return new([32 << 10]byte) }}
+
+// Close closes a descriptor that has no unwritten data, and so no failure to report.
+func Close(descriptor int) { _ = unix.Close(descriptor) }
+
+// GetPath returns a path that names descriptor, for system calls that take only paths.
+func GetPath(descriptor int) string { return "/proc/self/fd/" + strconv.Itoa(descriptor) }
+
+// OpenDirectory opens the subdirectory name of parent.
+func OpenDirectory(parent int, name string) (int, error) {
+	return open(parent, name, unix.O_DIRECTORY)
+}
+
+// OpenFile opens name in parent for reading. It does not block if name is a FIFO.
+func OpenFile(parent int, name string) (int, error) {
+	return open(parent, name, unix.O_NONBLOCK|unix.O_NOCTTY)
+}
+
+func open(parent int, name string, flags int) (int, error) {
+	for {
+		descriptor, err := unix.Openat(parent, name, flags|unix.O_RDONLY|unix.O_NOFOLLOW|unix.O_CLOEXEC, 0)
+		if !errors.Is(err, unix.EINTR) {
+			return descriptor, err
+		}
+	}
+}
+
+// OpenBeneath is OpenFile for a path of any length below root.
+func OpenBeneath(root int, path string) (int, error) {
+	how := unix.OpenHow{
+		Flags:   unix.O_RDONLY | unix.O_NONBLOCK | unix.O_NOCTTY | unix.O_CLOEXEC,
+		Resolve: unix.RESOLVE_NO_SYMLINKS | unix.RESOLVE_NO_XDEV,
+	}
+	if len(path) < unix.PathMax {
+		return unix.Openat2(root, path, &how)
+	}
+	separator := strings.LastIndexByte(path[:unix.PathMax], '/')
+	directory, err := unix.Openat2(root, path[:separator], &how)
+	if err != nil {
+		return -1, err
+	}
+	defer Close(directory)
+	return OpenBeneath(directory, path[separator+1:])
+}
+
+// IsReplaced reports whether err says that a name was removed, or now has another type, since it was last seen.
+func IsReplaced(err error) bool {
+	return errors.Is(err, unix.ENOENT) || errors.Is(err, unix.ENOTDIR) || errors.Is(err, unix.ELOOP) ||
+		errors.Is(err, unix.ENXIO) || errors.Is(err, unix.EACCES) // A socket, and a whiteout on a nodev mount.
+}
+
+// ReadNames returns the sorted names in a newly opened directory. A removed directory has none.
+func ReadNames(directory int) ([]string, error) {
+	buffer := direntBuffers.Get().(*[32 << 10]byte)
+	defer direntBuffers.Put(buffer)
+	var names []string
+	for {
+		length, err := unix.Getdents(directory, buffer[:])
+		switch {
+		case errors.Is(err, unix.EINTR):
+			continue
+		case err != nil && !errors.Is(err, unix.ENOENT):
+			return nil, fmt.Errorf("read directory: %w", err)
+		case length <= 0:
+			slices.Sort(names)
+			return slices.Compact(names), nil // A name that is renamed during the listing can appear twice.
+		}
+		_, _, names = unix.ParseDirent(buffer[:length], -1, names)
+	}
+}
+
+// WaitForDirectoryLock returns once every operation that held directory's inode lock at the call has finished.
+func WaitForDirectoryLock(directory int) {
+	var buffer [64]byte
+	// getdents takes the lock before anything can fail, and at the end of the directory it reads no block.
+	_, _ = unix.Seek(directory, 0, io.SeekEnd)
+	_, _ = unix.Getdents(directory, buffer[:])
+}
+
+// ExcludeWriters takes a read lease on a regular file, and reports false if a process has it open for writing
+// or mapped from such a descriptor. Until AdmitWriters, opening the file for writing blocks.
+func ExcludeWriters(file int) bool {
+	_, err := unix.FcntlInt(uintptr(file), unix.F_SETLEASE, unix.F_RDLCK)
+	return err == nil
+}
+
+// AdmitWriters releases the lease of ExcludeWriters.
+func AdmitWriters(file int) {
+	_, _ = unix.FcntlInt(uintptr(file), unix.F_SETLEASE, unix.F_UNLCK) // It fails only if the lease has expired.
+}
+
+// GetMountID returns the ID of descriptor's mount. Unlike statx, it sends no request to the filesystem.
+func GetMountID(descriptor int) (int, error) {
+	text, err := os.ReadFile("/proc/self/fdinfo/" + strconv.Itoa(descriptor))
+	if err != nil {
+		return 0, err
+	}
+	_, value, _ := strings.Cut(string(text), "mnt_id:")
+	value, _, _ = strings.Cut(value, "\n")
+	return strconv.Atoi(strings.TrimSpace(value))
+}
+
+// SyncDirectory makes the entries of the directory at path durable.
+func SyncDirectory(path string) error {
+	directory, err := os.Open(path)
+	if err != nil {
+		return err
+	}
+	return errors.Join(directory.Sync(), directory.Close())
+}

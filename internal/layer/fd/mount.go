@@ -1,0 +1,44 @@
+package fd
+
+import (
+	"fmt"
+	"strings"
+
+	"golang.org/x/sys/unix"
+)
+
+// CreateMount mounts a filesystem outside every mount namespace, and returns the mount's descriptor.
+// Each option is "key" or "key=value". The mount is nosuid and nodev, besides the MOUNT_ATTR flags in attributes.
+func CreateMount(filesystem string, attributes int, options ...string) (int, error) {
+	context, err := unix.Fsopen(filesystem, unix.FSOPEN_CLOEXEC)
+	if err != nil {
+		return -1, fmt.Errorf("fsopen %s: %w", filesystem, err)
+	}
+	defer Close(context)
+	for _, option := range options {
+		if key, value, hasValue := strings.Cut(option, "="); hasValue {
+			err = unix.FsconfigSetString(context, key, value)
+		} else {
+			err = unix.FsconfigSetFlag(context, key)
+		}
+		if err != nil {
+			return -1, fmt.Errorf("set %s option %q: %w", filesystem, option, err)
+		}
+	}
+	if err := unix.FsconfigCreate(context); err != nil {
+		return -1, fmt.Errorf("create %s superblock: %w", filesystem, err)
+	}
+	mount, err := unix.Fsmount(context, unix.FSMOUNT_CLOEXEC, attributes|unix.MOUNT_ATTR_NOSUID|unix.MOUNT_ATTR_NODEV)
+	if err != nil {
+		return -1, fmt.Errorf("fsmount %s: %w", filesystem, err)
+	}
+	return mount, nil
+}
+
+// AttachMount attaches a detached mount on the directory target.
+func AttachMount(mount, target int) error {
+	if err := unix.MoveMount(mount, "", target, "", unix.MOVE_MOUNT_F_EMPTY_PATH|unix.MOVE_MOUNT_T_EMPTY_PATH); err != nil {
+		return fmt.Errorf("move_mount: %w", err)
+	}
+	return nil
+}

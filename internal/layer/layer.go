@@ -1,0 +1,219 @@
+package layer
+
+import (
+	"context"
+	"crypto/rand"
+	"errors"
+	"fmt"
+	"os"
+	"sync"
+	"time"
+
+	"golang.org/x/sys/unix"
+
+	"github.com/nuvola-labs/tine/internal/errcode"
+	"github.com/nuvola-labs/tine/internal/failpoint"
+	"github.com/nuvola-labs/tine/internal/layer/capture"
+	"github.com/nuvola-labs/tine/internal/layer/fd"
+	"github.com/nuvola-labs/tine/internal/layer/overlay"
+	"github.com/nuvola-labs/tine/internal/layer/volume"
+)
+
+type (
+	// Capture is a point-in-time image of a layer's changes.
+	Capture = capture.Capture
+	// CaptureOptions modify one capture.
+	CaptureOptions = capture.Options
+)
+
+// Layer is the writable part of one mount. It is safe for concurrent use; in particular, the read-only switch
+// does not wait for a capture or an upload. An idle, mounted layer holds two descriptors.
+type Layer struct {
+	manager *Manager
+	id      string
+	volume  *volume.Volume
+	tracker *capture.Tracker
+	space   layerSpace
+
+	// lifetime is read-locked by every use of volume, and locked to set isClosed.
+	lifetime sync.RWMutex
+	isClosed bool
+
+	recordMutex sync.Mutex
+	record      record
+
+	// mountMutex guards the fields below, and serializes mounting, unmounting and the read-only switch.
+	mountMutex sync.Mutex
+	mount      *overlay.Mount
+	// mayHaveOverlay is false if no superblock can exist.
+	mayHaveOverlay bool
+}
+
+func (l *Layer) initialize(ctx context.Context, options CreateOptions) error {
+	root := l.volume.Root()
+	modTime := unix.Timespec{Sec: options.RootModTime.Unix(), Nsec: int64(options.RootModTime.Nanosecond())}
+	if err := errors.Join(
+		unix.Fchownat(root, overlay.UpperDirectory, int(options.UID), int(options.GID), 0),
+		unix.Fchmodat(root, overlay.UpperDirectory, options.RootMode&0o7777, 0),
+		unix.UtimesNanoAt(root, overlay.UpperDirectory, []unix.Timespec{modTime, modTime}, 0),
+	); err != nil {
+		return fmt.Errorf("set the root's attributes: %w", err)
+	}
+	l.space.maxBytes = options.MaxBytes
+	config := l.newTrackerConfig()
+	var err error
+	if l.tracker, err = capture.NewEmptyTracker(ctx, config); err != nil {
+		config.Subscription.Close()
+	}
+	return err
+}
+
+func (l *Layer) adopt() (err error) {
+	if err := thawIfFrozen(l.volume); err != nil {
+		return err
+	}
+	if l.record, err = readRecord(l.volume); err != nil {
+		return err
+	}
+	l.space.maxBytes = l.record.MaxBytes
+	if l.mayHaveOverlay = l.volume.WasAttached; l.mayHaveOverlay {
+		if l.mount = l.manager.startupMounts.Find(l.getSource()); l.mount == nil {
+			table, err := overlay.ReadTable()
+			if err != nil {
+				return err
+			}
+			l.mount = table.Find(l.getSource())
+		}
+	}
+	l.tracker = capture.NewTracker(l.newTrackerConfig())
+	return nil
+}
+
+func (l *Layer) newTrackerConfig() capture.Config {
+	m := l.manager
+	subscription, err := m.group.Subscribe(l.volume.Root())
+	if err != nil {
+		m.config.Logger.Warn("cannot watch the layer; each checkpoint scans all of it", "layer", l.id, "error", err)
+	}
+	return capture.Config{
+		Volume: l.volume, Subscription: subscription, Clock: m.features.clock, SpoolDirectory: m.getPath(scratchDirectory),
+		ReserveSpace: m.guard.reserveSpace, ObserveScan: m.metrics.observeScan,
+		ObserveFreeze: func(duration time.Duration) { m.metrics.freezeSeconds.Observe(duration.Seconds()) },
+		ReportFreeze: func(frozen bool) error {
+			if m.config.ReportFreeze == nil {
+				return nil
+			}
+			return m.config.ReportFreeze(m.getImagePath(l.id), frozen)
+		},
+	}
+}
+
+// ID returns the ID that was given to Create.
+func (l *Layer) ID() string { return l.id }
+
+// useVolume calls use unless the layer is closed. Calls must not be nested.
+func (l *Layer) useVolume(use func() error) error {
+	l.lifetime.RLock()
+	defer l.lifetime.RUnlock()
+	if l.isClosed {
+		return errcode.NotFound.Errorf("layer %s is closed or destroyed", l.id)
+	}
+	return use()
+}
+
+// Capture returns the changes since the last committed capture; see capture.Tracker.Capture.
+// It works whether or not the layer is mounted.
+func (l *Layer) Capture(ctx context.Context, options CaptureOptions) (*Capture, error) {
+	return l.tracker.Capture(ctx, options)
+}
+
+// Reset makes the next capture a full scan, relative to the base. Call it when the head is no longer known to be
+// the last committed capture.
+func (l *Layer) Reset() { l.tracker.Reset() }
+
+// SetExclude sets the paths that captures leave as the head has them. Call it after Create or Open, and when the
+// rule changes. Pass nil, not a function that is always false, if there is no rule.
+func (l *Layer) SetExclude(exclude func(path string, isDirectory bool) bool) {
+	l.tracker.SetExclude(exclude)
+}
+
+// ChangedSince serves git's fsmonitor hook; see capture.Tracker.ChangedSince.
+func (l *Layer) ChangedSince(ctx context.Context, token string) (paths []string, nextToken string, isKnown bool, err error) {
+	return l.tracker.ChangedSince(ctx, token)
+}
+
+// Sync makes every completed write durable, together with attempt.
+func (l *Layer) Sync(attempt uint64) error {
+	l.manager.guard.reserveSpace(0)
+	return l.useVolume(func() error {
+		if err := l.updateRecord(func(stored *record) { stored.Attempt = max(stored.Attempt, attempt) }); err != nil {
+			return err
+		}
+		if failpoint.Enabled("skip-layer-sync") {
+			return nil
+		}
+		if err := l.volume.Sync(); err != nil {
+			return fmt.Errorf("sync layer %s: %w", l.id, err)
+		}
+		return nil
+	})
+}
+
+// SyncedAttempt returns the highest attempt that was given to Sync and that survived, or 0.
+func (l *Layer) SyncedAttempt() uint64 { return l.getRecord().Attempt }
+
+// UsedBytes returns the space that the layer's data and directories take.
+func (l *Layer) UsedBytes() (usedBytes int64, err error) {
+	err = l.useVolume(func() error {
+		usage, err := l.volume.GetUsage()
+		usedBytes = max(usage.UsedBytes-emptyVolumeBytes, 0)
+		return err
+	})
+	return usedBytes, err
+}
+
+// markClosed waits for all calls, and reports whether it is the first to close the layer.
+func (l *Layer) markClosed() bool {
+	l.tracker.Close()
+	l.lifetime.Lock()
+	defer l.lifetime.Unlock()
+	wasClosed := l.isClosed
+	l.isClosed = true
+	return !wasClosed
+}
+
+// Close releases the layer's descriptors. Its data stays, and so does its mount.
+func (l *Layer) Close() {
+	if l.markClosed() {
+		l.mount.Close()
+		l.volume.Close()
+		l.manager.setLayer(l.id, nil)
+	}
+}
+
+// Destroy deletes the layer with all of its changes, in constant time, and closes it.
+// It detaches the mount if there is one; processes that still use it get EIO.
+func (l *Layer) Destroy() error {
+	m := l.manager
+	if !l.markClosed() {
+		return errcode.NotFound.Errorf("layer %s is closed or destroyed", l.id)
+	}
+	defer m.setLayer(l.id, nil)
+	// The shutdown spares the unmount the writeback of data that nobody needs.
+	err := l.volume.Shutdown()
+	if err == nil && l.mount.IsOpen() {
+		err = l.mount.Detach()
+	}
+	failpoint.Reach("layer-destroy")
+	scratchPath := m.getPath(scratchDirectory, rand.Text()+imageSuffix)
+	if err == nil {
+		err = os.Rename(m.getImagePath(l.id), scratchPath)
+	}
+	if err != nil {
+		l.mount.Close()
+		l.volume.Close()
+		return fmt.Errorf("destroy layer %s: %w", l.id, err)
+	}
+	m.background.Go(func() { m.deleteVolume(l.volume, scratchPath) })
+	return fd.SyncDirectory(m.getPath(usedDirectory))
+}

@@ -1,0 +1,277 @@
+// Package layer keeps the local changes of each mount: an ext4 volume under a kernel overlay.
+// It knows nothing of leases or the network, and the overlay's lower directory is only a path to it.
+package layer
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"io/fs"
+	"log/slog"
+	"os"
+	"path/filepath"
+	"regexp"
+	"strings"
+	"sync"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"golang.org/x/sys/unix"
+
+	"github.com/nuvola-labs/tine/internal/errcode"
+	"github.com/nuvola-labs/tine/internal/failpoint"
+	"github.com/nuvola-labs/tine/internal/layer/overlay"
+	"github.com/nuvola-labs/tine/internal/layer/volume"
+	"github.com/nuvola-labs/tine/internal/layer/watch"
+)
+
+// Defaults of Config.
+const (
+	DefaultPoolSize      = 8
+	DefaultCapacityBytes = 128 << 30
+)
+
+const (
+	minCapacityBytes = 1 << 30
+	imageSuffix      = ".img"
+	// The subdirectories of Config.Directory. Only scratchDirectory is emptied without a look at its content.
+	usedDirectory    = "used"
+	poolDirectory    = "pool"
+	scratchDirectory = "scratch"
+)
+
+var idPattern = regexp.MustCompile(`^[A-Za-z0-9_-]{1,64}$`)
+
+// Config configures a Manager. Only Directory is required.
+type Config struct {
+	// Directory holds the images. It belongs to one Manager at a time.
+	Directory string
+	// PoolSize is the number of empty volumes that are kept ready.
+	PoolSize int
+	// CapacityBytes is the size of each sparse image, and so the most that a layer can hold.
+	CapacityBytes int64
+	// ReclaimSpace asks other users of Directory's filesystem to free byteCount bytes, before writers get ENOSPC.
+	ReclaimSpace func(byteCount int64)
+	// ReportFreeze is called before each freeze and after its thaw, with the argument for Thaw.
+	// If it fails, the layer is not frozen.
+	ReportFreeze func(path string, frozen bool) error
+	Logger       *slog.Logger
+	Registerer   prometheus.Registerer
+}
+
+// Manager creates and opens the layers of one host. It is safe for concurrent use.
+type Manager struct {
+	config   Config
+	metrics  *metrics
+	features features
+	template *volume.Template
+	// group is nil if the kernel does not report changes through an overlay.
+	group *watch.Group
+	// startupMounts are the overlays that existed before this Manager.
+	startupMounts *overlay.Table
+	pool          chan *readyVolume
+	guard         spaceGuard
+	cancel        context.CancelFunc
+	background    sync.WaitGroup
+
+	mutex sync.Mutex
+	// layers has the open layers, and nil for one that is being opened.
+	layers map[string]*Layer
+}
+
+// NewManager checks the kernel's features, recovers Directory after a crash, and starts filling the pool.
+func NewManager(ctx context.Context, config Config) (*Manager, error) {
+	config.PoolSize = cmp.Or(config.PoolSize, DefaultPoolSize)
+	config.CapacityBytes = cmp.Or(config.CapacityBytes, DefaultCapacityBytes)
+	config.Logger = cmp.Or(config.Logger, slog.New(slog.DiscardHandler))
+	if config.Directory == "" || config.PoolSize < 0 || config.CapacityBytes < minCapacityBytes {
+		return nil, errcode.InvalidArgument.Errorf("layer directory %q, pool size %d, capacity %d: expected a directory, a positive size and at least %d bytes",
+			config.Directory, config.PoolSize, config.CapacityBytes, minCapacityBytes)
+	}
+	if os.Geteuid() != 0 {
+		return nil, errcode.PermissionDenied.Errorf("layers need loop devices and overlay mounts, and user %d is not root; run the host daemon as root", os.Geteuid())
+	}
+	var err error
+	if config.Directory, err = filepath.Abs(config.Directory); err != nil {
+		return nil, err
+	}
+	m := &Manager{
+		config: config, metrics: newMetrics(config.Registerer), layers: map[string]*Layer{},
+		pool: make(chan *readyVolume, config.PoolSize),
+	}
+	m.guard.manager = m
+	if m.startupMounts, err = overlay.ReadTable(); err != nil {
+		return nil, err
+	}
+	if err := m.recoverDirectory(ctx); err != nil {
+		return nil, err
+	}
+	if err := m.probeKernel(ctx); err != nil {
+		return nil, err
+	}
+	m.guard.reserveSpace(0)
+	backgroundContext, cancel := context.WithCancel(context.WithoutCancel(ctx))
+	m.cancel = cancel
+	m.background.Go(func() { m.fillPool(backgroundContext) })
+	m.background.Go(func() { m.guard.run(backgroundContext) })
+	return m, nil
+}
+
+// Close closes every open layer and deletes the pool. Overlays stay mounted, for the next Manager to adopt.
+func (m *Manager) Close() error {
+	m.cancel()
+	var closers sync.WaitGroup
+	for _, layer := range m.listOpenLayers() {
+		closers.Go(layer.Close)
+	}
+	closers.Wait()
+	m.background.Wait()
+	for len(m.pool) > 0 {
+		ready := <-m.pool
+		closers.Go(func() { m.deleteVolume(ready.volume, ready.path) })
+	}
+	closers.Wait()
+	if m.group == nil {
+		return nil
+	}
+	return m.group.Close()
+}
+
+func (m *Manager) getPath(elements ...string) string {
+	return filepath.Join(m.config.Directory, filepath.Join(elements...))
+}
+
+func (m *Manager) getImagePath(id string) string { return m.getPath(usedDirectory, id+imageSuffix) }
+
+// List returns the IDs of all layers that were created and not destroyed, open or not.
+func (m *Manager) List() ([]string, error) {
+	entries, err := os.ReadDir(m.getPath(usedDirectory))
+	var ids []string
+	for _, entry := range entries {
+		if id, isImage := strings.CutSuffix(entry.Name(), imageSuffix); isImage {
+			ids = append(ids, id)
+		}
+	}
+	return ids, err
+}
+
+// CreateOptions describe a new layer.
+type CreateOptions struct {
+	// MaxBytes limits the layer's data and directories. 0 means Config.CapacityBytes.
+	MaxBytes int64
+	// UID, GID, RootMode and RootModTime are the attributes of the mount's root directory.
+	UID, GID    uint32
+	RootMode    uint32
+	RootModTime time.Time
+}
+
+// Create makes an empty layer, whose first capture is relative to the base as the head.
+// The id has 1 to 64 letters, digits, "-" or "_", and must be unique on the machine.
+//
+// Create does not flush. After a power loss the layer exists if any write to it is durable.
+func (m *Manager) Create(ctx context.Context, id string, options CreateOptions) (*Layer, error) {
+	if options.MaxBytes < 0 || options.MaxBytes > m.config.CapacityBytes {
+		return nil, errcode.InvalidArgument.Errorf("max bytes %d: expected 0 to %d, the layer capacity of this host", options.MaxBytes, m.config.CapacityBytes)
+	}
+	return m.registerLayer(id, func() (*Layer, error) {
+		ready, err := m.takeReadyVolume(ctx)
+		if err != nil {
+			return nil, err
+		}
+		layer := &Layer{manager: m, id: id, volume: ready.volume}
+		path := ready.path
+		err = layer.updateRecord(func(stored *record) { *stored = record{Version: recordVersion, ID: id, MaxBytes: options.MaxBytes} })
+		if err == nil {
+			failpoint.Reach("layer-create")
+			err = unix.Renameat2(unix.AT_FDCWD, path, unix.AT_FDCWD, m.getImagePath(id), unix.RENAME_NOREPLACE)
+		}
+		if err == nil {
+			path = m.getImagePath(id)
+			err = layer.initialize(ctx, options)
+		}
+		if err != nil {
+			m.deleteVolume(ready.volume, path)
+			return nil, fmt.Errorf("create layer %s: %w", id, err)
+		}
+		return layer, nil
+	})
+}
+
+// Open opens an existing layer, and thaws it. If its overlay is still mounted, the layer adopts the mount without
+// disturbing its users. The first capture is relative to the base.
+func (m *Manager) Open(ctx context.Context, id string) (*Layer, error) {
+	return m.registerLayer(id, func() (*Layer, error) {
+		opened, err := volume.Open(ctx, m.getImagePath(id))
+		if errors.Is(err, fs.ErrNotExist) {
+			return nil, errcode.NotFound.Errorf("layer %s does not exist: %w", id, err)
+		} else if err != nil {
+			return nil, err
+		}
+		layer := &Layer{manager: m, id: id, volume: opened}
+		if err := layer.adopt(); err != nil {
+			opened.Close()
+			return nil, fmt.Errorf("open layer %s: %w", id, err)
+		}
+		return layer, nil
+	})
+}
+
+// registerLayer calls open unless the layer is already open.
+func (m *Manager) registerLayer(id string, open func() (*Layer, error)) (*Layer, error) {
+	if !idPattern.MatchString(id) {
+		return nil, errcode.InvalidArgument.Errorf("layer ID %q does not match %s", id, idPattern)
+	}
+	m.mutex.Lock()
+	_, isOpen := m.layers[id]
+	if !isOpen {
+		m.layers[id] = nil
+	}
+	m.mutex.Unlock()
+	if isOpen {
+		return nil, errcode.AlreadyExists.Errorf("layer %s is already open", id)
+	}
+	layer, err := open()
+	m.setLayer(id, layer)
+	return layer, err
+}
+
+// setLayer records an open layer, or forgets id if layer is nil.
+func (m *Manager) setLayer(id string, layer *Layer) {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	if m.layers[id] = layer; layer == nil {
+		delete(m.layers, id)
+	}
+	m.metrics.openLayers.Set(float64(len(m.layers)))
+}
+
+func (m *Manager) listOpenLayers() []*Layer {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	layers := make([]*Layer, 0, len(m.layers))
+	for _, layer := range m.layers {
+		if layer != nil {
+			layers = append(layers, layer)
+		}
+	}
+	return layers
+}
+
+// Thaw ends the freeze that Config.ReportFreeze announced for path. Any process may call it, at any time.
+// A capture that it interrupts fails with errcode.Unavailable.
+func Thaw(ctx context.Context, path string) error {
+	opened, err := volume.Open(ctx, path)
+	if err != nil {
+		return err
+	}
+	defer opened.Close()
+	return thawIfFrozen(opened)
+}
+
+func thawIfFrozen(opened *volume.Volume) error {
+	if err := opened.Thaw(); !errors.Is(err, volume.ErrNotFrozen) {
+		return err
+	}
+	return nil
+}

@@ -1,0 +1,153 @@
+package layer
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"time"
+
+	"github.com/nuvola-labs/tine/internal/errcode"
+	"github.com/nuvola-labs/tine/internal/layer/overlay"
+	"github.com/nuvola-labs/tine/internal/layer/volume"
+)
+
+const (
+	// busyTimeout outlasts users that are about to go: an exiting process, or a child between fork and exec.
+	busyTimeout       = 250 * time.Millisecond
+	busyRetryInterval = 2 * time.Millisecond
+)
+
+// getSource returns the overlay's name in mountinfo.
+func (l *Layer) getSource() string { return "tine:" + l.id }
+
+// useMount is useVolume under mountMutex.
+func (l *Layer) useMount(use func() error) error {
+	return l.useVolume(func() error {
+		l.mountMutex.Lock()
+		defer l.mountMutex.Unlock()
+		return use()
+	})
+}
+
+// IsMounted reports whether the layer has a mount in this namespace: its own, or one that Open adopted.
+func (l *Layer) IsMounted() bool {
+	return l.useMount(l.checkMounted) == nil
+}
+
+func (l *Layer) checkMounted() error {
+	if !l.mount.IsOpen() {
+		return errcode.FailedPrecondition.Errorf("layer %s is not mounted", l.id)
+	}
+	return nil
+}
+
+// Mount mounts the layer over the directory lowerPath, which must have the same content at every mount, on the
+// directory target. It returns errcode.Busy while the superblock of an earlier overlay exists.
+func (l *Layer) Mount(ctx context.Context, lowerPath string, target *os.File, readOnly bool) error {
+	return l.useMount(func() error {
+		if l.mount.IsOpen() {
+			return errcode.AlreadyExists.Errorf("layer %s is already mounted", l.id)
+		}
+		if err := retryWhileBusy(ctx, l.checkOverlayGone); err != nil {
+			return err
+		}
+		if err := l.clearFlags(ctx); err != nil {
+			return err
+		}
+		// The kernel creates files in the work directory. If it cannot, it silently disables redirects or writes.
+		err := l.withoutLimit(func() (err error) {
+			l.mayHaveOverlay = true
+			l.mount, err = l.manager.getUpper(l.volume).Create(l.getSource(), lowerPath, readOnly)
+			return err
+		})
+		if err == nil {
+			err = l.mount.Attach(target)
+		}
+		if err != nil {
+			l.mount.Close()
+			return fmt.Errorf("mount layer %s: %w", l.id, err)
+		}
+		return nil
+	})
+}
+
+func (m *Manager) getUpper(opened *volume.Volume) overlay.Upper {
+	if m.features.needsStaging {
+		return overlay.Upper{Volume: opened, StagingDirectory: m.getPath(scratchDirectory)}
+	}
+	return overlay.Upper{Volume: opened}
+}
+
+// Unmount succeeds only once the overlay's superblock is gone, so that nothing can write to the layer any more.
+// If a process or another mount namespace uses the overlay, it returns errcode.Busy and the mount stays usable.
+//
+// One kind of user cannot be seen in advance: a process inside a lazily detached copy of the mount, or a namespace
+// with no process. Unmount then returns errcode.Busy with IsMounted false, until that user is gone.
+func (l *Layer) Unmount(ctx context.Context) error {
+	return l.useMount(func() error {
+		return retryWhileBusy(ctx, func() error {
+			if l.mount.IsOpen() {
+				if err := l.mount.Unmount(); err != nil {
+					return err
+				}
+			}
+			return l.checkOverlayGone()
+		})
+	})
+}
+
+// Detach removes the mount from its path, whoever uses it. Those users keep the overlay, so call SetReadOnly first.
+func (l *Layer) Detach() error {
+	return l.useMount(func() error {
+		if !l.mount.IsOpen() {
+			return nil
+		}
+		return l.mount.Detach()
+	})
+}
+
+// OpenRoot opens the overlay's root directory, with no submounts below it. Unmount is busy until it is closed.
+func (l *Layer) OpenRoot() (root *os.File, err error) {
+	err = l.useMount(func() error {
+		if err := l.checkMounted(); err != nil {
+			return err
+		}
+		descriptor, err := l.mount.OpenRoot()
+		if err != nil {
+			return fmt.Errorf("open the root of layer %s: %w", l.id, err)
+		}
+		root = os.NewFile(uintptr(descriptor), l.getSource())
+		return nil
+	})
+	return root, err
+}
+
+func (l *Layer) checkOverlayGone() error {
+	if !l.mayHaveOverlay {
+		return nil
+	}
+	isAlive, err := l.manager.getUpper(l.volume).IsAlive()
+	if err != nil {
+		return err
+	}
+	if l.mayHaveOverlay = isAlive; isAlive {
+		return errcode.Busy.Errorf("a process or container still uses the detached mount %s; stop it and retry", l.getSource())
+	}
+	return nil
+}
+
+func retryWhileBusy(ctx context.Context, try func() error) error {
+	deadline := time.Now().Add(busyTimeout)
+	for interval := busyRetryInterval; ; interval *= 2 {
+		err := try()
+		if errcode.Classify(err) != errcode.Busy || time.Now().After(deadline) {
+			return err
+		}
+		select {
+		case <-time.After(interval):
+		case <-ctx.Done():
+			return errors.Join(err, ctx.Err())
+		}
+	}
+}

@@ -1,0 +1,116 @@
+// Package overlay creates, finds, reconfigures and removes the kernel overlay of one volume.
+package overlay
+
+import (
+	"errors"
+	"fmt"
+	"os"
+
+	"golang.org/x/sys/unix"
+
+	"github.com/nuvola-labs/tine/internal/layer/fd"
+	"github.com/nuvola-labs/tine/internal/layer/volume"
+)
+
+// The top-level directories of a volume.
+const (
+	UpperDirectory = "upper"
+	WorkDirectory  = "work"
+	// TemporaryDirectory is where the kernel prepares copy-ups. It exists from the first mount on.
+	TemporaryDirectory = WorkDirectory + "/work"
+)
+
+// Upper is the volume that has an overlay's UpperDirectory and WorkDirectory.
+type Upper struct {
+	Volume *volume.Volume
+	// StagingDirectory, if set, is where the volume is attached while an overlay is created.
+	// Kernels before 6.15 refuse a layer on a detached mount.
+	StagingDirectory string
+}
+
+// Create returns a new, detached mount. The source appears in mountinfo, and must be unique on the machine.
+func (u Upper) Create(source, lowerPath string, readOnly bool) (*Mount, error) {
+	// A descriptor's path is short and has no character that the option parser would split on.
+	lower, err := unix.Open(lowerPath, unix.O_PATH|unix.O_DIRECTORY|unix.O_CLOEXEC, 0)
+	if err != nil {
+		return nil, fmt.Errorf("open lower directory %s: %w", lowerPath, err)
+	}
+	defer fd.Close(lower)
+	root, release, err := u.mountVolume()
+	if err != nil {
+		return nil, err
+	}
+	defer release()
+	// xino gives all files one st_dev, and directories a stable st_ino, as ext4 does.
+	options := []string{
+		"source=" + source, "lowerdir=" + fd.GetPath(lower), "upperdir=" + root + UpperDirectory,
+		"workdir=" + root + WorkDirectory, "redirect_dir=on", "index=off", "metacopy=off", "nfs_export=off", "xino=on",
+	}
+	if readOnly {
+		options = append(options, "ro")
+	}
+	mount, err := fd.CreateMount("overlay", 0, options...)
+	if err != nil {
+		return nil, err
+	}
+	return &Mount{source: source, root: mount}, nil
+}
+
+// mountVolume returns a path, with a final "/", that the kernel accepts as the parent of an upper directory.
+func (u Upper) mountVolume() (root string, release func(), err error) {
+	mount, err := u.Volume.CreateMount()
+	if err != nil {
+		return "", nil, err
+	}
+	root, release = fd.GetPath(mount)+"/", func() { fd.Close(mount) }
+	if u.StagingDirectory == "" {
+		return root, release, nil
+	}
+	path, err := os.MkdirTemp(u.StagingDirectory, "staging-")
+	if err == nil {
+		release = func() {
+			fd.Close(mount)
+			// This also detaches copies that other namespaces made meanwhile. A leftover is removed at start-up.
+			_ = RemoveMountPoint(path)
+		}
+		err = unix.MoveMount(mount, "", unix.AT_FDCWD, path, unix.MOVE_MOUNT_F_EMPTY_PATH)
+	}
+	if err != nil {
+		release()
+		return "", nil, fmt.Errorf("attach the volume in %s: %w", u.StagingDirectory, err)
+	}
+	return root, release, nil
+}
+
+// RemoveMountPoint detaches whatever is mounted at path, and then removes path.
+func RemoveMountPoint(path string) error {
+	if err := unix.Unmount(path, unix.MNT_DETACH|unix.UMOUNT_NOFOLLOW); err != nil && !errors.Is(err, unix.EINVAL) {
+		return fmt.Errorf("detach %s: %w", path, err)
+	}
+	return os.RemoveAll(path)
+}
+
+// IsAlive reports whether the superblock of an overlay on the volume still exists,
+// whether in a mount namespace or not.
+//
+// The kernel locks an upper directory for the life of its overlay. With index=on, a second overlay fails on that
+// lock with EBUSY. Without the lock it fails one step later, before any write, because workdir contains upperdir.
+func (u Upper) IsAlive() (bool, error) {
+	root, release, err := u.mountVolume()
+	if err != nil {
+		return false, err
+	}
+	defer release()
+	mount, err := fd.CreateMount("overlay", 0, "lowerdir="+root+WorkDirectory, "upperdir="+root+UpperDirectory, "workdir="+root, "index=on")
+	switch {
+	case errors.Is(err, unix.EBUSY):
+		return true, nil
+	case errors.Is(err, unix.EINVAL):
+		return false, nil
+	case err == nil:
+		fd.Close(mount)
+		return false, errors.New("the kernel accepted an overlay whose workdir contains its upperdir")
+	default:
+		return false, fmt.Errorf("test for a live overlay: %w", err)
+	}
+}

@@ -1,0 +1,185 @@
+package overlay
+
+import (
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+
+	"golang.org/x/sys/unix"
+
+	"github.com/nuvola-labs/tine/internal/errcode"
+	"github.com/nuvola-labs/tine/internal/layer/fd"
+)
+
+// Mount is a reference to one mount of an overlay. It holds one descriptor, and is not safe for concurrent use.
+// Only OpenRoot needs a working lower filesystem.
+type Mount struct {
+	source string
+	root   int
+}
+
+// Attach mounts a detached mount on the directory target.
+func (m *Mount) Attach(target *os.File) error {
+	if err := fd.AttachMount(m.root, int(target.Fd())); err != nil {
+		return fmt.Errorf("mount on %s: %w", target.Name(), err)
+	}
+	return nil
+}
+
+// Close drops the reference, and leaves an attached mount in place.
+func (m *Mount) Close() {
+	if m.IsOpen() {
+		fd.Close(m.root)
+		m.root = -1
+	}
+}
+
+// IsOpen is false after Close, and once the mount is removed.
+func (m *Mount) IsOpen() bool { return m != nil && m.root >= 0 }
+
+// OpenRoot opens the root directory through a private mount, in which no submount appears.
+func (m *Mount) OpenRoot() (int, error) {
+	clone, err := m.cloneMount()
+	if err != nil {
+		return -1, err
+	}
+	defer fd.Close(clone)
+	return fd.OpenDirectory(clone, ".")
+}
+
+func (m *Mount) cloneMount() (int, error) {
+	clone, err := unix.OpenTree(m.root, "", unix.OPEN_TREE_CLONE|unix.OPEN_TREE_CLOEXEC|unix.AT_EMPTY_PATH)
+	return clone, os.NewSyscallError("open_tree", err)
+}
+
+// IsReadOnly reports whether the superblock is read-only.
+func (m *Mount) IsReadOnly() (bool, error) {
+	var stat unix.Statfs_t
+	err := unix.Fstatfs(m.root, &stat)
+	return stat.Flags&unix.ST_RDONLY != 0, os.NewSyscallError("fstatfs", err)
+}
+
+// SetReadOnly reconfigures the superblock, so that all of its mounts follow.
+// Making it read-only fails with EBUSY while a file is open for writing, or is open and unlinked.
+func (m *Mount) SetReadOnly(readOnly bool) error {
+	context, err := unix.Fspick(m.root, "", unix.FSPICK_CLOEXEC|unix.FSPICK_EMPTY_PATH)
+	if err != nil {
+		return os.NewSyscallError("fspick", err)
+	}
+	defer fd.Close(context)
+	flag := "rw"
+	if readOnly {
+		flag = "ro"
+	}
+	if err := unix.FsconfigSetFlag(context, flag); err != nil {
+		return os.NewSyscallError("fsconfig", err)
+	}
+	return os.NewSyscallError("reconfigure overlay", unix.FsconfigReconfigure(context))
+}
+
+// Detach removes the mount from this namespace, whoever uses it, and closes m.
+func (m *Mount) Detach() error {
+	// EINVAL says that it is already detached.
+	if err := unix.Unmount(fd.GetPath(m.root), unix.MNT_DETACH); err != nil && !errors.Is(err, unix.EINVAL) {
+		return os.NewSyscallError("umount2", err)
+	}
+	m.Close()
+	return nil
+}
+
+// Unmount removes the mount and closes m. If a process uses the mount, or another mount of the superblock exists in
+// any process's namespace, it returns errcode.Busy, with the overlay mounted at the same path.
+func (m *Mount) Unmount() error {
+	// The clone keeps the superblock, so that the mount can be put back. It also rules out a superblock that was
+	// detached by somebody else, which cannot be cloned.
+	clone, err := m.cloneMount()
+	if errors.Is(err, unix.EINVAL) {
+		m.Close()
+		return nil
+	} else if err != nil {
+		return err
+	}
+	spare := &Mount{source: m.source, root: clone}
+	defer spare.Close()
+	parent, path, err := m.openParent()
+	if err != nil {
+		return err
+	}
+	defer fd.Close(parent)
+	name := filepath.Base(path)
+
+	m.Close() // The descriptor would make the mount busy.
+	if err := unix.Unmount(fd.GetPath(parent)+"/"+name, unix.UMOUNT_NOFOLLOW); err != nil {
+		var openErr error
+		m.root, openErr = openMountPoint(parent, name)
+		return errors.Join(fmt.Errorf("unmount %s: %w; stop the processes that use it and remove the mounts below it", path, err), openErr)
+	}
+	// Only now do propagated copies, which went with the mount, differ from those that hold the superblock.
+	others, err := findMounts(m.source)
+	if err == nil && len(others) == 0 {
+		return nil
+	} else if err == nil {
+		err = errcode.Busy.Errorf("%s is also mounted at %q in the mount namespace of process %s; stop that process or remove that mount",
+			path, others[0].mountPoint, others[0].process)
+	}
+	target, attachErr := openMountPoint(parent, name)
+	if attachErr == nil {
+		defer fd.Close(target)
+		attachErr = fd.AttachMount(spare.root, target)
+	}
+	if attachErr == nil {
+		m.root, spare.root = spare.root, -1
+	}
+	return errors.Join(err, attachErr)
+}
+
+// openParent returns the directory that contains the mount point, and the mount point's current path.
+func (m *Mount) openParent() (parent int, path string, err error) {
+	if path, err = os.Readlink(fd.GetPath(m.root)); err != nil {
+		return -1, "", err
+	}
+	if parent, err = openMountPoint(m.root, ".."); err != nil {
+		return -1, "", fmt.Errorf("open the parent of %s: %w", path, err)
+	}
+	if err := checkSameMount(m.root, parent, filepath.Base(path)); err != nil {
+		fd.Close(parent)
+		return -1, "", errcode.Busy.Errorf("%s was renamed or is covered by another mount: %w", path, err)
+	}
+	return parent, path, nil
+}
+
+func checkSameMount(expected, parent int, name string) error {
+	expectedID, err := fd.GetMountID(expected)
+	if err != nil {
+		return err
+	}
+	actual, err := openMount(parent, name, expectedID)
+	if err == nil {
+		fd.Close(actual)
+	}
+	return err
+}
+
+func openMountPoint(parent int, path string) (int, error) {
+	return unix.Openat(parent, path, unix.O_PATH|unix.O_NOFOLLOW|unix.O_CLOEXEC, 0)
+}
+
+// openMount opens path, and fails unless that leads to the mount with the given ID.
+func openMount(parent int, path string, mountID int) (int, error) {
+	root, err := openMountPoint(parent, path)
+	if err != nil {
+		return -1, err
+	}
+	if actualID, err := fd.GetMountID(root); err != nil || actualID != mountID {
+		fd.Close(root)
+		return -1, errors.Join(fmt.Errorf("%s is in mount %d, expected %d", path, actualID, mountID), err)
+	}
+	return root, nil
+}
+
+// CreateFile creates a file in the root directory, and returns it open for writing.
+func (m *Mount) CreateFile(name string) (int, error) {
+	file, err := unix.Openat(m.root, name, unix.O_RDWR|unix.O_CREAT|unix.O_EXCL|unix.O_CLOEXEC, 0o600)
+	return file, os.NewSyscallError("openat", err)
+}

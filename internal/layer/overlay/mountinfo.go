@@ -1,0 +1,119 @@
+package overlay
+
+import (
+	"os"
+	"strconv"
+	"strings"
+
+	"golang.org/x/sys/unix"
+
+	"github.com/nuvola-labs/tine/internal/layer/fd"
+)
+
+// mountRecord is a line of /proc/PID/mountinfo.
+type mountRecord struct {
+	process    string
+	id         int
+	root       string
+	mountPoint string
+	source     string
+}
+
+// Table lists the overlay mounts of this process's namespace.
+type Table struct{ records []mountRecord }
+
+// ReadTable reads the current mounts.
+func ReadTable() (*Table, error) {
+	text, err := os.ReadFile("/proc/self/mountinfo")
+	return &Table{parseMountinfo("self", string(text))}, err
+}
+
+// Find returns the oldest reachable mount of the whole overlay called source, or nil.
+func (t *Table) Find(source string) *Mount {
+	for _, record := range t.records {
+		if record.source == source && record.root == "/" {
+			if mount := record.open(); mount != nil {
+				return mount
+			}
+		}
+	}
+	return nil
+}
+
+// FindAnywhere returns a mount of the overlay called source in any process's namespace, or nil.
+// It may be a bind mount of a subdirectory, so it serves only to reach the superblock.
+func FindAnywhere(source string) (*Mount, error) {
+	records, err := findMounts(source)
+	for _, record := range records {
+		if mount := record.open(); mount != nil {
+			return mount, nil
+		}
+	}
+	return nil, err
+}
+
+func (r mountRecord) open() *Mount {
+	root, err := openMount(unix.AT_FDCWD, "/proc/"+r.process+"/root"+r.mountPoint, r.id)
+	if err != nil {
+		return nil
+	}
+	return &Mount{source: r.source, root: root}
+}
+
+// findMounts lists the mounts of the overlay called source in the namespaces of all processes.
+func findMounts(source string) ([]mountRecord, error) {
+	processes, err := fd.ListProcesses()
+	var matches []mountRecord
+	visited := map[string]bool{}
+	for _, process := range processes {
+		namespace, err := os.Readlink("/proc/" + process + "/ns/mnt")
+		if err != nil || visited[namespace] {
+			continue
+		}
+		text, err := os.ReadFile("/proc/" + process + "/mountinfo")
+		if err != nil {
+			continue // The process has exited.
+		}
+		visited[namespace] = true
+		for _, record := range parseMountinfo(process, string(text)) {
+			if record.source == source {
+				matches = append(matches, record)
+			}
+		}
+	}
+	return matches, err
+}
+
+// parseMountinfo returns the overlay mounts in text, and skips every other line.
+func parseMountinfo(process, text string) []mountRecord {
+	var records []mountRecord
+	for line := range strings.Lines(text) {
+		before, after, isOverlay := strings.Cut(line, " - overlay ")
+		if !isOverlay {
+			continue
+		}
+		fields := strings.Split(before, " ")
+		id, err := strconv.Atoi(fields[0])
+		if err != nil || len(fields) < 5 {
+			continue
+		}
+		source, _, _ := strings.Cut(after, " ")
+		records = append(records, mountRecord{process, id, unescape(fields[3]), unescape(fields[4]), unescape(source)})
+	}
+	return records
+}
+
+// unescape decodes the kernel's \ooo escapes.
+func unescape(field string) string {
+	var decoded []byte
+	for index := 0; index < len(field); index++ {
+		character := field[index]
+		if character == '\\' && index+3 < len(field) {
+			if value, err := strconv.ParseUint(field[index+1:index+4], 8, 8); err == nil {
+				character, index = byte(value), index+3
+			}
+		}
+		decoded = append(decoded, character)
+	}
+	return string(decoded)
+}

@@ -1,0 +1,92 @@
+// Package volume keeps a journaled ext4 filesystem in a sparse image on a loop device.
+//
+// A volume is in no mount namespace. Only descriptors and overlays refer to it, and when the last of them is gone
+// the kernel unmounts it and detaches its device. A crash therefore leaks nothing, and no container inherits it.
+package volume
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+
+	"golang.org/x/sys/unix"
+
+	"github.com/nuvola-labs/tine/internal/layer/fd"
+)
+
+// Requests of linux/fs.h and linux/ext4.h that x/sys/unix lacks.
+const (
+	ioctlFreeze        = 0xC0045877
+	ioctlThaw          = 0xC0045878
+	ioctlTrim          = 0xC0185879
+	ioctlShutdown      = 0x8004587D
+	shutdownNoLogFlush = 2
+)
+
+// ErrNotFrozen is the error of Thaw on a volume that is not frozen.
+var ErrNotFrozen = errors.New("volume is not frozen")
+
+// Volume is a mounted image. It holds one descriptor.
+type Volume struct {
+	deviceName string
+	root       int
+	// WasAttached is true if the filesystem was already mounted at Open, so that an overlay may be using it.
+	WasAttached bool
+}
+
+// Open mounts the image at path, or shares its filesystem if that is already mounted.
+func Open(ctx context.Context, path string) (*Volume, error) {
+	device, isNew, err := openLoop(ctx, path)
+	if err != nil {
+		return nil, err
+	}
+	defer device.Close() //nolint:errcheck // The filesystem holds the device from here on.
+	volume := &Volume{deviceName: filepath.Base(device.Name()), WasAttached: !isNew}
+	mount, err := volume.CreateMount()
+	if err != nil {
+		return nil, fmt.Errorf("mount %s: %w", path, err)
+	}
+	defer fd.Close(mount)
+	if volume.root, err = fd.OpenDirectory(mount, "."); err != nil {
+		return nil, fmt.Errorf("open the root of %s: %w", path, err)
+	}
+	return volume, nil
+}
+
+// CreateMount returns the descriptor of a new detached mount of the volume.
+func (v *Volume) CreateMount() (int, error) {
+	// Holes read as zeros, so inode tables need no initialization. Prefetched bitmaps would cost 8 KiB per group.
+	return fd.CreateMount("ext4", unix.MOUNT_ATTR_NOATIME, "source=/dev/"+v.deviceName,
+		"errors=remount-ro", "noinit_itable", "no_prefetch_block_bitmaps")
+}
+
+// Root returns the descriptor of the root directory, which is valid until Close.
+func (v *Volume) Root() int { return v.root }
+
+// Close drops this reference. If it is the last, Close waits for the unmount.
+func (v *Volume) Close() { fd.Close(v.root) }
+
+// Sync makes every completed write durable.
+func (v *Volume) Sync() error { return os.NewSyscallError("syncfs", unix.Syncfs(v.root)) }
+
+// Freeze blocks all writers, waits for those in progress, and write-protects every mapped page.
+// The freeze outlives this process.
+func (v *Volume) Freeze() error {
+	return os.NewSyscallError("FIFREEZE", unix.IoctlSetInt(v.root, ioctlFreeze, 0))
+}
+
+// Thaw ends a freeze, or returns ErrNotFrozen.
+func (v *Volume) Thaw() error {
+	err := unix.IoctlSetInt(v.root, ioctlThaw, 0)
+	if errors.Is(err, unix.EINVAL) {
+		return ErrNotFrozen
+	}
+	return os.NewSyscallError("FITHAW", err)
+}
+
+// Shutdown stops all I/O at once, as a power loss does. Processes that use the volume get EIO.
+func (v *Volume) Shutdown() error {
+	return os.NewSyscallError("EXT4_IOC_SHUTDOWN", unix.IoctlSetPointerInt(v.root, ioctlShutdown, shutdownNoLogFlush))
+}

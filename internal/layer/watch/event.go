@@ -1,0 +1,60 @@
+package watch
+
+import (
+	"bytes"
+	"encoding/binary"
+
+	"golang.org/x/sys/unix"
+)
+
+// Inode is an ext4 inode number. Zero means none.
+type Inode uint32
+
+type filesystemID [2]int32
+
+type event struct {
+	mask       uint64
+	filesystem filesystemID
+	// parent and name are the entry through which the object was reached, if the kernel knows one.
+	parent Inode
+	name   []byte
+	object Inode
+}
+
+// Offsets in struct fanotify_event_info_fid, whose ext4 file handle starts with the inode number.
+const (
+	filesystemOffset   = 4
+	handleLengthOffset = 12
+	handleOffset       = 20
+)
+
+// parseEvent decodes the first event in buffer. It returns a length of 0 if there is no complete event.
+func parseEvent(buffer []byte) (parsed event, length int) {
+	order := binary.NativeEndian
+	if len(buffer) < unix.FAN_EVENT_METADATA_LEN {
+		return event{}, 0
+	}
+	length = int(order.Uint32(buffer))
+	if length < unix.FAN_EVENT_METADATA_LEN || length > len(buffer) {
+		return event{}, 0
+	}
+	parsed.mask = order.Uint64(buffer[8:])
+	for records := buffer[unix.FAN_EVENT_METADATA_LEN:length]; len(records) >= handleOffset+4; {
+		recordLength := int(order.Uint16(records[2:]))
+		nameOffset := handleOffset + int(order.Uint32(records[handleLengthOffset:]))
+		if recordLength > len(records) || nameOffset > recordLength || nameOffset < handleOffset+4 {
+			break
+		}
+		parsed.filesystem = filesystemID{int32(order.Uint32(records[filesystemOffset:])), int32(order.Uint32(records[filesystemOffset+4:]))}
+		inode := Inode(order.Uint32(records[handleOffset:]))
+		name, _, _ := bytes.Cut(records[nameOffset:recordLength], []byte{0})
+		// An event on a directory itself has the name ".".
+		if records[0] == unix.FAN_EVENT_INFO_TYPE_DFID_NAME && string(name) != "." {
+			parsed.parent, parsed.name = inode, name
+		} else {
+			parsed.object = inode
+		}
+		records = records[recordLength:]
+	}
+	return parsed, length
+}

@@ -1,0 +1,189 @@
+// Package watch collects fanotify events on volumes as hints of where to look for changes.
+package watch
+
+import (
+	"errors"
+	"fmt"
+	"os"
+	"sync"
+	"time"
+
+	"golang.org/x/sys/unix"
+)
+
+const (
+	entryMask = unix.FAN_CREATE | unix.FAN_DELETE | unix.FAN_MOVED_FROM | unix.FAN_MOVED_TO
+	eventMask = entryMask | unix.FAN_OPEN | unix.FAN_MODIFY | unix.FAN_CLOSE_WRITE | unix.FAN_ATTRIB | unix.FAN_ONDIR
+
+	bufferSize   = 128 << 10
+	maxEventSize = 1024
+	// maxDrainReadCount reads hold more events than the kernel queues by default.
+	maxDrainReadCount = 256
+	// batchInterval lets the kernel merge events, and saves writers the cost of a wake-up per event.
+	batchInterval = 2 * time.Millisecond
+)
+
+// Group reads the events of any number of volumes with one descriptor and one goroutine.
+type Group struct {
+	file    *os.File
+	stopped chan struct{}
+
+	mutex sync.Mutex
+	// descriptor is that of file, or -1 after Close.
+	descriptor    int
+	buffer        []byte
+	subscriptions map[filesystemID]*Subscription
+}
+
+// NewGroup starts a group.
+func NewGroup() (*Group, error) {
+	descriptor, err := unix.FanotifyInit(unix.FAN_CLASS_NOTIF|unix.FAN_CLOEXEC|unix.FAN_NONBLOCK|unix.FAN_REPORT_DFID_NAME_TARGET, unix.O_RDONLY)
+	if err != nil {
+		return nil, os.NewSyscallError("fanotify_init", err)
+	}
+	group := &Group{
+		file: os.NewFile(uintptr(descriptor), "fanotify"), stopped: make(chan struct{}), descriptor: descriptor,
+		buffer: make([]byte, bufferSize), subscriptions: map[filesystemID]*Subscription{},
+	}
+	connection, err := group.file.SyscallConn()
+	if err != nil {
+		return nil, errors.Join(err, group.file.Close())
+	}
+	go func() {
+		defer close(group.stopped)
+		for connection.Read(func(uintptr) bool { return group.drain() }) == nil {
+			time.Sleep(batchInterval)
+		}
+	}()
+	return group, nil
+}
+
+// Close stops the group. Its subscriptions give incomplete hints from then on.
+func (g *Group) Close() error {
+	g.mutex.Lock()
+	g.descriptor = -1
+	g.mutex.Unlock()
+	err := g.file.Close()
+	<-g.stopped
+	return err
+}
+
+func (g *Group) drain() bool {
+	g.mutex.Lock()
+	defer g.mutex.Unlock()
+	return g.drainLocked()
+}
+
+// drainLocked delivers every event that was queued before the call, and reports whether there was one.
+func (g *Group) drainLocked() bool {
+	for readCount := range maxDrainReadCount {
+		length, err := unix.Read(g.descriptor, g.buffer)
+		if errors.Is(err, unix.EAGAIN) {
+			return readCount > 0
+		} else if err != nil {
+			break
+		}
+		g.deliverEvents(g.buffer[:length])
+		if length < bufferSize-maxEventSize {
+			return true
+		}
+	}
+	g.markAllIncomplete()
+	return true
+}
+
+func (g *Group) deliverEvents(buffer []byte) {
+	for len(buffer) > 0 {
+		event, length := parseEvent(buffer)
+		if length == 0 || event.mask&unix.FAN_Q_OVERFLOW != 0 {
+			g.markAllIncomplete()
+			return
+		}
+		if subscription := g.subscriptions[event.filesystem]; subscription != nil {
+			subscription.hints.addEvent(&event)
+		}
+		buffer = buffer[length:]
+	}
+}
+
+func (g *Group) markAllIncomplete() {
+	for _, subscription := range g.subscriptions {
+		subscription.hints.markIncomplete()
+	}
+}
+
+// Subscription accumulates the hints of one volume. A nil Subscription always gives incomplete hints.
+type Subscription struct {
+	group      *Group
+	filesystem filesystemID
+	hints      *Hints
+}
+
+// Subscribe watches the filesystem of the directory root. Opens through root's own mount are not reported,
+// so that examining a file does not make it a candidate again. A nil Group returns a nil Subscription.
+func (g *Group) Subscribe(root int) (*Subscription, error) {
+	if g == nil {
+		return nil, nil
+	}
+	var stat unix.Statfs_t
+	if err := unix.Fstatfs(root, &stat); err != nil {
+		return nil, os.NewSyscallError("fstatfs", err)
+	}
+	subscription := &Subscription{group: g, filesystem: stat.Fsid.Val, hints: newHints()}
+	g.mutex.Lock()
+	defer g.mutex.Unlock()
+	if g.subscriptions[subscription.filesystem] != nil {
+		return nil, fmt.Errorf("another watched volume has the filesystem ID %x", subscription.filesystem)
+	}
+	const ignoreFlags = unix.FAN_MARK_ADD | unix.FAN_MARK_MOUNT | unix.FAN_MARK_IGNORED_MASK | unix.FAN_MARK_IGNORED_SURV_MODIFY
+	if err := errors.Join(
+		unix.FanotifyMark(g.descriptor, unix.FAN_MARK_ADD|unix.FAN_MARK_FILESYSTEM, eventMask, root, "."),
+		unix.FanotifyMark(g.descriptor, ignoreFlags, unix.FAN_OPEN, root, "."),
+	); err != nil {
+		return nil, os.NewSyscallError("fanotify_mark", err)
+	}
+	g.subscriptions[subscription.filesystem] = subscription
+	return subscription, nil
+}
+
+// TakeHints returns the hints of all operations that completed since the previous call.
+func (s *Subscription) TakeHints() *Hints {
+	if s == nil {
+		return &Hints{Incomplete: true}
+	}
+	s.group.mutex.Lock()
+	defer s.group.mutex.Unlock()
+	s.group.drainLocked()
+	hints := s.hints
+	s.hints = newHints()
+	return hints
+}
+
+// IsModified reports whether anything but an open may have completed since the last TakeHints.
+func (s *Subscription) IsModified() bool {
+	if s == nil {
+		return true
+	}
+	s.group.mutex.Lock()
+	defer s.group.mutex.Unlock()
+	s.group.drainLocked()
+	return s.hints.isModified
+}
+
+// AddInode makes inode a hint, for a change that causes no event.
+func (s *Subscription) AddInode(inode Inode) {
+	if s != nil {
+		s.group.mutex.Lock()
+		defer s.group.mutex.Unlock()
+		s.hints.addEvent(&event{mask: unix.FAN_OPEN, object: inode})
+	}
+}
+
+// Close ends the subscription. The kernel removes the marks with the filesystem.
+func (s *Subscription) Close() {
+	if s != nil {
+		s.group.mutex.Lock()
+		defer s.group.mutex.Unlock()
+		delete(s.group.subscriptions, s.filesystem)
+	}
+}

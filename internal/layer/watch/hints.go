@@ -1,0 +1,86 @@
+package watch
+
+import (
+	"bytes"
+
+	"golang.org/x/sys/unix"
+)
+
+// Bounds of one Hints value, which keep it under about 8 MB.
+const (
+	maxInodeCount = 1 << 17
+	maxNameBytes  = 4 << 20
+	// nameOverheadBytes estimates what a map adds to each name.
+	nameOverheadBytes = 64
+)
+
+// EntryEvents is the set of things that happened to a name in a directory.
+type EntryEvents uint64
+
+// InvolvesDirectory reports whether a directory had the name at some time.
+func (e EntryEvents) InvolvesDirectory() bool { return e&unix.FAN_ONDIR != 0 }
+
+// IsOnlyMoveIn reports whether the name was only ever the target of a rename, as in a copy-up of a directory.
+func (e EntryEvents) IsOnlyMoveIn() bool { return e&entryMask == unix.FAN_MOVED_TO }
+
+// Hints says where a volume may have changed during an interval.
+// Stores through a mapping cause no event, but opening the file does.
+type Hints struct {
+	// Incomplete is true if events were lost. The other fields are then empty.
+	Incomplete bool
+	// Entries has, by directory, the names that were created, removed or renamed.
+	Entries map[Inode]map[string]EntryEvents
+	// Inodes has the files and directories that were opened, written, moved, linked or given new attributes.
+	Inodes map[Inode]struct{}
+	// NewDirectories has the directories that were created, and must be scanned whole.
+	// While the value is true, events inside the directory are not recorded.
+	NewDirectories map[Inode]bool
+
+	isModified bool
+	nameBytes  int
+}
+
+func newHints() *Hints {
+	return &Hints{Entries: map[Inode]map[string]EntryEvents{}, Inodes: map[Inode]struct{}{}, NewDirectories: map[Inode]bool{}}
+}
+
+func (h *Hints) markIncomplete() { *h = Hints{Incomplete: true, isModified: true} }
+
+func (h *Hints) addEvent(event *event) {
+	isEntryEvent, isDirectory := event.mask&entryMask != 0, event.mask&unix.FAN_ONDIR != 0
+	isOnlyOpen := event.mask&^(unix.FAN_OPEN|unix.FAN_ONDIR) == 0
+	if h.Incomplete || isOnlyOpen && isDirectory {
+		return
+	}
+	h.isModified = h.isModified || !isOnlyOpen
+	if isDirectory && event.mask&unix.FAN_CREATE != 0 && event.object != 0 {
+		// The overlay prepares copy-ups under names that start with "#". They are not new to the job, so events
+		// inside them are recorded. Another directory with such a name only costs some hints.
+		h.NewDirectories[event.object] = !bytes.HasPrefix(event.name, []byte("#"))
+	}
+	isInNewDirectory := h.NewDirectories[event.parent]
+	// A file gets into a new directory by creation, by a move, or by link(2), which also causes an event with no parent.
+	if event.object != 0 && (!isInNewDirectory || event.mask&unix.FAN_MOVED_TO != 0) {
+		h.Inodes[event.object] = struct{}{}
+	}
+	if isEntryEvent && !isInNewDirectory {
+		h.addEntry(event)
+	}
+	if h.nameBytes > maxNameBytes || len(h.Inodes)+len(h.NewDirectories) > maxInodeCount {
+		h.markIncomplete()
+	}
+}
+
+func (h *Hints) addEntry(event *event) {
+	names := h.Entries[event.parent]
+	if names == nil {
+		names = map[string]EntryEvents{}
+		h.Entries[event.parent] = names
+		h.nameBytes += 4 * nameOverheadBytes
+	}
+	previous, isKnown := names[string(event.name)]
+	if !isKnown {
+		h.nameBytes += len(event.name) + nameOverheadBytes
+	}
+	names[string(event.name)] = previous | EntryEvents(event.mask)
+}
