@@ -84,8 +84,7 @@ func (c *callers) cancelKilled() {
 	}
 }
 
-func (f *Filesystem) runMaintenance(ctx context.Context) {
-	defer f.callers.stop()
+func (f *Filesystem) runMaintenance(ctx context.Context, stopped <-chan struct{}) {
 	ticker := time.NewTicker(maintenanceInterval)
 	defer ticker.Stop()
 	for {
@@ -94,6 +93,8 @@ func (f *Filesystem) runMaintenance(ctx context.Context) {
 			f.callers.cancelKilled()
 			count, peakCount := f.inodes.GetUsage()
 			f.metrics.recordUsage(count, peakCount, f.callers.count())
+		case <-stopped:
+			return
 		case <-ctx.Done():
 			return
 		}

@@ -21,6 +21,7 @@ type directoryState struct {
 	id         inode.ID
 	key        inode.Key
 	wasEntered atomic.Bool
+	populate   populateState
 }
 
 func (f *Filesystem) cacheDirectory(id inode.ID, key *inode.Key, entry *tree.Entry, parent *Directory) *Directory {

@@ -9,11 +9,12 @@ import (
 	"cmp"
 	"context"
 	"log/slog"
+	"sync"
+	"time"
 
 	"github.com/hanwen/go-fuse/v2/fuse"
 	lru "github.com/hashicorp/golang-lru/v2"
 	"github.com/prometheus/client_golang/prometheus"
-	"golang.org/x/sync/errgroup"
 	"golang.org/x/time/rate"
 
 	"github.com/nuvola-labs/tine/internal/lowerfs/fusedev"
@@ -50,6 +51,7 @@ type Filesystem struct {
 	inodes      *inode.Table
 	attachments *attachments
 	directories *lru.Cache[inode.ID, *Directory]
+	populator   *populator
 	callers     callers
 	errorLog    rate.Sometimes
 }
@@ -64,7 +66,7 @@ func New(config Config) (*Filesystem, error) {
 	if err != nil {
 		return nil, err
 	}
-	return &Filesystem{
+	f := &Filesystem{
 		connection:  config.Connection,
 		reader:      config.Reader,
 		observer:    cmp.Or[Observer](config.Observer, nopObserver{}),
@@ -75,19 +77,35 @@ func New(config Config) (*Filesystem, error) {
 		directories: directories,
 		callers:     callers{requests: map[*request]struct{}{}},
 		errorLog:    rate.Sometimes{Interval: errorLogInterval},
-	}, nil
+	}
+	f.populator = newPopulator(f)
+	return f, nil
 }
 
 // Serve answers requests until ctx ends, which returns nil, or until the connection is aborted. Call it once.
 // A request that is unanswered when ctx ends stays pending for the next worker.
 func (f *Filesystem) Serve(ctx context.Context) error {
-	group, groupContext := errgroup.WithContext(ctx)
-	group.Go(func() error { return f.serveWithLibraryLoop(groupContext, &handler{fuse.NewDefaultRawFileSystem(), f}) })
-	group.Go(func() error { f.runMaintenance(groupContext); return nil })
-	if err := group.Wait(); ctx.Err() == nil {
-		return err
+	const drainTimeout = 200 * time.Millisecond
+	serving, stopServing := context.WithCancel(context.WithoutCancel(ctx))
+	var background sync.WaitGroup
+	background.Go(func() {
+		f.runMaintenance(ctx, serving.Done())
+		f.populator.drain(drainTimeout)
+		stopServing()
+	})
+	h := &handler{fuse.NewDefaultRawFileSystem(), f}
+	var err error
+	if knobLibrary {
+		err = f.serveWithLibraryLoop(serving, h)
+	} else {
+		err = f.serveDevice(serving, h, func() bool { return ctx.Err() != nil })
 	}
-	return nil
+	stopServing()
+	background.Wait()
+	if ctx.Err() != nil {
+		return nil
+	}
+	return err
 }
 
 // Probe takes the locks that requests need, so it blocks if the Filesystem is deadlocked. It is for the heartbeat.

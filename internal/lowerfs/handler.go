@@ -1,6 +1,7 @@
 package lowerfs
 
 import (
+	"context"
 	"errors"
 	"time"
 
@@ -29,6 +30,9 @@ func (h *handler) Flush(<-chan struct{}, *fuse.FlushIn) fuse.Status { return fus
 // reportError returns the status of a request that failed with err. It is EIO whatever the cause, because any other
 // error, ENOENT above all, would tell the job something false about the snapshot.
 func (h *handler) reportError(header *fuse.InHeader, err error) fuse.Status {
+	if errors.Is(err, context.Canceled) {
+		return fuse.EIO // No job sees it: the caller is killed, or the reply is left to the next worker.
+	}
 	h.metrics.errors.Inc()
 	h.errorLog.Do(func() {
 		h.logger.Error("a snapshot read failed with EIO", "opcode", header.Opcode, "pid", header.Pid, "error", err)

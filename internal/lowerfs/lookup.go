@@ -48,8 +48,12 @@ func (h *handler) Lookup(_ <-chan struct{}, header *fuse.InHeader, name string, 
 	}
 	child := key.DeriveChild(entry)
 	status := h.fillEntry(header, &child, out)
-	if status.Ok() && entry.Type == tree.Directory && directory != nil {
+	switch {
+	case !status.Ok() || directory == nil:
+	case entry.Type == tree.Directory:
 		h.cacheDirectory(inode.ID(out.NodeId), &child, entry, directory)
+	default:
+		h.populator.handleLookup(directory)
 	}
 	return status
 }

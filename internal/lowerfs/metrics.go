@@ -9,7 +9,7 @@ import (
 
 type metrics struct {
 	lookups, listings, reads, readlinks prometheus.Counter
-	errors, readBytes                   prometheus.Counter
+	errors, readBytes, storedFiles      prometheus.Counter
 	inodes, tableBytes, pendingRequests prometheus.Gauge
 }
 
@@ -31,6 +31,7 @@ func newMetrics(registerer prometheus.Registerer) *metrics {
 		readlinks:       requests.WithLabelValues("readlink"),
 		errors:          newCounter("tine_fuse_errors_total", "FUSE requests answered with EIO."),
 		readBytes:       newCounter("tine_fuse_read_bytes_total", "File bytes in replies to FUSE reads."),
+		storedFiles:     newCounter("tine_fuse_stored_files_total", "Files put into the page cache ahead of a job."),
 		inodes:          newGauge("tine_fuse_inodes", "Snapshot inodes that the kernel holds."),
 		tableBytes:      newGauge("tine_fuse_inode_table_bytes", "Shared memory of the inode records."),
 		pendingRequests: newGauge("tine_fuse_pending_requests", "FUSE requests that are being answered."),

@@ -2,14 +2,12 @@ package lowerfs
 
 import (
 	"bytes"
-	"context"
 
 	"github.com/hanwen/go-fuse/v2/fuse"
 	"golang.org/x/sys/unix"
 
 	"github.com/nuvola-labs/tine/internal/errcode"
 	"github.com/nuvola-labs/tine/internal/lowerfs/inode"
-	"github.com/nuvola-labs/tine/internal/tree"
 )
 
 // Read is never short before the end of the file, which the kernel would take for a truncation.
@@ -21,14 +19,18 @@ func (h *handler) Read(_ <-chan struct{}, in *fuse.ReadIn, buffer []byte) (fuse.
 	}
 	request := h.callers.begin(in.Pid)
 	defer h.callers.end(request)
+	var directory *Directory
 	if in.Offset == 0 {
-		if directory := h.describeDirectory(request, parentID); directory != nil {
+		if directory = h.describeDirectory(request, parentID); directory != nil {
 			h.observer.ObserveRead(directory, key.Ref)
 		}
 	}
 	count, err := h.reader.ReadAt(request, key.Ref, buffer[:in.Size], in.Offset)
 	if err != nil {
 		return nil, h.reportError(&in.InHeader, err)
+	}
+	if directory != nil && key.Ref.Level == 0 {
+		h.populator.handleRead(directory, inode.ID(in.NodeId))
 	}
 	h.metrics.readBytes.Add(float64(count))
 	return fuse.ReadResultData(buffer[:count]), fuse.OK
@@ -60,7 +62,11 @@ func (h *handler) Lseek(_ <-chan struct{}, in *fuse.LseekIn, out *fuse.LseekOut)
 	}
 	request := h.callers.begin(in.Pid)
 	defer h.callers.end(request)
-	offset, err := h.findChunk(request, key.Ref, in.Offset, in.Whence == unix.SEEK_HOLE)
+	find := h.reader.FindData
+	if in.Whence == unix.SEEK_HOLE {
+		find = h.reader.FindHole
+	}
+	offset, err := find(request, key.Ref, in.Offset)
 	switch {
 	case err != nil:
 		return h.reportError(&in.InHeader, err)
@@ -69,28 +75,4 @@ func (h *handler) Lseek(_ <-chan struct{}, in *fuse.LseekIn, out *fuse.LseekOut)
 	}
 	out.Offset = offset
 	return fuse.OK
-}
-
-// findChunk returns the first offset from start on that is in a hole, or that is not, or else content.Size.
-func (f *Filesystem) findChunk(ctx context.Context, content tree.Ref, start uint64, isHole bool) (uint64, error) {
-	if start >= content.Size || (content.Level == 0 && content.Locator.IsStored() == isHole) {
-		return content.Size, nil
-	}
-	if content.Level == 0 {
-		return start, nil
-	}
-	node, err := f.reader.ReadNode(ctx, content, tree.File)
-	if err != nil {
-		return 0, err
-	}
-	position := uint64(0)
-	for index := range node.Children {
-		child := node.Children[index].Ref
-		offset, err := f.findChunk(ctx, child, start-min(start, position), isHole)
-		if err != nil || offset < child.Size {
-			return position + offset, err
-		}
-		position += child.Size
-	}
-	return content.Size, nil
 }

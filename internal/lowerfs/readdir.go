@@ -23,11 +23,16 @@ func (h *handler) ReadDirPlus(_ <-chan struct{}, in *fuse.ReadIn, list *fuse.Dir
 	}
 	request := h.callers.begin(in.Pid)
 	defer h.callers.end(request)
-	if in.Offset == 0 {
-		if directory := h.describeDirectory(request, inode.ID(in.NodeId)); directory != nil {
-			directory.wasEntered.Store(true)
-			h.observer.ObserveDirectory(directory, true)
+	if directory := h.describeDirectory(request, inode.ID(in.NodeId)); directory != nil {
+		if !directory.populate.isClaimed.Load() { // Otherwise the caller is most likely the populator.
+			if in.Offset == 0 {
+				directory.wasEntered.Store(true)
+				h.observer.ObserveDirectory(directory, true)
+			}
+			defer func() { directory.getPopulateState().listedCount.Store(list.Offset - min(list.Offset, dotEntryCount)) }()
 		}
+	}
+	if in.Offset == 0 {
 		list.AddDirLookupEntry(fuse.DirEntry{Name: ".", Mode: unix.S_IFDIR, Ino: key.ComputeNumber()})
 	}
 	if list.Offset == 1 {

@@ -1,0 +1,102 @@
+package lowerfs
+
+import (
+	"context"
+	"log/slog"
+	"os"
+	"path/filepath"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/nuvola-labs/tine/internal/lowerfs/fusedev"
+	"github.com/nuvola-labs/tine/internal/lowerfs/lowerfstest"
+	"github.com/nuvola-labs/tine/internal/pack"
+	"github.com/nuvola-labs/tine/internal/snapshot"
+	"github.com/nuvola-labs/tine/internal/snapshot/snapshottest"
+	"github.com/nuvola-labs/tine/internal/tree"
+)
+
+func TestMain(m *testing.M) {
+	if kind := os.Getenv(jobVariable); kind != "" {
+		runJob(kind)
+		return
+	}
+	os.Exit(lowerfstest.RunInMountNamespace(m))
+}
+
+// mount is a connection and the Filesystem that serves it at present.
+type mount struct {
+	*Filesystem
+	t      testing.TB
+	config Config
+	source pack.Source
+	// stop ends Serve and leaves the connection open.
+	stop func()
+}
+
+func startMount(t testing.TB, source pack.Source, config Config) *mount {
+	t.Helper()
+	var err error
+	config.Connection, err = fusedev.Mount(filepath.Join(t.TempDir(), "lower"))
+	require.NoError(t, err)
+	config.Logger = slog.New(slog.NewTextHandler(t.Output(), nil))
+	m := &mount{t: t, config: config, source: source}
+	m.serve()
+	t.Cleanup(m.close)
+	return m
+}
+
+// serve starts a Filesystem with empty caches, as a new worker does.
+func (m *mount) serve() {
+	m.config.Reader = snapshot.NewReader(m.source, snapshot.ReaderConfig{})
+	filesystem, err := New(m.config)
+	require.NoError(m.t, err)
+	ctx, cancel := context.WithCancel(context.Background())
+	result := make(chan error)
+	go func() { result <- filesystem.Serve(ctx) }()
+	m.Filesystem, m.stop = filesystem, sync.OnceFunc(func() {
+		cancel()
+		if knobLibrary {
+			_ = fusedev.Abort(m.connection.MountPoint)
+		}
+		require.NoError(m.t, <-result)
+	})
+}
+
+func (m *mount) restart() {
+	m.stop()
+	require.NoError(m.t, m.connection.Resend())
+	m.serve()
+}
+
+func (m *mount) close() {
+	if m.Filesystem != nil {
+		m.stop()
+		require.NoError(m.t, m.connection.Close())
+		m.Filesystem = nil
+	}
+}
+
+// fork returns a writable overlay of root, owned by root.
+func (m *mount) fork(root tree.Entry) string {
+	lower, err := m.Attach(root, 0, 0)
+	require.NoError(m.t, err)
+	path, _ := lowerfstest.MountOverlay(m.t, lower)
+	return path
+}
+
+func buildSnapshot(t testing.TB, packs *snapshottest.Packs, change snapshot.Change, head *tree.Entry) tree.Entry {
+	t.Helper()
+	result, err := snapshot.Build(t.Context(), snapshot.NewReader(packs, snapshot.ReaderConfig{}), change,
+		snapshot.BuildConfig{Head: head, Packs: packs.GetWriterConfig()})
+	require.NoError(t, err)
+	return result.Root
+}
+
+func waitUntil(t testing.TB, description string, condition func() bool) {
+	t.Helper()
+	require.Eventually(t, condition, 30*time.Second, 2*time.Millisecond, description)
+}

@@ -1,0 +1,194 @@
+package lowerfs
+
+import (
+	"context"
+	"sync"
+	"time"
+
+	"github.com/nuvola-labs/tine/internal/lowerfs/inode"
+	"github.com/nuvola-labs/tine/internal/tree"
+)
+
+const (
+	// maxPopulateTaskCount bounds the tasks that run at once. A trigger beyond that is dropped.
+	maxPopulateTaskCount = 16
+	// One task visits at most maxTaskEntries entries of one directory, maxSubtreeEntries in all, and maxTaskBytes.
+	maxTaskEntries    = 256
+	maxSubtreeEntries = 1024
+	maxTaskBytes      = 4 << 20
+)
+
+// populator fills the kernel's caches ahead of a job that reads whole directories. Such a job otherwise makes two round
+// trips per file, LOOKUP and READ. The populator makes one per directory: it lists the directory through the mount, so
+// that READDIRPLUS creates every dentry and inode, and then pushes the files' pages with FUSE_NOTIFY_STORE.
+// See journal/kernel-cache-population.md.
+type populator struct {
+	*Filesystem
+	ctx  context.Context //nolint:containedctx // It scopes the tasks, which outlive the requests that start them.
+	stop context.CancelFunc
+	// slots holds one value for each running task.
+	slots chan struct{}
+}
+
+type populateTask struct {
+	*populator
+	// heldFile's READ is waiting for release. Its pages are locked until then, so a store would block.
+	heldFile   inode.ID
+	release    func()
+	entryCount int
+	byteCount  uint64
+}
+
+func newPopulator(f *Filesystem) *populator {
+	ctx, stop := context.WithCancel(context.Background())
+	return &populator{Filesystem: f, ctx: ctx, stop: stop, slots: make(chan struct{}, maxPopulateTaskCount)}
+}
+
+func (p *populator) startTask(run func()) bool {
+	select {
+	case p.slots <- struct{}{}:
+		go func() {
+			defer func() { <-p.slots }()
+			run()
+		}()
+		return true
+	default:
+		return false
+	}
+}
+
+// drain ends all tasks and lets no more start. Requests must still be answered meanwhile, because tasks wait for them.
+// A task that outlasts timeout is waiting for a request that is left to the next worker, and ends when that is answered.
+func (p *populator) drain(timeout time.Duration) {
+	p.stop()
+	deadline := time.After(timeout)
+	for range maxPopulateTaskCount {
+		select {
+		case p.slots <- struct{}{}:
+		case <-deadline:
+			return
+		}
+	}
+}
+
+// handleLookup follows the lookup of a file. It cannot delay the reply, because READDIRPLUS waits for that dentry.
+func (p *populator) handleLookup(directory *Directory) {
+	state := &directory.populate
+	if !directory.recordLookup() || state.listedCount.Load() >= directory.Entry.Ref.Size || state.isClaimed.Swap(true) {
+		return
+	}
+	if !p.startTask(func() {
+		defer state.isClaimed.Store(false)
+		p.listEntries(directory, state.listedCount.Load()+maxTaskEntries)
+	}) {
+		state.isClaimed.Store(false)
+	}
+}
+
+// handleRead precedes the reply to the first READ of file. It delays the reply, so that the job does not race the task
+// for the next files. The delay is bounded: the task may be waiting for the store, or for a page that another delayed
+// READ has locked.
+func (p *populator) handleRead(directory *Directory, file inode.ID) {
+	if !knobPopulate {
+		return
+	}
+	scope := directory.recordRead()
+	if scope == nil || directory.populate.isClaimed.Load() || directory.populate.storedCount.Load() >= directory.Entry.Ref.Size {
+		return
+	}
+	released := make(chan struct{})
+	task := &populateTask{populator: p, heldFile: file, release: sync.OnceFunc(func() { close(released) })}
+	if !p.startTask(func() { task.run(directory, scope) }) || knobHold == 0 {
+		return
+	}
+	timer := time.NewTimer(knobHoldTime)
+	defer timer.Stop()
+	select {
+	case <-released:
+	case <-timer.C:
+	}
+}
+
+// run populates first, then the rest of scope, nearest directories first.
+func (t *populateTask) run(first, scope *Directory) {
+	defer t.release()
+	children := t.populateDirectory(first)
+	if knobHold == 1 {
+		t.release()
+	}
+	if !knobSubtree {
+		return
+	}
+	t.populateSubtrees(children, nil)
+	for done := first; done != scope; done = done.Parent {
+		t.populateSubtrees(t.populateDirectory(done.Parent), done)
+	}
+}
+
+func (t *populateTask) populateSubtrees(directories []*Directory, done *Directory) {
+	for _, directory := range directories {
+		if done == nil || directory.id != done.id {
+			t.populateSubtrees(t.populateDirectory(directory), nil)
+		}
+	}
+}
+
+// populateDirectory populates the next entries of directory. If its subtree is small, it returns the subdirectories.
+func (t *populateTask) populateDirectory(directory *Directory) (children []*Directory) {
+	state := directory.getPopulateState()
+	if t.entryCount >= maxSubtreeEntries || t.ctx.Err() != nil || state.isClaimed.Swap(true) {
+		return nil
+	}
+	defer state.isClaimed.Store(false)
+	start := state.storedCount.Load()
+	end := min(start+maxTaskEntries, directory.Entry.Ref.Size)
+	if start == end {
+		start = 0 // Only the subdirectories are of interest.
+	}
+	t.listEntries(directory, end)
+	for index := start; index < end; {
+		entries, err := t.reader.ReadEntries(t.ctx, directory.Entry.Ref, index)
+		if err != nil {
+			return nil
+		}
+		entries = entries[:min(uint64(len(entries)), end-index)]
+		for offset := range entries {
+			entry := &entries[offset]
+			isStored := index < state.storedCount.Load()
+			if entry.Type == tree.Directory && directory.isSmall() && entry.Ref.Size > 0 {
+				key := directory.key.DeriveChild(entry)
+				if id, isKnown := t.inodes.Find(&key); isKnown {
+					children = append(children, t.cacheDirectory(id, &key, entry, directory))
+				}
+			} else if entry.Type == tree.File && !isStored && !t.storeFile(directory, entry) {
+				return nil
+			}
+			if index++; !isStored {
+				state.storedCount.Store(index)
+			}
+			t.entryCount++
+		}
+	}
+	return children
+}
+
+// storeFile reports whether the task may go on. It skips a file of several chunks, for which round trips matter little.
+func (t *populateTask) storeFile(directory *Directory, entry *tree.Entry) bool {
+	key := directory.key.DeriveChild(entry)
+	id, isKnown := t.inodes.Find(&key)
+	if !isKnown || id == t.heldFile || entry.Ref.Size == 0 || entry.Ref.Level > 0 || !knobStore {
+		return true
+	}
+	if t.byteCount += entry.Ref.Size; t.byteCount > maxTaskBytes {
+		return false
+	}
+	data, err := t.reader.ReadBlob(t.ctx, entry.Ref)
+	if err != nil {
+		return false // The job's own READ reports it.
+	}
+	// A store fails if the kernel has evicted the inode, and then costs nothing but a later READ.
+	if t.connection.StorePages(uint64(id), data) == nil {
+		t.metrics.storedFiles.Inc()
+	}
+	return true
+}

@@ -1,0 +1,54 @@
+package lowerfs
+
+import (
+	"io"
+	"path/filepath"
+	"sync"
+
+	"github.com/hanwen/go-fuse/v2/fuse"
+	"golang.org/x/sys/unix"
+)
+
+// listingBytes is the size of the getdents64 buffer. Since Linux 6.16 it is the size of the READDIRPLUS request too,
+// enough for about maxTaskEntries entries. Older kernels ask for one page at a time.
+const listingBytes = 44 << 10
+
+var listingBuffers = sync.Pool{New: func() any { return new([listingBytes]byte) }}
+
+// listEntries makes the kernel create dentries for the entries of directory before index end, by listing it.
+// The caller has claimed directory. A failure, such as a path over PATH_MAX, leaves the entries to the job's lookups.
+func (p *populator) listEntries(directory *Directory, end uint64) {
+	listedCount := &directory.populate.listedCount
+	start, end := listedCount.Load(), min(end, directory.Entry.Ref.Size)
+	if start >= end || !knobList {
+		return
+	}
+	// Reading the last node first keeps this thread from waiting for the store inside the kernel, where it cannot exit.
+	if _, err := p.reader.ReadEntries(p.ctx, directory.Entry.Ref, end-1); err != nil {
+		return
+	}
+	defer listedCount.Store(end)
+	path := filepath.Join(p.connection.MountPoint, formatName(directory.key.Snapshot), treeName, directory.GetPath())
+	descriptor, err := unix.Open(path, unix.O_RDONLY|unix.O_DIRECTORY|unix.O_CLOEXEC, 0)
+	if err != nil {
+		return
+	}
+	defer func() { _ = unix.Close(descriptor) }()
+	if start > 0 {
+		if _, err := unix.Seek(descriptor, int64(start+dotEntryCount), io.SeekStart); err != nil {
+			return
+		}
+	}
+	buffer := listingBuffers.Get().(*[listingBytes]byte)
+	defer listingBuffers.Put(buffer)
+	// Stopping at the last entry saves the round trip that would find the end of the directory.
+	for entry := (fuse.DirEntry{}); entry.Off < end+dotEntryCount; {
+		length, err := unix.Getdents(descriptor, buffer[:])
+		if err != nil || length == 0 {
+			return
+		}
+		for offset := 0; offset < length; {
+			offset += entry.Parse(buffer[offset:length])
+		}
+	}
+}

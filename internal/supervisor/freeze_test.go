@@ -1,0 +1,44 @@
+package supervisor
+
+import (
+	"os"
+	"os/exec"
+	"path/filepath"
+	"strings"
+	"syscall"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+	"golang.org/x/sys/unix"
+)
+
+func mountVolume(t *testing.T) string {
+	image, path := filepath.Join(t.TempDir(), "image"), t.TempDir()
+	for _, arguments := range [][]string{{"mkfs.ext4", "-q", image, "8M"}, {"mount", "-o", "loop", image, path}} {
+		output, err := exec.Command(arguments[0], arguments[1:]...).CombinedOutput()
+		require.NoError(t, err, string(output))
+	}
+	t.Cleanup(func() {
+		_ = thawFilesystem(path) // It is frozen only if the test has failed.
+		require.NoError(t, unix.Unmount(path, unix.MNT_DETACH))
+	})
+	return path
+}
+
+func TestFrozenFilesystemIsThawed(t *testing.T) {
+	for cause, logged := range map[string]string{"timeout": "worker_is_dead=false", "death": "worker_is_dead=true"} {
+		t.Run(cause, func(t *testing.T) {
+			h, volume := startHost(t), mountVolume(t)
+			pid := h.waitForWorker(0).pid
+			h.perform("freeze", volume)
+			if cause == "death" {
+				require.NoError(t, syscall.Kill(pid, syscall.SIGKILL))
+			}
+			written := make(chan error, 1)
+			go func() { written <- os.WriteFile(filepath.Join(volume, "file"), nil, 0o600) }()
+			waitUntil(t, "the write finishes", func() bool { return len(written) > 0 })
+			require.NoError(t, <-written)
+			waitUntil(t, "the supervisor logs the thaw", func() bool { return strings.Contains(h.readLog(), logged) })
+		})
+	}
+}
