@@ -1,0 +1,100 @@
+package gitrepo
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"io"
+	"os"
+	"os/exec"
+	"strings"
+	"syscall"
+	"time"
+
+	"github.com/nuvola-labs/tine/internal/errcode"
+)
+
+const (
+	maxErrorOutputSize = 2048
+	// pipeCloseTimeout bounds the wait for a killed process's pipes.
+	pipeCloseTimeout = time.Second
+)
+
+// runner starts git with an environment of its own, so neither the daemon's variables nor its configuration apply.
+type runner struct {
+	credential  *syscall.Credential
+	environment []string
+	options     []string
+}
+
+// process is a git command whose error output is kept for its error message.
+type process struct {
+	*exec.Cmd
+	subcommand  string
+	errorOutput []byte
+}
+
+func (r *runner) newProcess(ctx context.Context, arguments ...string) *process {
+	result := &process{subcommand: arguments[0], Cmd: exec.CommandContext(ctx, "git", append(r.options[:len(r.options):len(r.options)], arguments...)...)}
+	result.Env = append([]string{
+		"PATH=" + os.Getenv("PATH"), "LC_ALL=C", "GIT_CONFIG_NOSYSTEM=1", "GIT_CONFIG_GLOBAL=/dev/null",
+		// A partial clone would otherwise fetch missing objects, with programs that its configuration names.
+		"GIT_NO_LAZY_FETCH=1", "GIT_ALLOW_PROTOCOL=none", "GIT_NO_REPLACE_OBJECTS=1",
+	}, r.environment...)
+	result.Dir = "/"
+	result.SysProcAttr = &syscall.SysProcAttr{Credential: r.credential}
+	result.Stderr = errorOutputWriter{result}
+	result.WaitDelay = pipeCloseTimeout
+	return result
+}
+
+// run returns the command's output without its final newline.
+func (r *runner) run(ctx context.Context, input string, arguments ...string) (string, error) {
+	command := r.newProcess(ctx, arguments...)
+	if input != "" {
+		command.Stdin = strings.NewReader(input)
+	}
+	output, err := command.Output()
+	if err != nil && ctx.Err() != nil {
+		return "", ctx.Err()
+	}
+	return strings.TrimSuffix(string(output), "\n"), command.describeError(err)
+}
+
+func (p *process) startWithPipes() (input io.WriteCloser, output io.ReadCloser, err error) {
+	if input, err = p.StdinPipe(); err != nil {
+		return nil, nil, err
+	}
+	if output, err = p.StdoutPipe(); err != nil {
+		return nil, nil, errors.Join(err, input.Close())
+	}
+	return input, output, p.describeError(p.Start())
+}
+
+// describeError adds git's own message to err. The process must not be running.
+func (p *process) describeError(err error) error {
+	switch {
+	case err == nil:
+		return nil
+	case errors.Is(err, exec.ErrNotFound):
+		return errcode.Unsupported.Errorf("git is not on the host daemon's PATH; install git 2.39 or later: %w", err)
+	case bytes.Contains(p.errorOutput, []byte("Permission denied")):
+		return errcode.PermissionDenied.Errorf("git %s: %w: %q", p.subcommand, err, bytes.TrimSpace(p.errorOutput))
+	default:
+		return errcode.FailedPrecondition.Errorf("git %s: %w: %q", p.subcommand, err, bytes.TrimSpace(p.errorOutput))
+	}
+}
+
+type errorOutputWriter struct{ process *process }
+
+func (w errorOutputWriter) Write(data []byte) (int, error) {
+	room := maxErrorOutputSize - len(w.process.errorOutput)
+	w.process.errorOutput = append(w.process.errorOutput, data[:min(len(data), room)]...)
+	return len(data), nil
+}
+
+// isNegativeAnswer reports whether git exited with the status that means "no such thing" rather than a failure.
+func isNegativeAnswer(err error) bool {
+	var exit *exec.ExitError
+	return errors.As(err, &exit) && exit.ExitCode() == 1
+}

@@ -1,0 +1,73 @@
+package gitindex
+
+import (
+	"bytes"
+
+	"github.com/nuvola-labs/tine/internal/tree"
+)
+
+// maxUntrackedCacheSize is several times the cache of a million directories.
+const maxUntrackedCacheSize = 256 << 20
+
+// VisitCachedDirectories calls visit for each directory of the untracked cache, parents first. prefix is the path with
+// its final slash, or empty for the root, and is valid during the call. An error from visit ends the iteration.
+func (f *File) VisitCachedDirectories(visit func(prefix []byte) error) error {
+	if _, err := f.findExtension(untrackedExtension); err != nil {
+		return nil // There is no cache.
+	}
+	data, err := f.readPrefix(untrackedExtension, maxUntrackedCacheSize)
+	if err != nil {
+		return err
+	}
+	cursor := &untrackedCursor{data: data}
+	if headerSize := cursor.readVarint() + 2*untrackedStatSize + 4 + 2*f.Format.Size; headerSize <= len(cursor.data) {
+		cursor.data = cursor.data[headerSize:]
+	} else {
+		return ErrUnsupported
+	}
+	cursor.readString() // the name of ignore files
+	if directoryCount := cursor.readVarint(); directoryCount == 0 {
+		return cursor.err
+	}
+	return cursor.visitDirectory(make([]byte, 0, 4096), 0, visit)
+}
+
+// untrackedCursor keeps its first error, after which every read gives a zero value.
+type untrackedCursor struct {
+	data []byte
+	err  error
+}
+
+func (c *untrackedCursor) readVarint() int {
+	value, length := parseVarint(c.data)
+	if c.data = c.data[length:]; length == 0 {
+		c.data, c.err = nil, ErrUnsupported
+	}
+	return value
+}
+
+func (c *untrackedCursor) readString() []byte {
+	text, rest, found := bytes.Cut(c.data, []byte{0})
+	if c.data = rest; !found {
+		c.err = ErrUnsupported
+	}
+	return text
+}
+
+func (c *untrackedCursor) visitDirectory(prefix []byte, depth int, visit func([]byte) error) error {
+	untrackedCount, childCount, name := c.readVarint(), c.readVarint(), c.readString()
+	for ; untrackedCount > 0 && c.err == nil; untrackedCount-- {
+		c.readString()
+	}
+	if c.err != nil || depth > tree.MaxDepth || len(name) > tree.MaxNameLength {
+		return ErrUnsupported
+	}
+	if depth > 0 {
+		prefix = append(append(prefix, name...), '/')
+	}
+	err := visit(prefix)
+	for ; childCount > 0 && err == nil; childCount-- {
+		err = c.visitDirectory(prefix, depth+1, visit)
+	}
+	return err
+}

@@ -1,0 +1,125 @@
+package gitindex
+
+import (
+	"bufio"
+	"bytes"
+	"encoding/binary"
+	"io"
+	"os"
+
+	"github.com/nuvola-labs/tine/internal/errcode"
+)
+
+const (
+	writeBufferSize = 1 << 20
+	// minBlockEntryCount is the least size of a block, which is what one of git's threads loads.
+	minBlockEntryCount = 8192
+)
+
+// Writer writes the index of a clean worktree.
+//
+// Entries have no stat data, since inode numbers and ctimes differ in every mount. git trusts such an entry until the
+// fsmonitor hook names its path or fails, and then compares the file's content, so it can never be wrongly clean.
+type Writer struct {
+	file   *os.File
+	output *bufio.Writer
+	format ObjectFormat
+	// encoded is reused for each entry.
+	encoded      []byte
+	previousPath []byte
+	offset       int64
+	entryCount   int
+	blocks       []block
+	// ignoreFiles maps a directory's path, with its final slash, to the object ID of its .gitignore.
+	ignoreFiles map[string]string
+}
+
+type block struct{ offset, entryCount uint32 }
+
+// NewWriter returns a Writer into file, which must be empty and open for reading too.
+func NewWriter(file *os.File, format ObjectFormat) *Writer {
+	writer := &Writer{file: file, output: bufio.NewWriterSize(file, writeBufferSize), format: format, ignoreFiles: map[string]string{}}
+	writer.write(make([]byte, headerSize))
+	return writer
+}
+
+// write leaves errors to Finish: a bufio.Writer keeps its first one.
+func (w *Writer) write(data []byte) {
+	_, _ = w.output.Write(data)
+	w.offset += int64(len(data))
+}
+
+// Add appends an entry. Entries must come in the byte order of their paths.
+func (w *Writer) Add(entry Entry) error {
+	if w.offset > maxIndexSize {
+		return errcode.LimitExceeded.Errorf("the commit has over %d files, which do not fit in a git index of 4 GiB", w.entryCount)
+	}
+	sharedLength := 0
+	// A block starts where the content says so. An added file then moves no boundary, and changes no distant chunk.
+	if len(w.blocks) == 0 || (entry.ObjectID[0]|entry.ObjectID[1] == 0 && w.blocks[len(w.blocks)-1].entryCount >= minBlockEntryCount) {
+		w.blocks = append(w.blocks, block{offset: uint32(w.offset)})
+	} else {
+		sharedLength = getSharedLength(w.previousPath, entry.Path)
+	}
+	var stat [statSize]byte
+	binary.BigEndian.PutUint32(stat[modeOffset:], entry.Mode)
+	encoded := append(append(w.encoded[:0], stat[:]...), entry.ObjectID...)
+	encoded = binary.BigEndian.AppendUint16(encoded, uint16(min(len(entry.Path), maxStoredPathLength)))
+	encoded = appendVarint(encoded, len(w.previousPath)-sharedLength)
+	w.encoded = append(append(encoded, entry.Path[sharedLength:]...), 0)
+	w.write(w.encoded)
+	w.previousPath = append(w.previousPath[:sharedLength], entry.Path[sharedLength:]...)
+	w.blocks[len(w.blocks)-1].entryCount++
+	w.entryCount++
+
+	directory, isIgnoreFile := bytes.CutSuffix(entry.Path, []byte(ignoreFileName))
+	if isIgnoreFile && (entry.Mode == ModeFile || entry.Mode == ModeExecutable) {
+		w.ignoreFiles[string(directory)] = string(entry.ObjectID)
+	}
+	return nil
+}
+
+func getSharedLength(a, b []byte) int {
+	length, limit := 0, min(len(a), len(b))
+	for length+8 <= limit && binary.LittleEndian.Uint64(a[length:]) == binary.LittleEndian.Uint64(b[length:]) {
+		length += 8
+	}
+	for length < limit && a[length] == b[length] {
+		length++
+	}
+	return length
+}
+
+// Finish completes the file and returns its size. root describes the entries, and token is the fsmonitor token at which
+// the worktree holds exactly those.
+func (w *Writer) Finish(root *Directory, token string) (int64, error) {
+	entriesEnd := w.offset
+	var extensions []extension
+	add := func(name string, data []byte) {
+		extensions = append(extensions, extension{name: name, size: int64(len(data))})
+		w.write(append(appendExtensionHeader(nil, name, int64(len(data))), data...))
+	}
+	if len(w.blocks) > 1 {
+		table := binary.BigEndian.AppendUint32(nil, 1)
+		for _, block := range w.blocks {
+			table = binary.BigEndian.AppendUint32(binary.BigEndian.AppendUint32(table, block.offset), block.entryCount)
+		}
+		add(offsetTableExtension, table)
+	}
+	add(cacheTreeExtension, appendCacheTree(nil, root))
+	add(untrackedExtension, encodeUntrackedCache(root, w.ignoreFiles, w.format))
+	add(monitorExtension, encodeMonitorState(token))
+	w.write(encodeEndOfEntries(entriesEnd, extensions, w.format))
+	if err := w.output.Flush(); err != nil {
+		return 0, err
+	}
+	if _, err := w.file.WriteAt(binary.BigEndian.AppendUint32([]byte(signature), uint32(w.entryCount)), 0); err != nil {
+		return 0, err
+	}
+	checksum := w.format.NewHash()
+	if _, err := io.Copy(checksum, io.NewSectionReader(w.file, 0, w.offset)); err != nil {
+		return 0, err
+	}
+	_, err := w.file.Write(checksum.Sum(nil))
+	return w.offset + int64(w.format.Size), err
+}

@@ -1,0 +1,201 @@
+package gitmount
+
+import (
+	"context"
+	"errors"
+	"io/fs"
+	"slices"
+	"strings"
+
+	"github.com/nuvola-labs/tine/internal/gitrepo/gitindex"
+	"github.com/nuvola-labs/tine/internal/snapshot"
+	"github.com/nuvola-labs/tine/internal/tree"
+)
+
+// PrepareCheckpoint returns captured changes without git's lock files and with an up-to-date record.
+// Call it after the capture. config is what Build will get.
+func (m *Monitor) PrepareCheckpoint(ctx context.Context, changes snapshot.Change, config snapshot.BuildConfig) snapshot.Change {
+	return m.prepareChanges(ctx, changes, config, m.updateRecord)
+}
+
+// PrepareComparison returns captured changes without git's lock files and with the head's record,
+// so that neither counts as an unsaved change.
+func (m *Monitor) PrepareComparison(ctx context.Context, changes snapshot.Change, config snapshot.BuildConfig) snapshot.Change {
+	return m.prepareChanges(ctx, changes, config, func(_ context.Context, saved *record, _ []snapshot.Change) (*record, error) { return saved, nil })
+}
+
+// RemoveRecord returns the complete listing of a directory without its record, which is only true of the snapshot
+// that the directory was once exported or mounted from.
+func RemoveRecord(listing snapshot.Change) snapshot.Change {
+	return editListing(listing, func(children []snapshot.Change) ([]snapshot.Change, error) {
+		if git := findChange(children, gitDirectoryName); git != nil && git.Type == tree.Directory {
+			*git = editListing(*git, func(files []snapshot.Change) ([]snapshot.Change, error) { return setChange(files, noRecord), nil })
+		}
+		return children, nil
+	})
+}
+
+// IsEquivalent reports whether two snapshots differ in nothing but their records.
+func IsEquivalent(ctx context.Context, reader *snapshot.Reader, a, b tree.Entry) (bool, error) {
+	errDifferent := errors.New("the snapshots differ")
+	err := reader.Diff(ctx, a, b, func(difference snapshot.Difference) error {
+		before, after := difference.Old, difference.New
+		switch {
+		case difference.Path == RecordPath:
+			return fs.SkipDir
+		case (difference.Path == "" || difference.Path == gitDirectoryName) && before != nil && after != nil &&
+			before.Type == tree.Directory && after.Type == tree.Directory && before.Mode == after.Mode && before.ModTime == after.ModTime:
+			return nil
+		default:
+			return errDifferent
+		}
+	})
+	if errors.Is(err, errDifferent) {
+		return false, nil
+	}
+	return err == nil, err
+}
+
+type recordFunction func(ctx context.Context, saved *record, gitChanges []snapshot.Change) (*record, error)
+
+func (m *Monitor) prepareChanges(ctx context.Context, root snapshot.Change, config snapshot.BuildConfig, getRecord recordFunction) snapshot.Change {
+	return editListing(removeLocks(root, false), func(children []snapshot.Change) ([]snapshot.Change, error) {
+		var saved *record
+		var err error
+		if config.Head != nil {
+			if saved, err = readRecord(ctx, m.config.Reader, *config.Head); err != nil {
+				return nil, err
+			}
+		}
+		if findChange(children, gitDirectoryName) == nil {
+			if children, err = m.appendUnchangedGitDirectory(ctx, children, root.Origin, config); err != nil {
+				return nil, err
+			}
+		}
+		if git := findChange(children, gitDirectoryName); git != nil && git.Type == tree.Directory {
+			*git = editListing(*git, func(files []snapshot.Change) ([]snapshot.Change, error) {
+				updated, err := getRecord(ctx, saved, files)
+				return setChange(files, updated.encode()), err
+			})
+		}
+		return children, nil
+	})
+}
+
+// appendUnchangedGitDirectory lists the .git that the root's origin has, if any, since its record must change too.
+func (m *Monitor) appendUnchangedGitDirectory(
+	ctx context.Context, children []snapshot.Change, origin snapshot.Origin, config snapshot.BuildConfig,
+) ([]snapshot.Change, error) {
+	source := config.Head
+	if origin.Kind == snapshot.FromBase {
+		source = config.Base
+	}
+	if source == nil || origin.Kind == snapshot.FromNothing {
+		return children, nil
+	}
+	entry, err := m.config.Reader.ResolvePath(ctx, *source, snapshot.JoinPath(origin.Path, gitDirectoryName))
+	if err != nil || entry == nil || entry.Type != tree.Directory {
+		return children, err
+	}
+	return append(children, snapshot.Change{Name: entry.Name, Type: entry.Type, Mode: entry.Mode, ModTime: entry.ModTime}), nil
+}
+
+// updateRecord returns the record for the token in the captured index, or nil. Any token gives a true record;
+// a wrong guess costs a fork time only.
+func (m *Monitor) updateRecord(ctx context.Context, saved *record, gitChanges []snapshot.Change) (*record, error) {
+	var token string
+	if index := findChange(gitChanges, indexFileName); index != nil && index.Type == tree.File && index.Open != nil {
+		token = readCapturedToken(index)
+	} else if saved != nil {
+		token = saved.token
+	}
+	if token == "" {
+		return nil, nil
+	}
+	changes, err := m.listChangesSince(ctx, token, saved)
+	if err != nil {
+		m.config.Logger.WarnContext(ctx, "cannot list the changes for git; forks of this checkpoint will examine every file", "error", err)
+	}
+	switch {
+	case err != nil || !changes.isKnown:
+		return nil, ctx.Err()
+	case saved != nil && saved.token == token && slices.Equal(saved.paths, changes.paths):
+		return saved, nil
+	default:
+		return &record{token: token, nextToken: changes.nextToken, paths: changes.paths}, nil
+	}
+}
+
+// readCapturedToken returns "" if there is none. Build reads the same file, and reports any error in doing so.
+func readCapturedToken(index *snapshot.Change) string {
+	content, err := index.Open()
+	if err != nil {
+		return ""
+	}
+	defer content.Close()
+	file, err := gitindex.Open(content, index.Size)
+	if err != nil {
+		return ""
+	}
+	token, _ := file.ReadToken()
+	return token
+}
+
+// removeLocks leaves out the files that make git wait for a process which will not exist in a fork.
+// Each is a draft that git renames into place, so the repository is as it would be had that process been interrupted.
+func removeLocks(directory snapshot.Change, isInRepository bool) snapshot.Change {
+	return editListing(directory, func(children []snapshot.Change) ([]snapshot.Change, error) {
+		for index := range children {
+			switch child := &children[index]; {
+			case child.Deleted:
+			case child.Type == tree.Directory:
+				*child = removeLocks(*child, isInRepository || child.Name == gitDirectoryName)
+			case isInRepository && isLockName(child.Name):
+				*child = snapshot.Change{Name: child.Name, Deleted: true}
+			case isLockName(child.Origin.Path):
+				child.Origin = snapshot.Origin{} // It was renamed from a file that the head may lack.
+			}
+		}
+		return children, nil
+	})
+}
+
+func isLockName(name string) bool {
+	return strings.HasSuffix(name, ".lock") || strings.HasSuffix(name, "packed-refs.new") || strings.HasSuffix(name, "gc.pid")
+}
+
+// editListing returns directory with its listing passed through edit, which gets a copy.
+func editListing(directory snapshot.Change, edit func([]snapshot.Change) ([]snapshot.Change, error)) snapshot.Change {
+	list := directory.List
+	directory.List = func() ([]snapshot.Change, error) {
+		if list == nil {
+			return edit(nil)
+		}
+		children, err := list()
+		if err != nil {
+			return nil, err
+		}
+		return edit(slices.Clone(children))
+	}
+	return directory
+}
+
+// findChange returns the change of name, or nil. The change of a deleted name has no type.
+func findChange(changes []snapshot.Change, name string) *snapshot.Change {
+	index := slices.IndexFunc(changes, func(change snapshot.Change) bool { return change.Name == name })
+	if index < 0 {
+		return nil
+	}
+	if changes[index].Deleted {
+		changes[index].Type = 0
+	}
+	return &changes[index]
+}
+
+func setChange(changes []snapshot.Change, replacement snapshot.Change) []snapshot.Change {
+	if existing := findChange(changes, replacement.Name); existing != nil {
+		*existing = replacement
+		return changes
+	}
+	return append(changes, replacement)
+}

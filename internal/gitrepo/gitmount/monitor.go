@@ -1,0 +1,112 @@
+package gitmount
+
+import (
+	"context"
+	"log/slog"
+	"slices"
+	"strings"
+	"sync"
+
+	"github.com/nuvola-labs/tine/internal/snapshot"
+	"github.com/nuvola-labs/tine/internal/tree"
+)
+
+// ChangeLog reports the writes in a mount. Each call covers every write that finished before it, and returns a position
+// that stands for the present. A path that ends in a slash is a directory that was created, removed or renamed.
+type ChangeLog interface {
+	// ChangedSince lists every path that was written, created or removed after position, even if that was later undone.
+	// The position "" is the creation of the layer. isKnown is false if the log does not reach back that far.
+	ChangedSince(ctx context.Context, position string) (paths []string, nextPosition string, isKnown bool, err error)
+	// ListPaths lists what the layer holds now, and the directories of the base in which it holds or held something.
+	ListPaths(ctx context.Context) (paths, mergedDirectories []string, nextPosition string, err error)
+	// ID is the same for the life of the layer, and differs from that of every other.
+	ID() string
+}
+
+// MonitorConfig connects a Monitor to its mount.
+type MonitorConfig struct {
+	ChangeLog ChangeLog
+	// GetHead returns a snapshot that the mount has been equal to: its latest checkpoint.
+	GetHead func() tree.Entry
+	Reader  *snapshot.Reader
+	// Relocator may be nil. The first `git status` at a new path then lists every directory.
+	Relocator *Relocator
+	Logger    *slog.Logger
+}
+
+// Monitor serves git in one mount, and prepares that mount's checkpoints. It is safe for concurrent use.
+type Monitor struct {
+	config MonitorConfig
+
+	mutex      sync.Mutex
+	attachment *attachment
+}
+
+// NewMonitor returns a Monitor that is not attached.
+func NewMonitor(config MonitorConfig) *Monitor {
+	if config.Logger == nil {
+		config.Logger = slog.New(slog.DiscardHandler)
+	}
+	return &Monitor{config: config}
+}
+
+// changeList is what changed since an fsmonitor token.
+type changeList struct {
+	// paths is sorted. One whose last component is mergedSuffix stands for the names that its directory no longer has.
+	paths   []string
+	isKnown bool
+	// nextToken stands for the present, whether or not the changes are known.
+	nextToken string
+}
+
+const mergedSuffix = "."
+
+// listChangesSince answers for the tokens that this layer has issued, and for that of the head's record, which may be nil.
+func (m *Monitor) listChangesSince(ctx context.Context, token string, saved *record) (changeList, error) {
+	log := m.config.ChangeLog
+	prefix := "layer:" + log.ID() + ":"
+	var savedPaths []string
+	if saved != nil && saved.token == token {
+		if savedPaths, token = saved.paths, saved.nextToken; !strings.HasPrefix(token, prefix) {
+			token = prefix // The record came with the base, or with a restore.
+		}
+	}
+	position, isKnown := strings.CutPrefix(token, prefix)
+	paths, nextPosition, isLogged, err := log.ChangedSince(ctx, position)
+	if err == nil && isKnown && !isLogged {
+		// Whatever differs from the base now covers every change but that of a name which came and went.
+		var directories []string
+		paths, directories, nextPosition, err = log.ListPaths(ctx)
+		for _, directory := range directories {
+			paths = append(paths, snapshot.JoinPath(directory, mergedSuffix))
+		}
+	}
+	return changeList{paths: normalizePaths(slices.Concat(savedPaths, paths)), isKnown: isKnown, nextToken: prefix + nextPosition}, err
+}
+
+// normalizePaths sorts paths, and removes those that git has no use for or that a listed directory covers.
+func normalizePaths(paths []string) []string {
+	result := make([]string, 0, len(paths))
+	for _, path := range paths {
+		if path == gitDirectoryName || strings.HasPrefix(path, gitDirectoryName+"/") {
+			continue
+		}
+		// git ignores a path inside a nested repository's .git, but lists a directory differently once it is a repository.
+		if index := strings.Index(path+"/", "/"+gitDirectoryName+"/"); index >= 0 {
+			path = path[:index+1] + placeholderName
+		}
+		result = append(result, path)
+	}
+	slices.Sort(result)
+	keptCount := 0
+	for _, path := range result {
+		if keptCount > 0 {
+			if last := result[keptCount-1]; last == path || (strings.HasSuffix(last, "/") && strings.HasPrefix(path, last)) {
+				continue
+			}
+		}
+		result[keptCount] = path
+		keptCount++
+	}
+	return result[:keptCount]
+}

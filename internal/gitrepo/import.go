@@ -1,0 +1,149 @@
+// Package gitrepo turns a git commit into the changes that make a snapshot its checkout, with a .git directory that
+// stock git can use at once in every fork. docs/git.md describes the result.
+package gitrepo
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"syscall"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/nuvola-labs/tine/internal/errcode"
+	"github.com/nuvola-labs/tine/internal/snapshot"
+	"github.com/nuvola-labs/tine/internal/tree"
+)
+
+// Request says which commit to import, and on top of what.
+type Request struct {
+	// Repository is the absolute path of a bare repository or of the top of a worktree. It is only read.
+	Repository string
+	// Revision defaults to HEAD.
+	Revision string
+	// Force allows a commit that does not descend from HeadCommit, and so also a move back to an ancestor.
+	Force bool
+	// Head is the root that the changes will apply to, or nil. HeadCommit is set only if an import of that commit
+	// produced exactly that root. Without one, the import replaces everything.
+	Head       *tree.Entry
+	HeadCommit string
+	Reader     *snapshot.Reader
+	// Credential is the user that git runs as. If it is nil, git runs as this process.
+	Credential *syscall.Credential
+	// ScratchDirectory defaults to os.TempDir. That user must be able to reach it, and it needs room for the new objects.
+	ScratchDirectory string
+}
+
+// Import is a prepared commit. It holds processes and temporary files until Close.
+type Import struct {
+	// Commit is the full hexadecimal ID of the revision.
+	Commit string
+	// IsNoOp says that the head is this commit or a descendant of it. Changes is then not set.
+	IsNoOp bool
+	// Changes is the input of one snapshot.Build on Request.Head. It is valid until Prepare's context ends.
+	Changes snapshot.Change
+
+	scratchDirectory string
+	objects          *objectPool
+}
+
+// Prepare resolves the revision, and packs and indexes what the head lacks. It runs no hook and no filter.
+// It fails with errcode.FailedPrecondition if the commit is not a fast-forward of the head's and Force is not set.
+func Prepare(ctx context.Context, request Request) (*Import, error) {
+	result := &Import{}
+	if err := result.prepare(ctx, request); err != nil {
+		return nil, errors.Join(fmt.Errorf("git repository %q: %w", request.Repository, err), result.Close())
+	}
+	return result, nil
+}
+
+// Close stops git and removes the temporary files.
+func (i *Import) Close() error {
+	if i.objects != nil {
+		i.objects.close()
+	}
+	return os.RemoveAll(i.scratchDirectory)
+}
+
+func (i *Import) prepare(ctx context.Context, request Request) error {
+	source, err := inspectSource(ctx, request)
+	if err != nil {
+		return err
+	}
+	i.Commit = source.commit
+	if i.IsNoOp = source.commit == request.HeadCommit; i.IsNoOp {
+		return nil
+	}
+	if i.scratchDirectory, err = os.MkdirTemp(request.ScratchDirectory, "tine-git-"); err != nil {
+		return err
+	}
+	repository, err := createScratchRepository(ctx, i.scratchDirectory, source)
+	if err != nil {
+		return err
+	}
+	isFastForward := request.HeadCommit != "" && repository.isAncestor(ctx, request.HeadCommit, source.commit)
+	if request.HeadCommit != "" && !isFastForward && !request.Force {
+		if i.IsNoOp = repository.isAncestor(ctx, source.commit, request.HeadCommit); i.IsNoOp {
+			return nil
+		}
+		if err := ctx.Err(); err != nil {
+			return err
+		}
+		return errcode.FailedPrecondition.Errorf("commit %s does not descend from the workspace's commit %s, "+
+			"or the repository lacks the history between them; use --force to import it anyway", source.commit, request.HeadCommit)
+	}
+	i.objects = newObjectPool(ctx, repository)
+	importer := &importer{request: request, source: source, repository: repository, objects: i.objects, modTime: chooseModTime(request.Head)}
+	i.Changes, err = importer.buildChanges(ctx, isFastForward)
+	return err
+}
+
+// chooseModTime returns the mtime of everything that an import writes. An import sets it on the root too,
+// so it is later than that of every imported file even if this host's clock is behind the last importer's.
+func chooseModTime(head *tree.Entry) tree.Timestamp {
+	now := time.Now()
+	if head != nil && !now.After(head.ModTime.Time()) {
+		now = head.ModTime.Time().Add(time.Millisecond)
+	}
+	return tree.NewTimestamp(now)
+}
+
+// importer holds what the steps of one import share.
+type importer struct {
+	request    Request
+	source     *source
+	repository *scratchRepository
+	objects    *objectPool
+	modTime    tree.Timestamp
+}
+
+func (m *importer) buildChanges(ctx context.Context, isFastForward bool) (snapshot.Change, error) {
+	previous, err := m.readPreviousState(ctx)
+	if err != nil {
+		return snapshot.Change{}, err
+	}
+	state := importState{Version: stateVersion, Commit: m.source.commit, Branch: m.source.chooseBranch(previous.Branch)}
+	indexPath := filepath.Join(m.repository.directory, "new-index")
+	var packChanges []snapshot.Change
+	var worktree *worktreeDelta
+	group, groupContext := errgroup.WithContext(ctx)
+	group.Go(func() (err error) {
+		packChanges, err = m.updatePacks(groupContext, previous, &state, isFastForward)
+		return err
+	})
+	group.Go(func() (err error) {
+		worktree, err = m.writeIndex(groupContext, indexPath, previous.Commit != "")
+		return err
+	})
+	if err := group.Wait(); err != nil {
+		return snapshot.Change{}, err
+	}
+	gitDirectory, err := m.buildGitDirectory(state, indexPath, packChanges)
+	if err != nil {
+		return snapshot.Change{}, err
+	}
+	return m.convertDirectory(worktree.root, worktree.sizes, gitDirectory), nil
+}

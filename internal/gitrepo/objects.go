@@ -1,0 +1,170 @@
+package gitrepo
+
+import (
+	"bufio"
+	"bytes"
+	"context"
+	"encoding/hex"
+	"errors"
+	"io"
+	"os"
+	"runtime"
+	"strconv"
+	"strings"
+
+	"github.com/nuvola-labs/tine/internal/errcode"
+	"github.com/nuvola-labs/tine/internal/snapshot"
+)
+
+const (
+	maxObjectReaderCount = 12
+	// A blob above maxMemoryBlobSize waits in a temporary file.
+	maxMemoryBlobSize = 4 << 20
+	maxTreeSize       = 256 << 20
+	pipeBufferSize    = 64 << 10
+)
+
+// objectPool reads objects through `git cat-file` processes, which it starts on demand.
+type objectPool struct {
+	ctx        context.Context
+	cancel     context.CancelFunc
+	repository *scratchRepository
+	// Each reader is either borrowed or in one of the channels. Those that run are preferred.
+	running, stopped chan *objectReader
+}
+
+type objectReader struct {
+	process *process
+	input   io.Writer
+	output  *bufio.Reader
+}
+
+func newObjectPool(ctx context.Context, repository *scratchRepository) *objectPool {
+	count := min(runtime.GOMAXPROCS(0), maxObjectReaderCount)
+	pool := &objectPool{repository: repository, running: make(chan *objectReader, count), stopped: make(chan *objectReader, count)}
+	pool.ctx, pool.cancel = context.WithCancel(ctx)
+	for range count {
+		pool.stopped <- &objectReader{}
+	}
+	return pool
+}
+
+func (p *objectPool) close() {
+	p.cancel()
+	for range cap(p.stopped) {
+		select {
+		case reader := <-p.running:
+			_ = reader.process.Wait() // It reports the kill.
+		case <-p.stopped:
+		}
+	}
+}
+
+func (p *objectPool) borrowReader() (*objectReader, error) {
+	select {
+	case reader := <-p.running:
+		return reader, nil
+	default:
+	}
+	select {
+	case reader := <-p.running:
+		return reader, nil
+	case <-p.ctx.Done():
+		return nil, p.ctx.Err()
+	case reader := <-p.stopped:
+		reader.process = p.repository.newProcess(p.ctx, "cat-file", "--batch=%(objecttype) %(objectsize)")
+		input, output, err := reader.process.startWithPipes()
+		if err != nil {
+			p.stopped <- reader
+			return nil, err
+		}
+		reader.input, reader.output = input, bufio.NewReaderSize(output, pipeBufferSize)
+		return reader, nil
+	}
+}
+
+// readObject calls consume, which must read all size bytes of the object from content or fail.
+func (p *objectPool) readObject(objectID []byte, objectType string, consume func(content io.Reader, size int64) error) error {
+	reader, err := p.borrowReader()
+	if err != nil {
+		return err
+	}
+	if err = reader.exchange(objectID, objectType, consume); err == nil {
+		p.running <- reader
+		return nil
+	}
+	_, _ = reader.process.Process.Kill(), reader.process.Wait() // Its output is at an unknown position.
+	if errors.Is(err, io.EOF) || errors.Is(err, io.ErrUnexpectedEOF) {
+		err = reader.process.describeError(err)
+	}
+	p.stopped <- reader
+	if p.ctx.Err() != nil {
+		return p.ctx.Err()
+	}
+	return err
+}
+
+func (r *objectReader) exchange(objectID []byte, objectType string, consume func(io.Reader, int64) error) error {
+	if _, err := r.input.Write(append(hex.AppendEncode(nil, objectID), '\n')); err != nil {
+		return err
+	}
+	header, err := r.output.ReadSlice('\n')
+	if err != nil {
+		return err
+	}
+	size, err := parseObjectHeader(header, objectType)
+	if err != nil {
+		return err
+	}
+	if err := consume(r.output, size); err != nil {
+		return err
+	}
+	_, err = r.output.Discard(1)
+	return err
+}
+
+func parseObjectHeader(line []byte, expectedType string) (int64, error) {
+	objectType, sizeText, _ := strings.Cut(string(bytes.TrimSpace(line)), " ")
+	size, err := strconv.ParseInt(sizeText, 10, 64)
+	if err != nil || objectType != expectedType {
+		return 0, errcode.Corrupt.Errorf("expected a %s, and git cat-file answered %q; "+
+			"run git fsck, and import from a complete clone rather than a partial one", expectedType, bytes.TrimSpace(line))
+	}
+	return size, nil
+}
+
+func (p *objectPool) readTree(objectID []byte) (data []byte, err error) {
+	err = p.readObject(objectID, "tree", func(content io.Reader, size int64) error {
+		if size > maxTreeSize {
+			return errcode.LimitExceeded.Errorf("tree %x has %d bytes; the limit is %d", objectID, size, maxTreeSize)
+		}
+		data = make([]byte, size)
+		_, err := io.ReadFull(content, data)
+		return err
+	})
+	return data, err
+}
+
+func (p *objectPool) openBlob(objectID []byte) (blob snapshot.Content, err error) {
+	err = p.readObject(objectID, "blob", func(content io.Reader, size int64) error {
+		if size <= maxMemoryBlobSize {
+			data := make([]byte, size)
+			if _, err := io.ReadFull(content, data); err != nil {
+				return err
+			}
+			blob, err = snapshot.OpenBytes(data)()
+			return err
+		}
+		file, err := os.CreateTemp(p.repository.directory, "blob-")
+		if err != nil {
+			return err
+		}
+		blob = file
+		_, err = io.CopyN(file, content, size)
+		return errors.Join(err, os.Remove(file.Name()))
+	})
+	if err != nil && blob != nil {
+		return nil, errors.Join(err, blob.Close())
+	}
+	return blob, err
+}

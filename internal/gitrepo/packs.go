@@ -1,0 +1,126 @@
+package gitrepo
+
+import (
+	"bytes"
+	"context"
+	"encoding/binary"
+	"errors"
+	"slices"
+	"strings"
+
+	"github.com/nuvola-labs/tine/internal/snapshot"
+)
+
+// mergeFactor packs of one level become one of the next, so n imports leave at most 7 log8(n) packs besides the first,
+// and an object is packed log8(n) times.
+const mergeFactor = 8
+
+var packSuffixes = []string{".pack", ".idx", ".rev", ".mtimes", ".keep"}
+
+// updatePacks packs the objects that the head lacks, records the result in state, and returns the changes in objects/pack.
+func (m *importer) updatePacks(ctx context.Context, previous importState, state *importState, isFastForward bool) ([]snapshot.Change, error) {
+	if m.source.isShallow {
+		roots, err := m.repository.run(ctx, "", "rev-list", "--max-parents=0", state.Commit)
+		if err != nil {
+			return nil, err
+		}
+		state.Shallow = strings.Join(slices.Sorted(strings.SplitSeq(roots, "\n")), "\n") + "\n"
+	}
+	kept := slices.Clone(previous.Packs)
+	if state.Shallow != previous.Shallow {
+		kept = nil
+	}
+	// A forced import keeps no object of the commits that it abandons: they may have been rewritten to remove a secret.
+	for !isFastForward && len(kept) > 0 && !m.repository.isAncestor(ctx, kept[len(kept)-1].Tip, state.Commit) {
+		kept = kept[:len(kept)-1]
+	}
+	var changes []snapshot.Change
+	if len(kept) == 0 || kept[len(kept)-1].Tip != state.Commit {
+		added := packState{Tip: state.Commit}
+		for len(kept) >= mergeFactor && kept[len(kept)-mergeFactor+1].Level == added.Level {
+			kept = kept[:len(kept)-mergeFactor+1]
+			added.Level++
+		}
+		var err error
+		if added.Name, err = m.createPack(ctx, added, kept); err != nil {
+			return nil, err
+		}
+		if changes, err = m.listPackFiles(added.Name); err != nil {
+			return nil, err
+		}
+		state.Packs = []packState{added}
+	}
+	state.Packs = slices.Concat(kept, state.Packs)
+	var removedNames []string
+	for _, removed := range previous.Packs[len(kept):] {
+		for _, suffix := range packSuffixes {
+			removedNames = append(removedNames, removed.Name+suffix)
+		}
+	}
+	return appendDeletions(changes, removedNames), nil
+}
+
+func (m *importer) createPack(ctx context.Context, added packState, kept []packState) (name string, err error) {
+	revisions := added.Tip + "\n"
+	if len(kept) > 0 {
+		revisions += "^" + kept[len(kept)-1].Tip + "\n"
+	}
+	// With no window git copies the source's deltas and searches for no others. A merge has versions worth comparing.
+	window := "--window=0"
+	if added.Level > 0 {
+		window = "--window=10"
+	}
+	checksum, err := m.repository.run(ctx, revisions, "pack-objects", "--revs", "--quiet", "--delta-base-offset", window, m.repository.getPackPath("pack"))
+	return "pack-" + checksum, err
+}
+
+// listPackFiles returns the files that git wrote for a pack, and two that keep git from ever writing to it.
+//
+// Before git skips an object that a pack already has, it updates that pack's mtime, and the overlay would copy the
+// whole pack up. A .mtimes file marks a cruft pack, for which git writes the object loose instead.
+// A .keep file keeps `git gc` from copying the objects into a new pack.
+func (m *importer) listPackFiles(name string) ([]snapshot.Change, error) {
+	mtimes, err := m.encodeObjectTimes(m.repository.getPackPath(name + ".pack"))
+	if err != nil {
+		return nil, err
+	}
+	changes := []snapshot.Change{m.newFile(name+".mtimes", string(mtimes)), m.newFile(name+".keep", "")}
+	for _, suffix := range []string{".pack", ".idx", ".rev"} {
+		path := m.repository.getPackPath(name + suffix)
+		file, size, err := m.repository.openOutput(path)
+		if err == nil {
+			err = file.Close()
+		}
+		if err != nil {
+			return nil, err
+		}
+		change := m.newFile(name+suffix, "")
+		change.Mode, change.Size = 0o444, size
+		change.Open = func() (snapshot.Content, error) {
+			file, _, err := m.repository.openOutput(path)
+			return file, err
+		}
+		changes = append(changes, change)
+	}
+	return changes, nil
+}
+
+// encodeObjectTimes returns a .mtimes file, as gitformat-pack(5) specifies it, that gives each object the import's time.
+func (m *importer) encodeObjectTimes(packPath string) ([]byte, error) {
+	file, size, err := m.repository.openOutput(packPath)
+	if err != nil {
+		return nil, err
+	}
+	header, packChecksum := make([]byte, 12), make([]byte, m.source.format.Size)
+	_, headerErr := file.ReadAt(header, 0)
+	_, checksumErr := file.ReadAt(packChecksum, size-int64(len(packChecksum)))
+	if err := errors.Join(headerErr, checksumErr, file.Close()); err != nil {
+		return nil, err
+	}
+	objectCount := min(int64(binary.BigEndian.Uint32(header[8:])), size)
+	data := binary.BigEndian.AppendUint32([]byte("MTME\x00\x00\x00\x01"), m.source.format.ID)
+	data = slices.Concat(data, bytes.Repeat(binary.BigEndian.AppendUint32(nil, uint32(m.modTime.Seconds)), int(objectCount)), packChecksum)
+	checksum := m.source.format.NewHash()
+	checksum.Write(data)
+	return checksum.Sum(data), nil
+}

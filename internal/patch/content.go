@@ -1,0 +1,102 @@
+package patch
+
+import (
+	"bufio"
+	"bytes"
+	"compress/zlib"
+	"crypto/sha1"
+	"encoding/binary"
+	"errors"
+	"fmt"
+)
+
+// inspection is what one pass over a file finds.
+type inspection struct {
+	// objectID is git's name for the content, which `git apply` checks around a binary patch. It is zero for no file.
+	objectID [sha1.Size]byte
+	isBinary bool
+	// text is the content, unless that is binary.
+	text []byte
+}
+
+func (w *writer) inspectBlob(side blob) (inspection, error) {
+	if !side.exists() {
+		return inspection{}, nil
+	}
+	result := inspection{isBinary: side.content.Size > MaxTextSize}
+	hash := sha1.New()
+	fmt.Fprintf(hash, "blob %d\x00", side.content.Size)
+	err := w.reader.ReadChunks(w.ctx, side.content, func(data []byte, _ bool) error {
+		hash.Write(data)
+		if result.isBinary = result.isBinary || bytes.IndexByte(data, 0) >= 0; !result.isBinary {
+			result.text = append(result.text, data...)
+		}
+		return w.ctx.Err()
+	})
+	hash.Sum(result.objectID[:0])
+	return result, err
+}
+
+// writeBinaryHunks writes the new content whole, and then the old, for `git apply --reverse`.
+func (w *writer) writeBinaryHunks(before, after blob) error {
+	fmt.Fprintln(w.output, "GIT binary patch")
+	for _, side := range []blob{after, before} {
+		fmt.Fprintf(w.output, "literal %d\n", side.content.Size)
+		lines := &base85Writer{output: w.output}
+		compressor, _ := zlib.NewWriterLevel(lines, zlib.BestSpeed) // Only an invalid level fails.
+		err := w.reader.ReadChunks(w.ctx, side.content, func(data []byte, _ bool) error {
+			_, err := compressor.Write(data)
+			return errors.Join(err, w.ctx.Err())
+		})
+		if err := errors.Join(err, compressor.Close(), lines.flushLine()); err != nil {
+			return err
+		}
+		fmt.Fprintln(w.output)
+	}
+	return nil
+}
+
+const (
+	base85Digits = "0123456789ABCDEFGHIJKLMNOPQRSTUVWXYZabcdefghijklmnopqrstuvwxyz!#$%&()*+-;<=>?@^_`{|}~"
+	// lengthLetters gives the first character of a line that encodes 1 to 52 bytes.
+	lengthLetters = "ABCDEFGHIJKLMNOPQRSTUVWXYZabcdefghijklmnopqrstuvwxyz"
+)
+
+// base85Writer encodes the lines of a binary hunk.
+type base85Writer struct {
+	output        *bufio.Writer
+	pending       [len(lengthLetters)]byte
+	pendingLength int
+}
+
+func (b *base85Writer) Write(data []byte) (int, error) {
+	for offset := 0; offset < len(data); {
+		copied := copy(b.pending[b.pendingLength:], data[offset:])
+		offset += copied
+		if b.pendingLength += copied; b.pendingLength == len(b.pending) {
+			if err := b.flushLine(); err != nil {
+				return offset, err
+			}
+		}
+	}
+	return len(data), nil
+}
+
+func (b *base85Writer) flushLine() error {
+	if b.pendingLength == 0 {
+		return nil
+	}
+	clear(b.pending[b.pendingLength:])
+	line := append(b.output.AvailableBuffer(), lengthLetters[b.pendingLength-1])
+	for offset := 0; offset < b.pendingLength; offset += 4 {
+		var digits [5]byte
+		value := binary.BigEndian.Uint32(b.pending[offset:])
+		for index := len(digits) - 1; index >= 0; index-- {
+			digits[index], value = base85Digits[value%85], value/85
+		}
+		line = append(line, digits[:]...)
+	}
+	b.pendingLength = 0
+	_, err := b.output.Write(append(line, '\n'))
+	return err
+}
