@@ -5,6 +5,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"time"
 
 	"github.com/nuvola-labs/tine/internal/config"
 	"github.com/nuvola-labs/tine/internal/garage"
@@ -72,7 +73,11 @@ func (c *Cluster) openGarage() (*garage.Cluster, error) {
 	for _, node := range c.selectNodes(RoleStore) {
 		dataDirectories = append(dataDirectories, node.DataDirectory)
 	}
-	return garage.Open(filepath.Join(c.directory, "garage"), dataDirectories)
+	return garage.OpenWithAddresses(filepath.Join(c.directory, "garage"), dataDirectories, func(count int) ([]string, error) {
+		ctx, cancel := context.WithTimeout(context.Background(), time.Minute) // It waits only for other reservations.
+		defer cancel()
+		return reserveAddresses(ctx, c.directory, count)
+	})
 }
 
 // GetStoreConfig returns the configuration of the cluster's object store, without the added latency.

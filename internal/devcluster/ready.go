@@ -16,8 +16,8 @@ import (
 
 const probeTimeout = 2 * time.Second
 
-// WaitUntilReady returns when the store serves requests, every server takes part, and every host holds its lease.
-// All nodes must be running.
+// WaitUntilReady returns when the store serves requests, every server takes part, and every host holds its lease and
+// knows its peers. All nodes must be running.
 func (c *Cluster) WaitUntilReady(ctx context.Context) error {
 	if c.state.Options.Store == StoreGarage {
 		store, err := c.openGarage()
@@ -29,7 +29,7 @@ func (c *Cluster) WaitUntilReady(ctx context.Context) error {
 		}
 	}
 	for _, node := range slices.Concat(c.selectNodes(RoleServer), c.selectNodes(RoleHost)) {
-		if err := c.waitForNode(ctx, node, probeReadiness); err != nil {
+		if err := c.waitForNode(ctx, node, c.probeReadiness); err != nil {
 			return err
 		}
 	}
@@ -62,11 +62,13 @@ func (c *Cluster) probeProcess(ctx context.Context, node *Node) error {
 	}
 }
 
-func probeReadiness(ctx context.Context, node *Node) error {
+func (c *Cluster) probeReadiness(ctx context.Context, node *Node) error {
 	if node.Role == RoleHost {
 		status, err := getHostStatus(ctx, node)
 		if err == nil && !status.GetConnected() {
 			err = errors.New("it holds no lease")
+		} else if err == nil && int(status.GetPeerCount()) < c.state.Options.HostCount {
+			err = fmt.Errorf("it knows of %d of %d hosts", status.GetPeerCount(), c.state.Options.HostCount)
 		}
 		return err
 	}

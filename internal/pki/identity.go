@@ -31,8 +31,11 @@ type Identity struct {
 	Name      string
 }
 
-// A name is also used as a file name, and X.509 limits a common name to 64 characters.
-var namePattern = regexp.MustCompile(`^[A-Za-z0-9][A-Za-z0-9._-]{0,63}$`)
+// maxNameLength is the limit of a common name in X.509.
+const maxNameLength = 64
+
+// A name is also used as a file name.
+var namePattern = regexp.MustCompile(`^[A-Za-z0-9][A-Za-z0-9._-]*$`)
 
 // NewClusterID returns a random cluster id of 16 hexadecimal digits.
 func NewClusterID() string {
@@ -43,7 +46,7 @@ func NewClusterID() string {
 
 // ValidateName returns an error unless name can be a node's name.
 func ValidateName(name string) error {
-	if !namePattern.MatchString(name) {
+	if len(name) > maxNameLength || !namePattern.MatchString(name) {
 		return errcode.InvalidArgument.Errorf(
 			"node name %q: use 1 to 64 letters, digits, '.', '_' or '-', starting with a letter or digit", name)
 	}
