@@ -117,7 +117,9 @@ func (c *Cluster) checkEndpoints(ctx context.Context) error {
 		_, err = client.Get(ctx, "readiness-probe", 0, 1)
 		client.CloseIdleConnections()
 		if err != nil && !errors.Is(err, errcode.NotFound) {
-			return err
+			// By itself, a wiped node learns the key and the bucket only after 30 s or more.
+			repair := object{"node": "*", "body": object{"repairType": "tables"}}
+			return errors.Join(err, c.callAPI(ctx, 0, "LaunchRepairOperation", repair, nil))
 		}
 	}
 	return nil

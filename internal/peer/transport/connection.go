@@ -1,0 +1,111 @@
+package transport
+
+import (
+	"context"
+	"crypto/tls"
+	"fmt"
+	"net"
+	"sync"
+	"time"
+)
+
+const (
+	handshakeTimeout = 5 * time.Second
+	// stallTimeout closes a connection whose other end accepts no bytes, or owes a reply and sends none.
+	stallTimeout = 10 * time.Second
+)
+
+// Authorizer returns an error for a peer that must be refused although its certificate is valid. It must be fast.
+type Authorizer func(*tls.ConnectionState) error
+
+// sendBuffers are shared, so that an idle connection holds none.
+var sendBuffers = sync.Pool{New: func() any { return new([]byte) }}
+
+// connection is an established TLS connection. One goroutine reads from it, and any may send.
+type connection struct {
+	*tls.Conn
+	socket    *batchingSocket
+	state     tls.ConnectionState
+	sendMutex sync.Mutex
+}
+
+// batchingSocket joins the TLS records of a frame into one system call. crypto/tls makes one for each 16 KiB.
+type batchingSocket struct {
+	net.Conn
+	// mutex is needed because crypto/tls also writes from Read, for alerts and key updates.
+	mutex sync.Mutex
+	batch *[]byte
+}
+
+func (s *batchingSocket) Write(data []byte) (int, error) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if s.batch == nil {
+		return s.Conn.Write(data)
+	}
+	*s.batch = append(*s.batch, data...)
+	return len(data), nil
+}
+
+func (s *batchingSocket) startBatch() {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.batch = sendBuffers.Get().(*[]byte)
+}
+
+func (s *batchingSocket) flushBatch() error {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	err := s.SetWriteDeadline(time.Now().Add(stallTimeout))
+	if err == nil {
+		_, err = s.Conn.Write(*s.batch)
+	}
+	*s.batch = (*s.batch)[:0]
+	sendBuffers.Put(s.batch)
+	s.batch = nil
+	return err
+}
+
+func prepareTLSConfig(config *tls.Config) *tls.Config {
+	config = config.Clone()
+	config.NextProtos = []string{protocolName}
+	config.DynamicRecordSizingDisabled = true // A frame is useful only when it is complete.
+	return config
+}
+
+// establishConnection runs the handshake of newTLS, which is tls.Client or tls.Server.
+func establishConnection(ctx context.Context, socket net.Conn, newTLS func(net.Conn, *tls.Config) *tls.Conn, config *tls.Config, authorize Authorizer) (*connection, error) {
+	ctx, cancel := context.WithTimeout(ctx, handshakeTimeout)
+	defer cancel()
+	c := &connection{socket: &batchingSocket{Conn: socket}}
+	c.Conn = newTLS(c.socket, config)
+	if err := c.HandshakeContext(ctx); err != nil {
+		return nil, err
+	}
+	c.state = c.ConnectionState()
+	if c.state.NegotiatedProtocol != protocolName || len(c.state.PeerCertificates) == 0 {
+		return nil, fmt.Errorf("the peer needs a certificate and the protocol %s", protocolName)
+	}
+	return c, authorize.check(&c.state)
+}
+
+func (authorize Authorizer) check(state *tls.ConnectionState) error {
+	if authorize == nil {
+		return nil
+	}
+	return authorize(state)
+}
+
+// send writes one frame. On an error it closes the connection, which the reading goroutine then reports.
+func (c *connection) send(header, payload []byte) {
+	c.sendMutex.Lock()
+	defer c.sendMutex.Unlock()
+	c.socket.startBatch()
+	_, err := c.Write(header)
+	if err == nil && len(payload) > 0 {
+		_, err = c.Write(payload)
+	}
+	if flushErr := c.socket.flushBatch(); err != nil || flushErr != nil {
+		_ = c.socket.Close()
+	}
+}
