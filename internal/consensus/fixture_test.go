@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2"
 
@@ -109,4 +110,16 @@ func requireCode(t testing.TB, err error, expected errcode.Code) {
 	if err == nil || errcode.Classify(err) != expected {
 		t.Fatalf("error %v has class %s, expected %s", err, errcode.Classify(err), expected)
 	}
+}
+
+// requireNoLeaderFor observes the cluster for duration. A slow machine makes it miss a leader, never invent one.
+func (c testCluster) requireNoLeaderFor(duration time.Duration) {
+	c.t.Helper()
+	deadline := time.Now().Add(duration)
+	c.WaitUntil("the observation ends", func() bool {
+		if index, _ := c.FindLeader(); index >= 0 {
+			c.t.Fatalf("server %d became the leader", index)
+		}
+		return time.Now().After(deadline)
+	})
 }

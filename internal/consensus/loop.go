@@ -24,7 +24,8 @@ type loop struct {
 	replica *replica.Replica
 	applied replica.Position
 	// leaderTerm is the term that this replica leads, or zero.
-	leaderTerm uint64
+	leaderTerm      uint64
+	leaderSinceTick int
 	// membershipIndex identifies the membership that the transport knows.
 	membershipIndex uint64
 

@@ -53,6 +53,9 @@ func (n *Node) RemoveServer(ctx context.Context, name string) error {
 		voters := replica.Membership{Servers: servers}.BuildConfState().GetVoters()
 		voterCount := len(voters)
 		if reachable := slices.DeleteFunc(voters, func(id replica.ID) bool { return !l.isReachable(id) }); len(reachable) <= voterCount/2 {
+			if l.tickCount-l.leaderSinceTick <= reachabilityTicks {
+				return false, nil // A new leader has not yet heard from everybody.
+			}
 			return false, errcode.FailedPrecondition.Errorf(
 				"without server %q, %d of %d voters would be reachable, which is no majority; start or add a server first", name, len(reachable), voterCount)
 		}

@@ -142,7 +142,7 @@ func (n *Node) Done() <-chan struct{} { return n.lifetime.Done() }
 // Err returns the error that stopped the node, such as a full disk. It is nil while it runs and after an orderly Close.
 func (n *Node) Err() error {
 	if cause := context.Cause(n.lifetime); cause != nil && !errors.Is(cause, errClosed) {
-		return fmt.Errorf("server %q stopped; repair data directory %q or its disk, or empty it, and start the server again: %w",
+		return fmt.Errorf("server %q stopped; start it again once the cause is repaired (data directory %q): %w",
 			n.config.Name, n.config.Directory, cause)
 	}
 	return nil

@@ -7,6 +7,9 @@ import (
 	"github.com/nuvola-labs/tine/internal/consensus/replica"
 )
 
+// reachabilityTicks is how long a member counts as reachable after its last message.
+const reachabilityTicks = 2 * replica.ElectionTicks
+
 // Leadership is what one server believes about the leader. Only ReadBarrier and Propose prove it.
 type Leadership struct {
 	Term uint64
@@ -91,7 +94,8 @@ func (l *loop) updateLeadership() {
 	leadership.Leader.Name, leadership.Leader.Address = n.transport.Resolve(status.Lead)
 	isLeadershipNew := n.publishLeadership(leadership)
 	if leaderTerm != l.leaderTerm {
-		l.leaderTerm, l.pendingChangeIndex, l.lastHeard = leaderTerm, 0, map[replica.ID]int{}
+		l.leaderTerm, l.leaderSinceTick = leaderTerm, l.tickCount
+		l.pendingChangeIndex, l.lastHeard = 0, map[replica.ID]int{}
 		l.abandonProposals()
 		l.reads.fail(n.describeNotLeader())
 		for _, cancel := range l.snapshotSenders {
@@ -113,7 +117,7 @@ func (l *loop) recordHeard(m replica.Message) {
 // isReachable is meaningful on a leader only.
 func (l *loop) isReachable(id replica.ID) bool {
 	tick, isHeard := l.lastHeard[id]
-	return id == l.replica.GetStatus().ID || (isHeard && l.tickCount-tick <= 2*replica.ElectionTicks)
+	return id == l.replica.GetStatus().ID || (isHeard && l.tickCount-tick <= reachabilityTicks)
 }
 
 func (l *loop) publishStatus() {

@@ -80,6 +80,10 @@ func (n *Node) applyRound(requests applyWork) ([]appliedEntry, error) {
 	}
 	start, firstIndex := time.Now(), state.GetApplied().CommandIndex
 	outcomes, err := applyEntries(n.config.StateMachine, state, entries)
+	if err == nil && slices.ContainsFunc(outcomes, func(outcome appliedEntry) bool { return outcome.change != nil }) {
+		// After a power loss of all servers, the rejoin guard would otherwise wait for one that has been removed.
+		err = state.Flush()
+	}
 	n.metrics.applySeconds.Add(time.Since(start).Seconds())
 	n.metrics.appliedCommands.Add(float64(state.GetApplied().CommandIndex - firstIndex))
 	return outcomes, errors.Join(err, state.Release())

@@ -149,19 +149,13 @@ func (c *Cluster) ReplaceDisk(index int, disk *vfs.MemFS) {
 }
 
 // CutPower stops the server at index, and drops a random part of its unsynced writes.
+// A sole voter may still acknowledge a concurrent call, so stop its clients first.
 func (c *Cluster) CutPower(index int, random *rand.Rand) {
 	c.t.Helper()
-	// Close flushes, so the image is taken first. What the node acknowledges in between must reach nobody.
+	// Close flushes, so the image is taken first. What the node syncs in between must reach no other server.
 	restoreNetwork := c.Isolate(index)
 	defer restoreNetwork()
-	node := c.servers[index].node.Swap(nil)
-	disk := c.CopyDisk(index, random)
-	if node != nil {
-		if err := node.Close(); err != nil && node.Err() == nil {
-			c.t.Errorf("close server %d: %v", index, err)
-		}
-	}
-	c.servers[index].disk = disk
+	c.ReplaceDisk(index, c.CopyDisk(index, random))
 }
 
 // FindLeader returns the index and node of the running leader with the highest term, or -1 and nil.

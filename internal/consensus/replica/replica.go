@@ -16,8 +16,6 @@ const (
 	// ElectionTicks is the election timeout. A follower campaigns after one to two of them without a leader.
 	ElectionTicks  = 20
 	heartbeatTicks = 2
-	// eagerCampaignOdds spreads over a few ticks the campaigns of replicas that lose their leader together.
-	eagerCampaignOdds = 3
 
 	maxAppendBytes      = 1 << 20
 	maxApplyBytes       = 8 << 20
@@ -80,6 +78,9 @@ type Replica struct {
 	ticksSinceLeader int
 	// eagerTicks is how much longer the replica campaigns without waiting for an election timeout.
 	eagerTicks int
+	// candidacyCount counts this replica's terms as a candidate since it last knew a leader. candidacyTerm is the latest.
+	candidacyCount int
+	candidacyTerm  uint64
 }
 
 // New returns a replica that has yet to pass the rejoin guard.
@@ -117,52 +118,6 @@ func New(config Config) (*Replica, error) {
 		r.guard.phase = Active
 	}
 	return r, nil
-}
-
-// Tick advances time by 1/ElectionTicks of the election timeout.
-func (r *Replica) Tick() {
-	r.tickCount++
-	r.advanceGuard()
-	status := r.raft.BasicStatus()
-	if r.ticksSinceLeader++; r.ticksSinceLeader >= ElectionTicks {
-		r.forgetLeader()
-	}
-	if r.guard.phase != Active {
-		// Raft gets no tick, so it never campaigns.
-		if r.tickCount%heartbeatTicks == 1 {
-			r.sendPolls()
-		}
-		return
-	}
-	if durableTerm, _ := r.storage.GetDurableState(); durableTerm < status.GetTerm() {
-		// An election waits for this disk. Timing it out would only queue another write behind the slow one.
-		return
-	}
-	r.raft.Tick()
-	if status.Lead != raft.None || status.RaftState == raft.StateCandidate {
-		r.eagerTicks = 0
-	}
-	if r.eagerTicks > 0 {
-		r.eagerTicks--
-		if r.random.IntN(eagerCampaignOdds) == 0 {
-			_ = r.raft.Campaign() // It returns no error for a local campaign.
-		}
-	}
-}
-
-// ReportDisconnect tells the replica that the connection from peer has closed. If that was the leader, the replica
-// campaigns without waiting for the election timeout. Pre-vote makes a false alarm harmless.
-func (r *Replica) ReportDisconnect(peer ID) {
-	if r.raft.BasicStatus().Lead == peer {
-		r.forgetLeader()
-		r.eagerTicks = ElectionTicks
-	}
-}
-
-func (r *Replica) forgetLeader() {
-	if status := r.raft.BasicStatus(); status.RaftState == raft.StateFollower && status.Lead != raft.None {
-		r.stepLocal(&raftpb.Message{Type: raftpb.MsgForgetLeader.Enum()})
-	}
 }
 
 // Step handles a message from another replica.

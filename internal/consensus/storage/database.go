@@ -21,7 +21,13 @@ const (
 )
 
 // fatalError is the panic value with which pebbleLogger ends a call that Pebble cannot continue.
-type fatalError struct{ error }
+type fatalError struct {
+	message string
+	cause   error
+}
+
+func (e fatalError) Error() string { return e.message }
+func (e fatalError) Unwrap() error { return e.cause }
 
 type pebbleLogger struct {
 	logger *slog.Logger
@@ -39,9 +45,14 @@ func (l pebbleLogger) Errorf(format string, arguments ...any) {
 // Fatalf must not return: Pebble would report the failed write as a success.
 // Under commitBatch the panic becomes an error; in one of Pebble's own goroutines it ends the process.
 func (l pebbleLogger) Fatalf(format string, arguments ...any) {
-	err := fmt.Errorf(format, arguments...)
+	err := fatalError{message: fmt.Sprintf(format, arguments...)}
+	for _, argument := range arguments {
+		if cause, isError := argument.(error); isError {
+			err.cause = cause
+		}
+	}
 	l.fail(err)
-	panic(fatalError{err})
+	panic(err)
 }
 
 func commitBatch(batch *pebble.Batch, options *pebble.WriteOptions) (err error) {
@@ -49,7 +60,7 @@ func commitBatch(batch *pebble.Batch, options *pebble.WriteOptions) (err error) 
 		switch value := recover().(type) {
 		case nil:
 		case fatalError:
-			err = value.error
+			err = value
 		default:
 			panic(value)
 		}

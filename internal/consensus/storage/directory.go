@@ -117,7 +117,7 @@ func (d *Directory) checkIdentity(expected identity, hasState bool) (string, err
 	}
 	if encoded == nil {
 		if hasState {
-			return "", errcode.Corrupt.Errorf("it has a state but no log; empty it to rejoin from the other servers")
+			return "", errcode.Corrupt.Errorf("it has a state but no log; if the other servers are healthy, empty it to rejoin from them")
 		}
 		stateName := generateStateName()
 		batch := d.Log.database.NewBatch()

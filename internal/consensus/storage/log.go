@@ -70,7 +70,7 @@ func (l *Log) load() error {
 func (l *Log) checkApplied(applied replica.Position) error {
 	if term, err := l.Term(applied.Index); err != nil || term != applied.Term {
 		return errcode.Corrupt.Errorf("its state ends at entry %d of term %d, which its log of entries %d to %d does not continue; "+
-			"empty it to rejoin from the other servers",
+			"if the other servers are healthy, empty it to rejoin from them",
 			applied.Index, applied.Term, l.view.truncated.entry.GetIndex()+1, l.view.last.entry.GetIndex())
 	}
 	l.view.commit = max(l.view.commit, applied.Index)

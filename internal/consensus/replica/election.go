@@ -1,0 +1,77 @@
+package replica
+
+import (
+	"go.etcd.io/raft/v3"
+	"go.etcd.io/raft/v3/raftpb"
+)
+
+const (
+	// eagerCampaignOdds spreads over a few ticks the campaigns of replicas that lose their leader together.
+	eagerCampaignOdds   = 3
+	maxBackoffDoublings = 4
+)
+
+// Tick advances time by 1/ElectionTicks of the election timeout.
+func (r *Replica) Tick() {
+	r.tickCount++
+	r.advanceGuard()
+	status := r.raft.BasicStatus()
+	if r.ticksSinceLeader++; r.ticksSinceLeader >= ElectionTicks {
+		r.forgetLeader()
+	}
+	if r.guard.phase != Active {
+		// Raft gets no tick, so it never campaigns.
+		if r.tickCount%heartbeatTicks == 1 {
+			r.sendPolls()
+		}
+		return
+	}
+	if r.isWaitingForDisks(status) {
+		return
+	}
+	r.raft.Tick()
+	if status.Lead != raft.None || status.RaftState == raft.StateCandidate {
+		r.eagerTicks = 0
+	}
+	if r.eagerTicks > 0 {
+		r.eagerTicks--
+		if r.random.IntN(eagerCampaignOdds) == 0 {
+			_ = r.raft.Campaign() // It returns no error for a local campaign.
+		}
+	}
+}
+
+// isWaitingForDisks reports whether this tick must not count toward an election timeout. A vote costs the candidate and
+// the voter one fsync each, and timing it out would only queue another behind the slow one.
+func (r *Replica) isWaitingForDisks(status raft.BasicStatus) bool {
+	switch {
+	case status.Lead != raft.None:
+		r.candidacyCount = 0
+	case status.RaftState == raft.StateCandidate:
+		if r.candidacyTerm != status.GetTerm() {
+			r.candidacyTerm = status.GetTerm()
+			r.candidacyCount++
+		}
+		// A voter's disk is out of sight, so each candidacy waits twice as long as the one before.
+		if r.tickCount%(1<<min(r.candidacyCount-1, maxBackoffDoublings)) != 0 {
+			return true
+		}
+	}
+	durableTerm, _ := r.storage.GetDurableState()
+	return durableTerm < status.GetTerm()
+}
+
+// ReportDisconnect tells the replica that the connection from peer has closed. If that was the leader, the replica
+// campaigns without waiting for the election timeout. Pre-vote makes a false alarm harmless.
+func (r *Replica) ReportDisconnect(peer ID) {
+	if r.raft.BasicStatus().Lead == peer {
+		r.forgetLeader()
+		r.eagerTicks = ElectionTicks
+	}
+}
+
+func (r *Replica) forgetLeader() {
+	if status := r.raft.BasicStatus(); status.RaftState == raft.StateFollower && status.Lead != raft.None {
+		r.stepLocal(&raftpb.Message{Type: raftpb.MsgForgetLeader.Enum()})
+	}
+}

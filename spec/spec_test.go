@@ -1,0 +1,106 @@
+package spec
+
+import (
+	"flag"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"regexp"
+	"slices"
+	"strings"
+	"testing"
+)
+
+var isLong = flag.Bool("long", false, "also check larger bounds, which takes minutes and up to 16 GB")
+
+var (
+	// A mutant is a macro that a model tests and that is not one of its bounds.
+	macroPattern = regexp.MustCompile(`(?m)^#ifn?def (\w+)$`)
+	boundPattern = regexp.MustCompile(`_COUNT$|^SILENT$`)
+	statePattern = regexp.MustCompile(`\S+ states, stored`)
+
+	fiveReplicasInPart = []string{"REPLICA_COUNT=5", "CAMPAIGN_COUNT=2", "SILENT=1"}
+	// mutantBounds lists the mutants that the default bounds are too small to expose.
+	mutantBounds = map[string][]string{"SKIP_FENCE": fiveReplicasInPart, "FENCE_ONE_TERM": fiveReplicasInPart}
+)
+
+// runVerifier searches the model's state space under the given macros, and returns the verifier's report.
+func runVerifier(t *testing.T, model, optimization string, macros []string) string {
+	t.Helper()
+	path, err := filepath.Abs(model)
+	if err != nil {
+		t.Fatal(err)
+	}
+	generate := []string{"spin", "-a"}
+	for _, macro := range macros {
+		generate = append(generate, "-D"+macro)
+	}
+	directory := t.TempDir()
+	var output []byte
+	for _, arguments := range [][]string{
+		append(generate, path),
+		{"gcc", optimization, "-w", "-DSAFETY", "-DNOREDUCE", "-DMEMLIM=16000", "-o", "pan", "pan.c"},
+		// -E accepts a state in which every process has run out of its bounds.
+		{"./pan", "-E", "-n", "-w22", "-m100000"},
+	} {
+		command := exec.CommandContext(t.Context(), arguments[0], arguments[1:]...)
+		command.Dir = directory
+		if output, err = command.CombinedOutput(); err != nil {
+			t.Fatalf("%s: %v (the models need the packages spin and gcc)\n%s", strings.Join(arguments, " "), err, output)
+		}
+	}
+	return string(output)
+}
+
+func TestModelsHold(t *testing.T) {
+	t.Parallel()
+	checks := [][]string{
+		{"lease.pml"}, {"publish.pml"}, {"collect.pml"}, {"rejoin.pml"},
+		{"rejoin.pml", "REPLICA_COUNT=5", "CAMPAIGN_COUNT=1"},
+		append([]string{"rejoin.pml"}, fiveReplicasInPart...),
+	}
+	if *isLong {
+		checks = append(checks,
+			[]string{"publish.pml", "PUBLISH_COUNT=3", "FAULT_COUNT=3"},
+			[]string{"rejoin.pml", "CAMPAIGN_COUNT=4"},
+			[]string{"rejoin.pml", "REPLICA_COUNT=5", "CAMPAIGN_COUNT=2"})
+	}
+	for _, check := range checks {
+		t.Run(strings.Join(check, ","), func(t *testing.T) {
+			t.Parallel()
+			report := runVerifier(t, check[0], "-O1", check[1:])
+			if !strings.Contains(report, "errors: 0") || strings.Contains(report, "Search not completed") || strings.Contains(report, "too small") {
+				t.Fatalf("the search found an error or was incomplete:\n%s", report)
+			}
+			t.Log(statePattern.FindString(report))
+		})
+	}
+}
+
+func TestMutantsFail(t *testing.T) {
+	t.Parallel()
+	for _, model := range []string{"lease.pml", "publish.pml", "collect.pml", "rejoin.pml"} {
+		source, err := os.ReadFile(model)
+		if err != nil {
+			t.Fatal(err)
+		}
+		var mutants []string
+		for _, match := range macroPattern.FindAllStringSubmatch(string(source), -1) {
+			if !boundPattern.MatchString(match[1]) && !slices.Contains(mutants, match[1]) {
+				mutants = append(mutants, match[1])
+			}
+		}
+		if len(mutants) == 0 {
+			t.Fatalf("%s has no mutant", model)
+		}
+		for _, mutant := range mutants {
+			t.Run(model+","+mutant, func(t *testing.T) {
+				t.Parallel()
+				// These searches end early, so compiling dominates.
+				if report := runVerifier(t, model, "-O0", append([]string{mutant}, mutantBounds[mutant]...)); !strings.Contains(report, "assertion violated") {
+					t.Fatalf("the mutant violates no assertion:\n%s", report)
+				}
+			})
+		}
+	}
+}
