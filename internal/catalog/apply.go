@@ -1,0 +1,140 @@
+// Package catalog is the control service's deterministic state machine: workspaces, checkpoints, leases, pins, packs,
+// and the references between workspaces. It has no clock and does no I/O but on the Pebble batch that it is given.
+package catalog
+
+import (
+	"fmt"
+
+	"github.com/cockroachdb/pebble/v2"
+	"google.golang.org/protobuf/proto"
+
+	"github.com/nuvola-labs/tine/internal/catalog/catalogv1"
+	"github.com/nuvola-labs/tine/internal/errcode"
+)
+
+// FormatVersion is the version of the commands and rows that this release writes, and the newest that it reads.
+// A change to the effect of an existing command needs a new version, or replicas would diverge.
+const FormatVersion = 1
+
+// Result is the outcome of a command. A command with a Refusal has had no effect.
+type Result struct {
+	// Response has the type that answers the command's request in package controlv1. It is a uint64 count for
+	// ExpireRequests and ExpireWorkspaces, and nil for the other commands of a server.
+	Response any
+	Refusal  error
+}
+
+// StateMachine implements consensus.StateMachine. All of its state is in the batch.
+type StateMachine struct{}
+
+// EncodeCommand checks the arguments of command, sets its version, and returns the bytes that Apply takes.
+// Apply relies on these checks.
+func EncodeCommand(command *catalogv1.Command) ([]byte, error) {
+	if err := checkCommand(command); err != nil {
+		return nil, err
+	}
+	command.FormatVersion = FormatVersion
+	return proto.Marshal(command)
+}
+
+// Apply executes the command with the given index, and returns a Result. An error means that the replica must stop.
+func (StateMachine) Apply(batch *pebble.Batch, index uint64, encoded []byte) (any, error) {
+	t := &transaction{Reader: NewReader(batch), batch: batch, index: index, command: &catalogv1.Command{}}
+	t.decode(encoded, t.command)
+	if version := t.command.GetFormatVersion(); version > FormatVersion {
+		t.fail(errcode.Unsupported.Errorf("it has format version %d, and this release reads up to %d; upgrade this server", version, FormatVersion))
+	}
+	var result Result
+	if t.err == nil {
+		result.Response, result.Refusal = t.execute()
+	}
+	if t.hasWrites {
+		t.cluster.FormatVersion = FormatVersion
+		t.put(newKey(clusterTable), t.cluster)
+	}
+	if t.err != nil {
+		return nil, fmt.Errorf("apply command %d: %w", index, t.err)
+	}
+	return result, nil
+}
+
+// transaction is the execution of one command. Nothing is rolled back, so each operation makes all of its checks
+// before its first write.
+type transaction struct {
+	*Reader
+	batch     *pebble.Batch
+	index     uint64
+	command   *catalogv1.Command
+	hasWrites bool
+}
+
+func (t *transaction) execute() (any, error) {
+	if err := t.CheckCaller(t.command.GetCaller()); err != nil {
+		return nil, err
+	}
+	switch operation := t.command.GetOperation().(type) {
+	case *catalogv1.Command_Reconcile:
+		return t.reconcileHost(operation.Reconcile)
+	case *catalogv1.Command_Fork:
+		return t.forkWorkspace(operation.Fork)
+	case *catalogv1.Command_Acquire:
+		return t.acquireLease(operation.Acquire)
+	case *catalogv1.Command_Pin:
+		return t.pinCheckpoint(operation.Pin)
+	case *catalogv1.Command_Release:
+		return t.releaseMount(operation.Release)
+	case *catalogv1.Command_Publish:
+		return t.publishCheckpoint(operation.Publish)
+	case *catalogv1.Command_DeleteWorkspace:
+		return t.deleteWorkspace(operation.DeleteWorkspace)
+	case *catalogv1.Command_DeleteMatching:
+		return t.deleteMatching(operation.DeleteMatching)
+	case *catalogv1.Command_SetOptions:
+		return t.setOptions(operation.SetOptions)
+	case *catalogv1.Command_SetCollection:
+		return t.setCollection(operation.SetCollection)
+	case *catalogv1.Command_RemoveHost:
+		return t.removeHost(operation.RemoveHost)
+	case *catalogv1.Command_Lapse:
+		t.lapseHost(operation.Lapse)
+	case *catalogv1.Command_Fence:
+		t.fenceCluster()
+	case *catalogv1.Command_ExpireRequests:
+		return t.expireRequests(operation.ExpireRequests), nil
+	case *catalogv1.Command_ExpireWorkspaces:
+		return t.expireWorkspaces(operation.ExpireWorkspaces)
+	case *catalogv1.Command_Collect:
+		return nil, t.recordCollection(operation.Collect)
+	default:
+		t.fail(errcode.Unsupported.Errorf("its operation is unknown to this release; upgrade this server"))
+	}
+	return nil, nil
+}
+
+func (t *transaction) put(k key, message proto.Message) {
+	value, err := proto.MarshalOptions{Deterministic: true}.Marshal(message)
+	t.fail(err)
+	t.putValue(k, value)
+}
+
+func (t *transaction) putValue(k key, value []byte) {
+	t.hasWrites = true
+	t.fail(t.batch.Set(k, value, nil))
+}
+
+func (t *transaction) deleteRow(k key) {
+	t.hasWrites = true
+	t.fail(t.batch.Delete(k, nil))
+}
+
+func (t *transaction) putWorkspace(workspace *catalogv1.Workspace) {
+	t.put(newKey(workspaceTable, workspace.GetId()), workspace)
+}
+
+func (t *transaction) putHost(host *catalogv1.Host) {
+	t.put(newKey(hostTable).addStrings(host.GetId()), host)
+}
+
+func (t *transaction) putMount(mount *catalogv1.Mount) {
+	t.put(newMountKey(mount.GetHostId(), mount.GetId()), mount)
+}

@@ -1,0 +1,109 @@
+package catalog
+
+import (
+	"strconv"
+
+	"github.com/nuvola-labs/tine/api/controlv1"
+	"github.com/nuvola-labs/tine/internal/catalog/catalogv1"
+	"github.com/nuvola-labs/tine/internal/errcode"
+)
+
+// CheckCollectionEnabled returns a FailedPrecondition error while collection is suspended.
+func (r *Reader) CheckCollectionEnabled() error {
+	if r.cluster.GetCollectionSuspended() {
+		return r.finish(errcode.FailedPrecondition.Errorf(
+			"collection is suspended, by an operator or a restore of the catalog; rescue the fenced mounts, run `tine verify --all`, then resume it"))
+	}
+	return r.err
+}
+
+func (t *transaction) setCollection(request *controlv1.SetCollectionRequest) (*controlv1.SetCollectionResponse, error) {
+	c := call{requestID: request.GetRequestId(), kind: "set_collection", subject: strconv.FormatBool(request.GetSuspended())}
+	_, _, err := t.executeOnce(c, func() (*catalogv1.Request, error) {
+		t.cluster.CollectionSuspended = request.GetSuspended()
+		return &catalogv1.Request{}, nil
+	})
+	return &controlv1.SetCollectionResponse{}, err
+}
+
+// recordCollection removes rows that were dead in an earlier view. What is dead stays dead, so the command may be late
+// or repeated. Only narrowing depends on order.
+func (t *transaction) recordCollection(command *catalogv1.Collect) error {
+	if command.GetViewIndex() < t.cluster.GetFenceIndex() {
+		return errcode.FailedPrecondition.Errorf("the collector's view, at index %d, precedes the restore at index %d",
+			command.GetViewIndex(), t.cluster.GetFenceIndex())
+	}
+	if command.OrphanCursor != nil {
+		t.cluster.OrphanCursor, t.hasWrites = command.GetOrphanCursor(), true
+	}
+	for _, collection := range command.GetWorkspaces() {
+		if workspace := t.getWorkspace(collection.GetWorkspaceId()); workspace != nil {
+			t.deleteDeadRows(workspace, collection)
+			if collection.GetIsComplete() {
+				t.completeCollection(workspace, collection, command.GetViewIndex())
+			}
+		}
+	}
+	return nil
+}
+
+func (t *transaction) deleteDeadRows(workspace *catalogv1.Workspace, collection *catalogv1.WorkspaceCollection) {
+	for _, sequence := range collection.GetDeadSequences() {
+		if checkpoint := t.getCheckpoint(workspace, sequence); checkpoint != nil {
+			for _, indexKey := range listIndexKeys(checkpoint) {
+				t.deleteRow(indexKey)
+			}
+			t.deleteRow(newKey(checkpointTable, workspace.GetId(), sequence))
+			t.cluster.CheckpointCount--
+		}
+	}
+	for _, id := range collection.GetDeadPacks() {
+		packKey := newPackKey(DecodePackID(id))
+		if row := getRow[catalogv1.Pack](t.Reader, packKey); row != nil {
+			t.deleteRow(packKey)
+			t.cluster.PackCount--
+			t.cluster.PackBytes -= row.GetSize()
+		}
+	}
+}
+
+func (t *transaction) completeCollection(workspace *catalogv1.Workspace, collection *catalogv1.WorkspaceCollection, viewIndex uint64) {
+	id, taskKey := workspace.GetId(), newKey(taskTable, workspace.GetId())
+	if collection.GetIsUnreachable() {
+		t.replaceReferences(id, viewIndex, nil)
+		t.deleteRow(newKey(workspaceTable, id))
+		t.deleteRow(taskKey)
+		return
+	}
+	// Frontiers from a later view cover checkpoints that these do not know of.
+	if collection.GetIsNarrowed() && workspace.GetNarrowIndex() <= viewIndex {
+		t.replaceReferences(id, viewIndex, collection.GetFrontiers())
+		workspace.NarrowIndex = t.index
+	}
+	for _, dependantID := range collection.GetDependantsToNarrow() {
+		if dependant := t.getWorkspace(dependantID); dependant != nil {
+			t.queueTask(dependant, 1)
+		}
+	}
+	for _, packID := range collection.GetSparsePacks() {
+		packKey := newPackKey(DecodePackID(packID))
+		if row := getRow[catalogv1.Pack](t.Reader, packKey); row != nil {
+			row.IsSparse = true
+			t.put(packKey, row)
+		}
+	}
+	t.takeRewriteHint(workspace)
+	if hint := collection.GetRewriteHint(); hint != nil && !workspace.GetIsDeleted() {
+		workspace.HasRewriteHint = true
+		t.put(newKey(rewriteHintTable, id), hint)
+	}
+	workspace.TraceCost = collection.GetTraceCost()
+	t.putWorkspace(workspace)
+	if task := getRow[catalogv1.Task](t.Reader, taskKey); task.GetIndex() <= viewIndex {
+		t.deleteRow(taskKey)
+	} else if !workspace.GetIsDeleted() {
+		// Releases since the view remain. A busy workspace would otherwise keep its count, and never be deferred.
+		task.QueuedAt, task.ReleaseCount, task.TraceCost = t.command.GetTime(), 1, workspace.GetTraceCost()
+		t.put(taskKey, task)
+	}
+}

@@ -1,0 +1,52 @@
+package catalog
+
+import (
+	"strings"
+	"time"
+
+	"github.com/nuvola-labs/tine/api/controlv1"
+	"github.com/nuvola-labs/tine/internal/catalog/catalogv1"
+	"github.com/nuvola-labs/tine/internal/errcode"
+)
+
+// selectorTerm tests that a label is present, with the given value if hasValue is set, or else the opposite.
+type selectorTerm struct {
+	label, value        string
+	hasValue, isNegated bool
+}
+
+type filter struct {
+	terms      []selectorTerm
+	minimumAge time.Duration
+}
+
+func parseFilter(message *controlv1.WorkspaceFilter) (filter, error) {
+	parsed := filter{minimumAge: message.GetOlderThan().AsDuration()}
+	if err := checkDuration("age", message.GetOlderThan()); err != nil || message.GetSelector() == "" {
+		return parsed, err
+	}
+	for text := range strings.SplitSeq(message.GetSelector(), ",") {
+		var term selectorTerm
+		if term.label, term.value, term.hasValue = strings.Cut(text, "="); term.hasValue {
+			term.label, term.isNegated = strings.CutSuffix(term.label, "!")
+		} else {
+			term.label, term.isNegated = strings.CutPrefix(strings.TrimSpace(text), "!")
+		}
+		term.label = strings.TrimSpace(term.label)
+		if err := checkLabel(term.label, term.value); err != nil {
+			return filter{}, errcode.InvalidArgument.Errorf("selector term %.400q is not KEY=VALUE, KEY!=VALUE, KEY or !KEY: %w", text, err)
+		}
+		parsed.terms = append(parsed.terms, term)
+	}
+	return parsed, checkLimit("number of selector terms", len(parsed.terms), MaxLabelCount)
+}
+
+func (f filter) matchWorkspace(workspace *catalogv1.Workspace, now int64) bool {
+	for _, term := range f.terms {
+		value, isPresent := workspace.GetOptions().GetLabels()[term.label]
+		if isMatch := isPresent && (!term.hasValue || value == term.value); isMatch == term.isNegated {
+			return false
+		}
+	}
+	return f.minimumAge == 0 || now-workspace.GetUpdatedAt() >= int64(f.minimumAge)
+}

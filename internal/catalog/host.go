@@ -1,0 +1,117 @@
+package catalog
+
+import (
+	"slices"
+
+	"github.com/nuvola-labs/tine/api/controlv1"
+	"github.com/nuvola-labs/tine/internal/catalog/catalogv1"
+	"github.com/nuvola-labs/tine/internal/errcode"
+)
+
+// HostState is a host's row, and whether its leases are valid.
+type HostState struct {
+	*catalogv1.Host
+	// IsLive is false from a lapse or a restore until the host's next Reconcile, and for an unknown host.
+	IsLive bool
+}
+
+// CheckCaller refuses the certificate name of a host that an operator has removed.
+func (r *Reader) CheckCaller(name string) error {
+	if name != "" && r.hasRow(newKey(removedNameTable).addStrings(name)) {
+		return r.finish(errcode.PermissionDenied.Errorf("host %q was removed from the cluster; issue it a certificate with a new name", name))
+	}
+	return r.err
+}
+
+// isCurrent reports whether a session or lease of host that started at index is still in force.
+func (r *Reader) isCurrent(host *catalogv1.Host, index uint64) bool {
+	return host != nil && index > max(host.GetLapseIndex(), r.cluster.GetFenceIndex())
+}
+
+// authenticateHost returns the row of a host, or nil for an unknown one, if caller may act as that host.
+func (r *Reader) authenticateHost(hostID, caller string) (*catalogv1.Host, error) {
+	host := r.getHost(hostID)
+	switch {
+	case host.GetIsRemoved():
+		return nil, errcode.PermissionDenied.Errorf("host id %q was removed from the cluster; start the host on an empty data directory", hostID)
+	case caller == "":
+		return nil, errcode.PermissionDenied.Errorf("acting as host id %q needs a host's certificate", hostID)
+	case host != nil && host.GetName() != caller:
+		return nil, errcode.PermissionDenied.Errorf("host id %q belongs to certificate name %q, not %q; use that certificate, or an empty data directory",
+			hostID, host.GetName(), caller)
+	}
+	return host, nil
+}
+
+// checkSession returns the host of mount if the session in it is the current one and has not lapsed.
+func (r *Reader) checkSession(mount *controlv1.MountIdentity, caller string) (*catalogv1.Host, error) {
+	host, err := r.authenticateHost(mount.GetHostId(), caller)
+	if err == nil && (mount.GetSession() != host.GetSession() || !r.isCurrent(host, host.GetSession())) {
+		err = errcode.StaleSession.Errorf("session %d of host %q has lapsed or been replaced; the host must reconcile", mount.GetSession(), caller)
+	}
+	return host, err
+}
+
+// GetHost returns the state of a host for which caller may act, and the ids of the mounts that it has lost.
+func (r *Reader) GetHost(hostID, caller string) (state HostState, lostMountIDs []string, err error) {
+	host, err := r.authenticateHost(hostID, caller)
+	for suffix := range r.scan(newKey(lostMountTable).addStrings(hostID)) {
+		lostMountIDs = append(lostMountIDs, suffix.getString())
+	}
+	return HostState{Host: host, IsLive: r.isCurrent(host, host.GetSession())}, lostMountIDs, r.finish(err)
+}
+
+// ListHosts returns the hosts that have not been removed, by id.
+func (r *Reader) ListHosts() ([]HostState, error) {
+	var hosts []HostState
+	for _, value := range r.scan(newKey(hostTable)) {
+		host := &catalogv1.Host{}
+		if r.decode(value, host); !host.GetIsRemoved() {
+			hosts = append(hosts, HostState{Host: host, IsLive: r.isCurrent(host, host.GetSession())})
+		}
+	}
+	return hosts, r.err
+}
+
+func (t *transaction) lapseHost(command *catalogv1.Lapse) {
+	if host := t.getHost(command.GetHostId()); host.GetSession() == command.GetSession() && t.isCurrent(host, host.GetSession()) {
+		host.LapseIndex, t.cluster.PeerListVersion = t.index, t.index
+		t.putHost(host)
+	}
+}
+
+func (t *transaction) fenceCluster() {
+	t.cluster.FenceIndex, t.cluster.PeerListVersion, t.cluster.CollectionSuspended, t.hasWrites = t.index, t.index, true, true
+}
+
+func (t *transaction) removeHost(request *controlv1.RemoveHostRequest) (*controlv1.RemoveHostResponse, error) {
+	c := call{requestID: request.GetRequestId(), kind: "remove_host", subject: request.GetHost()}
+	result, _, err := t.executeOnce(c, func() (*catalogv1.Request, error) {
+		hosts, err := t.ListHosts()
+		if err != nil {
+			return nil, err
+		}
+		isMatch := func(host HostState) bool { return host.GetId() == request.GetHost() || host.GetName() == request.GetHost() }
+		result := &catalogv1.Request{}
+		for _, host := range hosts {
+			if !isMatch(host) {
+				continue
+			}
+			result.HostIds, result.MountCount = append(result.HostIds, host.GetId()), result.MountCount+host.GetMountCount()
+			for _, mount := range t.listMounts(host.GetId()) {
+				t.deleteMount(host.Host, mount)
+			}
+			host.IsRemoved, host.LapseIndex, t.cluster.PeerListVersion = true, t.index, t.index
+			t.putHost(host.Host)
+			// A machine that lost its disk returns with a new id under the same name, and must keep working.
+			if !slices.ContainsFunc(hosts, func(other HostState) bool { return other.GetName() == host.GetName() && !isMatch(other) }) {
+				t.putValue(newKey(removedNameTable).addStrings(host.GetName()), nil)
+			}
+		}
+		if len(result.HostIds) == 0 {
+			return nil, errcode.NotFound.Errorf("no host has the id or name %q; `tine cluster status` shows the hosts", request.GetHost())
+		}
+		return result, nil
+	})
+	return &controlv1.RemoveHostResponse{HostIds: result.GetHostIds(), ReleasedMountCount: result.GetMountCount()}, err
+}

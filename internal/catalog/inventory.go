@@ -1,0 +1,141 @@
+package catalog
+
+import (
+	"github.com/nuvola-labs/tine/api/controlv1"
+	"github.com/nuvola-labs/tine/internal/catalog/catalogv1"
+	"github.com/nuvola-labs/tine/internal/pack"
+)
+
+// maxNarrowedDependantCount is the number of dependants up to which a released checkpoint is worth narrowing.
+// More of them share the cost of keeping it whole, and tracing each would cost more than the garbage.
+const maxNarrowedDependantCount = 8
+
+// Inventory is what the collector needs to know of one workspace in one view.
+//
+// A checkpoint is held if it is retained, pinned, or referenced by another workspace. An object of the workspace is
+// live if Roots or Inbound reach it through the workspace's own nodes. What is not live in one view never is again.
+type Inventory struct {
+	Workspace *catalogv1.Workspace
+	// Roots are the encoded roots of the held checkpoints, oldest first. The last is the head unless that is deleted.
+	Roots [][]byte
+	// Inbound are the frontiers of other workspaces in this one, and Outbound those of this one in others, by owner.
+	Inbound, Outbound []*catalogv1.Frontier
+	Packs             map[pack.ID]*catalogv1.Pack
+	// DeadSequences are the checkpoints that are not held.
+	DeadSequences []uint64
+	// DependantsToNarrow hold a checkpoint of this workspace that nothing else holds.
+	DependantsToNarrow []uint64
+	// HasReferences is set if the workspace holds a whole checkpoint of another. NeedsNarrowing is set if that keeps a
+	// released checkpoint alive for few dependants.
+	HasReferences, NeedsNarrowing bool
+}
+
+// IsUnreachable reports whether all of the workspace is garbage, which needs no trace.
+func (i *Inventory) IsUnreachable() bool {
+	return i.Workspace.GetIsDeleted() && len(i.Roots) == 0 && len(i.Inbound) == 0
+}
+
+// ListTasks returns up to limit queued workspaces, from the id firstID on.
+func (r *Reader) ListTasks(firstID uint64, limit int) ([]*catalogv1.Task, error) {
+	var tasks []*catalogv1.Task
+	for _, value := range r.scanRange(1, newKey(taskTable, firstID), newKey(taskTable).getPrefixEnd()) {
+		task := &catalogv1.Task{}
+		r.decode(value, task)
+		if tasks = append(tasks, task); len(tasks) == limit {
+			break
+		}
+	}
+	return tasks, r.err
+}
+
+// GetInventory reads the rows of one workspace. Its cost does not depend on the number of forks of a checkpoint.
+func (r *Reader) GetInventory(id uint64) (*Inventory, error) {
+	inventory := &Inventory{Workspace: r.getWorkspace(id), Packs: map[pack.ID]*catalogv1.Pack{}}
+	pinned := r.findPinnedSequences(id)
+	hasDependants := false
+	for range r.scan(newKey(dependantTable, id)) {
+		hasDependants = true
+		break
+	}
+	for suffix, value := range r.scan(newKey(checkpointTable, id)) {
+		sequence := suffix.getNumber(0)
+		isHeld := isRetained(inventory.Workspace, sequence) || pinned[sequence]
+		if !isHeld && hasDependants {
+			dependants := r.listDependants(id, sequence)
+			if isHeld = len(dependants) > 0; len(dependants) <= maxNarrowedDependantCount {
+				inventory.DependantsToNarrow = append(inventory.DependantsToNarrow, dependants...)
+			}
+		}
+		if !isHeld {
+			inventory.DeadSequences = append(inventory.DeadSequences, sequence)
+			continue
+		}
+		checkpoint := &controlv1.Checkpoint{}
+		r.decode(value, checkpoint)
+		inventory.Roots = append(inventory.Roots, checkpoint.GetRoot())
+	}
+	for suffix, value := range r.scan(newKey(packTable, id)) {
+		row := &catalogv1.Pack{}
+		r.decode(value, row)
+		inventory.Packs[pack.ID{Workspace: id, Epoch: suffix.getNumber(0), Attempt: suffix.getNumber(1), Nonce: suffix.getNumber(2)}] = row
+	}
+	for _, value := range r.scan(newKey(frontierTable, id)) {
+		frontier := &catalogv1.Frontier{}
+		r.decode(value, frontier)
+		inventory.Inbound = append(inventory.Inbound, frontier)
+	}
+	if !inventory.IsUnreachable() {
+		r.addDependencies(inventory, id)
+	}
+	return inventory, r.err
+}
+
+func (r *Reader) addDependencies(inventory *Inventory, id uint64) {
+	for suffix := range r.scan(newKey(frontierByDependants, id)) {
+		inventory.Outbound = append(inventory.Outbound, getRow[catalogv1.Frontier](r, newKey(frontierTable, suffix.getNumber(0), id)))
+	}
+	for suffix := range r.scan(newKey(referenceTable, id)) {
+		inventory.HasReferences = true
+		sourceID, sequence := suffix.getNumber(0), suffix.getNumber(1)
+		if !isRetained(r.getWorkspace(sourceID), sequence) && len(r.listDependants(sourceID, sequence)) <= maxNarrowedDependantCount {
+			inventory.NeedsNarrowing = true
+			return
+		}
+	}
+}
+
+// listDependants returns the workspaces that reference a checkpoint, but at most one more than are worth narrowing.
+func (r *Reader) listDependants(id, sequence uint64) (dependants []uint64) {
+	for suffix := range r.scan(newKey(dependantTable, id, sequence)) {
+		if dependants = append(dependants, suffix.getNumber(0)); len(dependants) > maxNarrowedDependantCount {
+			break
+		}
+	}
+	return dependants
+}
+
+// IsOrphan reports whether a pack is not registered in the view with the given index, and can never be.
+func (r *Reader) IsOrphan(id pack.ID, viewIndex uint64) (bool, error) {
+	if id.Workspace > viewIndex || r.hasRow(newPackKey(id)) {
+		return false, r.err
+	}
+	workspace := r.getWorkspace(id.Workspace)
+	var isOrphan bool
+	switch {
+	case workspace == nil || workspace.GetIsDeleted():
+		isOrphan = true
+	case id.Epoch != workspace.GetEpoch():
+		isOrphan = id.Epoch < max(workspace.GetEpoch(), r.cluster.GetFenceIndex())
+	default:
+		// Once a lease has ended or lapsed, the next one has a new epoch.
+		lease := workspace.GetLease()
+		isOrphan = r.getHolder(workspace) == nil || id.Attempt <= r.getMount(lease.GetHostId(), lease.GetMountId()).GetClosedAttempt()
+	}
+	return isOrphan && r.err == nil, r.err
+}
+
+// DescribePack reports whether the workspace that owns a pack is deleted, and whether the pack is known to be mostly dead.
+func (r *Reader) DescribePack(id pack.ID) (isOwnerDeleted, isSparse bool, err error) {
+	isOwnerDeleted, isSparse = r.getWorkspace(id.Workspace).GetIsDeleted(), getRow[catalogv1.Pack](r, newPackKey(id)).GetIsSparse()
+	return isOwnerDeleted, isSparse, r.err
+}

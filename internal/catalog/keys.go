@@ -1,0 +1,96 @@
+package catalog
+
+import (
+	"encoding/binary"
+
+	"github.com/nuvola-labs/tine/api/controlv1"
+	"github.com/nuvola-labs/tine/internal/pack"
+)
+
+// key is a table byte followed by big-endian numbers and zero-terminated strings, so rows sort by their components
+// and the key of the leading components is a prefix. docs/control-service.md lists the tables.
+type key []byte
+
+const (
+	clusterTable         = 'A' // () -> Cluster
+	workspaceTable       = 'W' // (workspace) -> Workspace
+	nameTable            = 'N' // (name) -> workspace
+	expiryTable          = 'E' // (time, workspace)
+	checkpointTable      = 'C' // (workspace, sequence) -> Checkpoint
+	digestTable          = 'D' // (digest, workspace, sequence)
+	commitTable          = 'G' // (workspace, git commit, sequence)
+	packTable            = 'P' // (workspace, epoch, attempt, nonce) -> Pack
+	hostTable            = 'H' // (host) -> Host
+	removedNameTable     = 'B' // (certificate name)
+	mountTable           = 'M' // (host, mount) -> Mount
+	lostMountTable       = 'L' // (host, mount)
+	pinTable             = 'I' // (workspace, host, mount)
+	requestTable         = 'R' // (request id) -> Request
+	requestExpiryTable   = 'T' // (time, request id)
+	referenceTable       = 'O' // (dependant, source workspace, source sequence) -> Reference
+	dependantTable       = 'X' // (source workspace, source sequence, dependant)
+	frontierTable        = 'Y' // (owner, dependant) -> Frontier
+	frontierByDependants = 'Z' // (dependant, owner)
+	taskTable            = 'Q' // (workspace) -> Task
+	rewriteHintTable     = 'V' // (workspace) -> RewriteHint
+)
+
+const numberLength = 8
+
+func newKey(table byte, numbers ...uint64) key {
+	return append(make(key, 0, 64), table).addNumbers(numbers...)
+}
+
+// The add methods may reuse the receiver's array, as append does.
+
+func (k key) addNumbers(numbers ...uint64) key {
+	for _, number := range numbers {
+		k = binary.BigEndian.AppendUint64(k, number)
+	}
+	return k
+}
+
+func (k key) addStrings(values ...string) key {
+	for _, value := range values {
+		k = append(append(k, value...), 0)
+	}
+	return k
+}
+
+func (k key) addBytes(value []byte) key { return append(k, value...) }
+
+// getNumber decodes the number at the given index of a key suffix that consists of numbers.
+func (k key) getNumber(index int) uint64 { return binary.BigEndian.Uint64(k[index*numberLength:]) }
+
+// getString decodes a key suffix that consists of one string.
+func (k key) getString() string { return string(k[:len(k)-1]) }
+
+// getPrefixEnd returns the least key after all keys that start with k.
+func (k key) getPrefixEnd() key {
+	end := append(key(nil), k...)
+	for end[len(end)-1] == 0xff { // The table byte ends the loop.
+		end = end[:len(end)-1]
+	}
+	end[len(end)-1]++
+	return end
+}
+
+func newCheckpointKey(id *controlv1.CheckpointID) key {
+	return newKey(checkpointTable, id.GetWorkspaceId(), id.GetSequence())
+}
+
+func newPackKey(id pack.ID) key { return newKey(packTable, id.Workspace, id.Epoch, id.Attempt, id.Nonce) }
+
+func newMountKey(hostID, mountID string) key { return newKey(mountTable).addStrings(hostID, mountID) }
+
+func newRequestKey(requestID string) key { return newKey(requestTable).addStrings(requestID) }
+
+// DecodePackID converts the API's form of a pack id.
+func DecodePackID(id *controlv1.PackID) pack.ID {
+	return pack.ID{Workspace: id.GetWorkspaceId(), Epoch: id.GetEpoch(), Attempt: id.GetAttempt(), Nonce: id.GetNonce()}
+}
+
+// EncodePackID is the inverse of DecodePackID.
+func EncodePackID(id pack.ID) *controlv1.PackID {
+	return &controlv1.PackID{WorkspaceId: id.Workspace, Epoch: id.Epoch, Attempt: id.Attempt, Nonce: id.Nonce}
+}

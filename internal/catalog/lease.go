@@ -1,0 +1,173 @@
+package catalog
+
+import (
+	"cmp"
+	"fmt"
+	"strconv"
+
+	"github.com/nuvola-labs/tine/api/controlv1"
+	"github.com/nuvola-labs/tine/internal/catalog/catalogv1"
+	"github.com/nuvola-labs/tine/internal/errcode"
+)
+
+// getHolder returns the host whose lease on workspace is in force, or nil.
+func (r *Reader) getHolder(workspace *catalogv1.Workspace) *catalogv1.Host {
+	if lease := workspace.GetLease(); lease != nil {
+		if host := r.getHost(lease.GetHostId()); r.isCurrent(host, lease.GetIndex()) {
+			return host
+		}
+	}
+	return nil
+}
+
+// getLeasedWorkspace returns the workspace whose lease names mount, lapsed or not, or nil.
+// In a current session no lease is lapsed, since Reconcile has resumed or revoked each one.
+func (r *Reader) getLeasedWorkspace(mount *catalogv1.Mount) *catalogv1.Workspace {
+	if mount.GetWorkspaceId() == 0 {
+		return nil
+	}
+	workspace := r.getWorkspace(mount.GetWorkspaceId())
+	if lease := workspace.GetLease(); lease.GetHostId() != mount.GetHostId() || lease.GetMountId() != mount.GetId() {
+		return nil
+	}
+	return workspace
+}
+
+func describeLostLease(mount *catalogv1.Mount) error {
+	return errcode.Fenced.Errorf("the mount has lost its lease: %s; keep its changes with `tine rescue`, or drop them with `tine discard`",
+		cmp.Or(mount.GetLostReason(), "the catalog records none for it"))
+}
+
+// checkNewMount returns the host of a mount that is about to take a lease. The mount may have pins already.
+func (t *transaction) checkNewMount(identity *controlv1.MountIdentity) (*catalogv1.Host, error) {
+	host, err := t.checkSession(identity, t.command.GetCaller())
+	if err == nil && t.getMount(identity.GetHostId(), identity.GetMountId()).GetWorkspaceId() != 0 {
+		err = errcode.InvalidArgument.Errorf("mount id %q has had a lease; use a new id", identity.GetMountId())
+	}
+	return host, err
+}
+
+// startEpoch makes every earlier epoch of workspace stale, including those that a restored catalog has forgotten.
+func (t *transaction) startEpoch(workspace *catalogv1.Workspace) {
+	workspace.Epoch, workspace.Lease.Index = max(workspace.GetEpoch()+1, t.cluster.GetFenceIndex()), t.index
+}
+
+// grantLease gives workspace, which the caller stores, to a mount, and pins the head as the mount's base.
+func (t *transaction) grantLease(workspace *catalogv1.Workspace, host *catalogv1.Host, mountID string, purpose controlv1.Purpose) {
+	workspace.Lease, workspace.UpdatedAt = &catalogv1.Lease{HostId: host.GetId(), MountId: mountID, Purpose: purpose}, t.command.GetTime()
+	t.startEpoch(workspace)
+	mount := t.getOrCreateMount(host, mountID)
+	if mount.GetBase() != nil {
+		mount.ExtraPins = append(mount.ExtraPins, mount.GetBase())
+	}
+	mount.WorkspaceId, mount.Base = workspace.GetId(), nil
+	if workspace.HeadSequence != nil {
+		mount.Base = &controlv1.CheckpointID{WorkspaceId: workspace.GetId(), Sequence: workspace.GetHeadSequence()}
+	}
+	t.putValue(newPinKey(workspace.GetId(), mount), nil)
+	t.putMount(mount)
+}
+
+// revokeLease fences the mount, if any, that the lease of workspace names. The caller stores workspace.
+func (t *transaction) revokeLease(workspace *catalogv1.Workspace, reason string) {
+	lease := workspace.GetLease()
+	if lease == nil {
+		return
+	}
+	workspace.Lease = nil
+	if mount := t.getMount(lease.GetHostId(), lease.GetMountId()); mount != nil {
+		mount.LostReason = reason
+		t.putMount(mount)
+		t.putValue(newKey(lostMountTable).addStrings(mount.GetHostId(), mount.GetId()), nil)
+	}
+}
+
+// finishLease stores workspace with no lease, or deletes it if it never had a checkpoint.
+func (t *transaction) finishLease(workspace *catalogv1.Workspace) {
+	workspace.Lease, workspace.UpdatedAt = nil, t.command.GetTime()
+	if workspace.HeadSequence == nil {
+		t.markDeleted(workspace)
+		return
+	}
+	t.putWorkspace(workspace)
+}
+
+func (t *transaction) acquireLease(request *controlv1.AcquireRequest) (*controlv1.AcquireResponse, error) {
+	c := call{requestID: request.GetRequestId(), kind: "acquire", subject: request.GetName()}
+	result, isReplayed, err := t.executeOnce(c, func() (*catalogv1.Request, error) {
+		host, err := t.checkNewMount(request.GetMount())
+		if err != nil {
+			return nil, err
+		}
+		workspace, err := t.requireWorkspace(request.GetName())
+		if workspace == nil && request.GetCreateIfMissing() {
+			workspace, err = t.createWorkspace(request.GetName(), request.GetOptions()), nil
+		} else if workspace != nil {
+			err = t.checkAvailable(workspace, request)
+		}
+		if err != nil {
+			return nil, err
+		}
+		t.revokeLease(workspace, fmt.Sprintf("host %q took workspace %q", host.GetName(), workspace.GetName()))
+		t.grantLease(workspace, host, request.GetMount().GetMountId(), cmp.Or(request.GetPurpose(), controlv1.Purpose_PURPOSE_MOUNT))
+		t.putWorkspace(workspace)
+		return &catalogv1.Request{WorkspaceId: workspace.GetId(), Workspace: workspace.GetName(), MountId: request.GetMount().GetMountId()}, nil
+	})
+	if err != nil {
+		return nil, err
+	}
+	return &controlv1.AcquireResponse{
+		Workspace: t.describeResult(result), Replayed: isReplayed,
+		RewriteHint: getRow[controlv1.RewriteHint](t.Reader, newKey(rewriteHintTable, result.GetWorkspaceId())),
+	}, nil
+}
+
+func (r *Reader) checkAvailable(workspace *catalogv1.Workspace, request *controlv1.AcquireRequest) error {
+	name, isImport := workspace.GetName(), request.GetPurpose() == controlv1.Purpose_PURPOSE_IMPORT
+	switch holder := r.getHolder(workspace); {
+	case request.GetMustCreate():
+		return describeNameTaken(name)
+	case workspace.GetOptions().GetProtect() && !isImport:
+		return errcode.PermissionDenied.Errorf("workspace %q is protected; fork it, mount it with --read-only, or run `tine set %s --protect=false`", name, name)
+	case workspace.HeadSequence == nil && !isImport:
+		return errcode.LeaseHeld.Errorf("workspace %q has no checkpoint yet; wait for its import on host %q", name, holder.GetName())
+	case holder != nil && !request.GetForce():
+		return describeHeld(workspace, holder, "or take it with `tine mount --force`")
+	}
+	return nil
+}
+
+func describeHeld(workspace *catalogv1.Workspace, holder *catalogv1.Host, alternative string) error {
+	if workspace.GetLease().GetPurpose() == controlv1.Purpose_PURPOSE_IMPORT {
+		return errcode.LeaseHeld.Errorf("workspace %q is being imported on host %q; wait for that to finish", workspace.GetName(), holder.GetName())
+	}
+	return errcode.LeaseHeld.Errorf("workspace %q is mounted on host %q; unmount it there, %s", workspace.GetName(), holder.GetName(), alternative)
+}
+
+// ConfirmLease returns the result of the request id if that has committed, or else the head if the mount has the lease.
+func (r *Reader) ConfirmLease(request *controlv1.ConfirmLeaseRequest, caller string) (*controlv1.ConfirmLeaseResponse, error) {
+	mount := r.getMount(request.GetMount().GetHostId(), request.GetMount().GetMountId())
+	if request.GetRequestId() != "" && mount != nil {
+		c := call{requestID: request.GetRequestId(), kind: publishKind, subject: strconv.FormatUint(mount.GetWorkspaceId(), 10)}
+		result, err := r.findResult(c, getRow[catalogv1.Request](r, newRequestKey(c.requestID)))
+		if err != nil {
+			return nil, r.finish(err)
+		}
+		if result != nil {
+			response := &controlv1.ConfirmLeaseResponse{
+				Checkpoint: r.restoreCheckpoint(result), Replayed: true, UploadedBytes: result.GetUploadedBytes(),
+				Options: r.getWorkspace(result.GetWorkspaceId()).GetOptions(),
+			}
+			return response, r.err
+		}
+	}
+	if _, err := r.checkSession(request.GetMount(), caller); err != nil {
+		return nil, r.finish(err)
+	}
+	workspace := r.getLeasedWorkspace(mount)
+	if workspace == nil {
+		return nil, r.finish(describeLostLease(mount))
+	}
+	response := &controlv1.ConfirmLeaseResponse{Checkpoint: r.getCheckpoint(workspace, workspace.GetHeadSequence()), Options: workspace.GetOptions()}
+	return response, r.err
+}

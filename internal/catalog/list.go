@@ -1,0 +1,129 @@
+package catalog
+
+import (
+	"cmp"
+	"encoding/hex"
+	"time"
+
+	"github.com/nuvola-labs/tine/api/controlv1"
+	"github.com/nuvola-labs/tine/internal/catalog/catalogv1"
+	"github.com/nuvola-labs/tine/internal/errcode"
+)
+
+const (
+	defaultPageSize = 100
+	maxPageSize     = 1000
+	// maxScannedRowCount bounds the work for one page when few rows match.
+	maxScannedRowCount = 10_000
+)
+
+func getPageSize(requested uint32) int { return int(min(cmp.Or(requested, defaultPageSize), maxPageSize)) }
+
+func describeBadToken(token string) error {
+	return errcode.InvalidArgument.Errorf("page token %.200q is not one that this listing returned", token)
+}
+
+func checkNameToken(token string) error {
+	if token != "" && CheckName(token) != nil {
+		return describeBadToken(token)
+	}
+	return nil
+}
+
+func encodeCheckpointToken(workspaceID, sequence uint64) string {
+	return hex.EncodeToString(key(nil).addNumbers(workspaceID, sequence))
+}
+
+// decodeCheckpointToken returns nil for the empty token.
+func decodeCheckpointToken(token string) (*controlv1.CheckpointID, error) {
+	if token == "" {
+		return nil, nil
+	}
+	decoded, err := hex.DecodeString(token)
+	if err != nil || len(decoded) != 2*numberLength {
+		return nil, describeBadToken(token)
+	}
+	return &controlv1.CheckpointID{WorkspaceId: key(decoded).getNumber(0), Sequence: key(decoded).getNumber(1)}, nil
+}
+
+// findMatches returns the workspaces that pass a filter, from the name firstName on, and the name at which to continue.
+func (r *Reader) findMatches(f filter, now int64, firstName string, matchLimit, scanLimit int) (matches []*catalogv1.Workspace, nextName string) {
+	for suffix, value := range r.scanRange(1, newKey(nameTable).addStrings(firstName), newKey(nameTable).getPrefixEnd()) {
+		if len(matches) == matchLimit || scanLimit == 0 {
+			return matches, suffix.getString()
+		}
+		scanLimit--
+		if workspace := r.getWorkspace(key(value).getNumber(0)); workspace != nil && f.matchWorkspace(workspace, now) && !r.isAbandoned(workspace) {
+			matches = append(matches, workspace)
+		}
+	}
+	return matches, ""
+}
+
+// ListWorkspaces returns one page of the workspaces that pass a filter at the time now.
+func (r *Reader) ListWorkspaces(request *controlv1.ListWorkspacesRequest, now time.Time) (*controlv1.ListWorkspacesResponse, error) {
+	parsed, err := parseFilter(request.GetFilter())
+	if err = cmp.Or(err, checkNameToken(request.GetPageToken())); err != nil {
+		return nil, err
+	}
+	matches, nextName := r.findMatches(parsed, now.UnixNano(), request.GetPageToken(), getPageSize(request.GetPageSize()), maxScannedRowCount)
+	response := &controlv1.ListWorkspacesResponse{NextPageToken: nextName}
+	for _, workspace := range matches {
+		response.Workspaces = append(response.Workspaces, r.describeWorkspace(workspace))
+	}
+	return response, r.err
+}
+
+// ListCheckpoints returns one page of a workspace's history, newest first.
+func (r *Reader) ListCheckpoints(request *controlv1.ListCheckpointsRequest) (*controlv1.ListCheckpointsResponse, error) {
+	workspace, err := r.requireWorkspace(request.GetName())
+	start, tokenErr := decodeCheckpointToken(request.GetPageToken())
+	if err = cmp.Or(CheckName(request.GetName()), tokenErr, err); err != nil {
+		return nil, r.finish(err)
+	}
+	sequence := workspace.GetHeadSequence()
+	if start != nil {
+		if start.GetWorkspaceId() != workspace.GetId() {
+			return nil, errcode.NotFound.Errorf("the page token is of an earlier workspace named %q; list from the start", request.GetName())
+		}
+		sequence = start.GetSequence()
+	}
+	response := &controlv1.ListCheckpointsResponse{}
+	for ; isRetained(workspace, sequence); sequence-- { // Below 0 it wraps past the head.
+		if len(response.Checkpoints) == getPageSize(request.GetPageSize()) {
+			response.NextPageToken = encodeCheckpointToken(workspace.GetId(), sequence)
+			break
+		}
+		response.Checkpoints = append(response.Checkpoints, r.getCheckpoint(workspace, sequence))
+	}
+	return response, r.err
+}
+
+// ListRetained returns one page of all retained or pinned checkpoints.
+func (r *Reader) ListRetained(request *controlv1.ListRetainedRequest) (*controlv1.ListRetainedResponse, error) {
+	start, err := decodeCheckpointToken(request.GetPageToken())
+	if err != nil {
+		return nil, err
+	}
+	response := &controlv1.ListRetainedResponse{}
+	var workspace *catalogv1.Workspace
+	var pinned map[uint64]bool
+	scannedCount := 0
+	for suffix := range r.scanRange(1, newCheckpointKey(start), newKey(checkpointTable).getPrefixEnd()) {
+		id, sequence := suffix.getNumber(0), suffix.getNumber(1)
+		if scannedCount++; scannedCount > maxScannedRowCount || len(response.Checkpoints) == getPageSize(request.GetPageSize()) {
+			response.NextPageToken = encodeCheckpointToken(id, sequence)
+			break
+		}
+		if workspace.GetId() != id {
+			workspace, pinned = r.getWorkspace(id), nil
+		}
+		if !isRetained(workspace, sequence) && pinned == nil {
+			pinned = r.findPinnedSequences(id)
+		}
+		if isRetained(workspace, sequence) || pinned[sequence] {
+			response.Checkpoints = append(response.Checkpoints, r.getCheckpoint(workspace, sequence))
+		}
+	}
+	return response, r.err
+}

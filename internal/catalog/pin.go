@@ -1,0 +1,148 @@
+package catalog
+
+import (
+	"bytes"
+	"slices"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/nuvola-labs/tine/api/controlv1"
+	"github.com/nuvola-labs/tine/internal/catalog/catalogv1"
+)
+
+// maxExtraPinCount bounds a mount's row. A restore needs its pin only until it has published.
+const maxExtraPinCount = 16
+
+func getCheckpointID(checkpoint *controlv1.Checkpoint) *controlv1.CheckpointID {
+	return &controlv1.CheckpointID{WorkspaceId: checkpoint.GetWorkspaceId(), Sequence: checkpoint.GetSequence()}
+}
+
+// newPinKey returns the index row which says that mount may pin checkpoints of a workspace. Publish does not touch it.
+func newPinKey(workspaceID uint64, mount *catalogv1.Mount) key {
+	return newKey(pinTable, workspaceID).addStrings(mount.GetHostId(), mount.GetId())
+}
+
+func listPins(mount *catalogv1.Mount) []*controlv1.CheckpointID {
+	pins := append([]*controlv1.CheckpointID{mount.GetBase(), mount.GetPublished()}, mount.GetExtraPins()...)
+	return slices.DeleteFunc(pins, func(id *controlv1.CheckpointID) bool { return id == nil })
+}
+
+func hasPin(mount *catalogv1.Mount, id *controlv1.CheckpointID) bool {
+	return slices.ContainsFunc(listPins(mount), func(pin *controlv1.CheckpointID) bool { return proto.Equal(pin, id) })
+}
+
+// listPinningMounts returns the mounts that have or had the lease of a workspace, or pin one of its checkpoints.
+func (r *Reader) listPinningMounts(workspaceID uint64) []*catalogv1.Mount {
+	var mounts []*catalogv1.Mount
+	for suffix := range r.scan(newKey(pinTable, workspaceID)) {
+		hostID, mountID, _ := bytes.Cut(suffix, []byte{0})
+		mounts = append(mounts, r.getMount(string(hostID), key(mountID).getString()))
+	}
+	return mounts
+}
+
+// findPinnedSequences returns the set of a workspace's pinned checkpoints.
+func (r *Reader) findPinnedSequences(workspaceID uint64) map[uint64]bool {
+	sequences := map[uint64]bool{}
+	for _, mount := range r.listPinningMounts(workspaceID) {
+		for _, pin := range listPins(mount) {
+			if pin.GetWorkspaceId() == workspaceID {
+				sequences[pin.GetSequence()] = true
+			}
+		}
+	}
+	return sequences
+}
+
+func (r *Reader) listMounts(hostID string) []*catalogv1.Mount {
+	var mounts []*catalogv1.Mount
+	for _, value := range r.scan(newKey(mountTable).addStrings(hostID)) {
+		mount := &catalogv1.Mount{}
+		r.decode(value, mount)
+		mounts = append(mounts, mount)
+	}
+	return mounts
+}
+
+// getOrCreateMount returns a row that the caller stores.
+func (t *transaction) getOrCreateMount(host *catalogv1.Host, mountID string) *catalogv1.Mount {
+	if mount := t.getMount(host.GetId(), mountID); mount != nil {
+		return mount
+	}
+	host.MountCount++
+	t.putHost(host)
+	return &catalogv1.Mount{HostId: host.GetId(), Id: mountID}
+}
+
+// deleteMount ends a mount's lease and pins. The caller stores host.
+func (t *transaction) deleteMount(host *catalogv1.Host, mount *catalogv1.Mount) {
+	if workspace := t.getLeasedWorkspace(mount); workspace != nil {
+		t.finishLease(workspace)
+	}
+	for _, pin := range listPins(mount) {
+		t.releaseCheckpoint(pin)
+		if pin.GetWorkspaceId() != mount.GetWorkspaceId() {
+			t.deleteRow(newPinKey(pin.GetWorkspaceId(), mount))
+		}
+	}
+	if mount.GetWorkspaceId() != 0 {
+		t.deleteRow(newPinKey(mount.GetWorkspaceId(), mount))
+	}
+	if mount.GetLostReason() != "" {
+		t.deleteRow(newKey(lostMountTable).addStrings(mount.GetHostId(), mount.GetId()))
+	}
+	t.deleteRow(newMountKey(mount.GetHostId(), mount.GetId()))
+	host.MountCount--
+}
+
+func (t *transaction) releaseMount(request *controlv1.ReleaseRequest) (*controlv1.ReleaseResponse, error) {
+	host, err := t.checkSession(request.GetMount(), t.command.GetCaller())
+	if err != nil {
+		return nil, err
+	}
+	if mount := t.getMount(host.GetId(), request.GetMount().GetMountId()); mount != nil {
+		t.deleteMount(host, mount)
+		t.putHost(host)
+	}
+	return &controlv1.ReleaseResponse{}, nil
+}
+
+func (t *transaction) pinCheckpoint(request *controlv1.PinRequest) (*controlv1.PinResponse, error) {
+	mountID := request.GetMount().GetMountId()
+	c := call{requestID: request.GetRequestId(), kind: "pin", subject: request.GetRef() + " " + mountID}
+	result, _, err := t.executeOnce(c, func() (*catalogv1.Request, error) {
+		host, err := t.checkSession(request.GetMount(), t.command.GetCaller())
+		if err != nil {
+			return nil, err
+		}
+		workspace, checkpoint, err := t.resolveRef(request.GetRef())
+		if err != nil {
+			return nil, err
+		}
+		t.addPin(t.getOrCreateMount(host, mountID), getCheckpointID(checkpoint))
+		return &catalogv1.Request{WorkspaceId: workspace.GetId(), Workspace: workspace.GetName(), Checkpoint: checkpoint, MountId: mountID}, nil
+	})
+	if err != nil {
+		return nil, err
+	}
+	return &controlv1.PinResponse{Checkpoint: t.restoreCheckpoint(result), Options: t.getWorkspace(result.GetWorkspaceId()).GetOptions()}, nil
+}
+
+func (t *transaction) addPin(mount *catalogv1.Mount, id *controlv1.CheckpointID) {
+	if mount.GetBase() == nil && mount.GetWorkspaceId() == 0 {
+		mount.Base = id
+	} else {
+		mount.ExtraPins = append(slices.DeleteFunc(mount.ExtraPins, func(pin *controlv1.CheckpointID) bool { return proto.Equal(pin, id) }), id)
+	}
+	if len(mount.ExtraPins) > maxExtraPinCount {
+		dropped := mount.ExtraPins[0]
+		mount.ExtraPins = mount.ExtraPins[1:]
+		t.releaseCheckpoint(dropped)
+		isSameWorkspace := func(pin *controlv1.CheckpointID) bool { return pin.GetWorkspaceId() == dropped.GetWorkspaceId() }
+		if dropped.GetWorkspaceId() != mount.GetWorkspaceId() && !slices.ContainsFunc(listPins(mount), isSameWorkspace) {
+			t.deleteRow(newPinKey(dropped.GetWorkspaceId(), mount))
+		}
+	}
+	t.putValue(newPinKey(id.GetWorkspaceId(), mount), nil)
+	t.putMount(mount)
+}

@@ -1,0 +1,151 @@
+package catalog
+
+import (
+	"cmp"
+	"strconv"
+
+	"github.com/nuvola-labs/tine/api/controlv1"
+	"github.com/nuvola-labs/tine/internal/catalog/catalogv1"
+	"github.com/nuvola-labs/tine/internal/errcode"
+	"github.com/nuvola-labs/tine/internal/failpoint"
+)
+
+func (t *transaction) publishCheckpoint(request *controlv1.PublishRequest) (*controlv1.PublishResponse, error) {
+	workspace := t.getWorkspace(request.GetWorkspaceId())
+	var hint *controlv1.RewriteHint
+	c := call{requestID: request.GetRequestId(), kind: publishKind, subject: strconv.FormatUint(request.GetWorkspaceId(), 10)}
+	result, isReplayed, err := t.executeOnce(c, func() (*catalogv1.Request, error) {
+		if _, err := t.checkSession(request.GetMount(), t.command.GetCaller()); err != nil {
+			return nil, err
+		}
+		mount := t.getMount(request.GetMount().GetHostId(), request.GetMount().GetMountId())
+		if mount == nil || workspace == nil || workspace.GetIsDeleted() {
+			return nil, describeLostLease(mount)
+		}
+		if err := cmp.Or(checkWriter(workspace, mount, request), checkPacks(request), t.checkSources(workspace, mount, request)); err != nil {
+			return nil, err
+		}
+		hint = t.takeRewriteHint(workspace)
+		return t.appendCheckpoint(workspace, mount, request), nil
+	})
+	if err != nil {
+		return nil, err
+	}
+	return &controlv1.PublishResponse{
+		Checkpoint: t.restoreCheckpoint(result), Replayed: isReplayed, MountId: result.GetMountId(), Attempt: result.GetAttempt(),
+		UploadedBytes: result.GetUploadedBytes(), Options: workspace.GetOptions(), RewriteHint: hint,
+	}, nil
+}
+
+// checkWriter keeps the head on a single line. It runs in the command that moves the head, so no takeover can intervene.
+func checkWriter(workspace *catalogv1.Workspace, mount *catalogv1.Mount, request *controlv1.PublishRequest) error {
+	switch lease := workspace.GetLease(); {
+	case failpoint.Enabled("skip-epoch-check"):
+	case lease.GetHostId() != mount.GetHostId() || lease.GetMountId() != mount.GetId():
+		return describeLostLease(mount)
+	case request.GetEpoch() != workspace.GetEpoch():
+		return errcode.Fenced.Errorf("workspace %q: epoch %d is stale, the current epoch is %d", workspace.GetName(), request.GetEpoch(), workspace.GetEpoch())
+	}
+	if request.GetParentSequence() != workspace.GetHeadSequence() {
+		return errcode.FailedPrecondition.Errorf("workspace %q: parent %d is not the head, %d",
+			workspace.GetName(), request.GetParentSequence(), workspace.GetHeadSequence())
+	}
+	if request.GetAttempt() <= mount.GetClosedAttempt() {
+		return errcode.FailedPrecondition.Errorf("workspace %q: attempt %d is closed, as attempt %d has published",
+			workspace.GetName(), request.GetAttempt(), mount.GetClosedAttempt())
+	}
+	return nil
+}
+
+// checkPacks refuses a pack of another attempt, which the collector may have deleted as an orphan.
+func checkPacks(request *controlv1.PublishRequest) error {
+	nonces := make(map[uint64]bool, len(request.GetPacks()))
+	for _, added := range request.GetPacks() {
+		id := DecodePackID(added.GetId())
+		isOwn := id.Workspace == request.GetWorkspaceId() && id.Epoch == request.GetEpoch() && id.Attempt == request.GetAttempt()
+		if (!isOwn || nonces[id.Nonce]) && !failpoint.Enabled("skip-pack-check") {
+			return errcode.FailedPrecondition.Errorf("pack %s is listed twice, or is not of workspace %d, epoch %d and attempt %d",
+				id, request.GetWorkspaceId(), request.GetEpoch(), request.GetAttempt())
+		}
+		nonces[id.Nonce] = true
+	}
+	return nil
+}
+
+// checkSources refuses a source whose objects the collector may have found unreachable.
+func (r *Reader) checkSources(workspace *catalogv1.Workspace, mount *catalogv1.Mount, request *controlv1.PublishRequest) error {
+	for _, source := range request.GetSources() {
+		if hasPin(mount, source) || failpoint.Enabled("skip-source-check") {
+			continue
+		}
+		owner := workspace
+		if source.GetWorkspaceId() != workspace.GetId() {
+			owner = r.getWorkspace(source.GetWorkspaceId())
+		}
+		if !isRetained(owner, source.GetSequence()) && !r.findPinnedSequences(source.GetWorkspaceId())[source.GetSequence()] {
+			return errcode.SourceGone.Errorf("source checkpoint %d of workspace id %d is neither retained nor pinned",
+				source.GetSequence(), source.GetWorkspaceId())
+		}
+	}
+	return nil
+}
+
+func (t *transaction) appendCheckpoint(workspace *catalogv1.Workspace, mount *catalogv1.Mount, request *controlv1.PublishRequest) *catalogv1.Request {
+	if workspace.HeadSequence == nil {
+		workspace.FirstRetained = 1
+	}
+	workspace.HeadSequence, workspace.UpdatedAt = new(workspace.GetHeadSequence()+1), t.command.GetTime()
+	checkpoint := &controlv1.Checkpoint{Digest: request.GetDigest(), Root: request.GetRoot(), Message: request.GetMessage(), GitCommit: request.GetGitCommit()}
+	t.putHead(workspace, checkpoint)
+	result := &catalogv1.Request{
+		WorkspaceId: workspace.GetId(), Workspace: workspace.GetName(), Checkpoint: checkpoint, MountId: mount.GetId(), Attempt: request.GetAttempt(),
+	}
+	for _, added := range request.GetPacks() {
+		t.put(newPackKey(DecodePackID(added.GetId())), &catalogv1.Pack{Size: added.GetSize()})
+		result.UploadedBytes += added.GetSize()
+	}
+	t.cluster.PackCount += uint64(len(request.GetPacks()))
+	t.cluster.PackBytes += result.UploadedBytes
+	for _, source := range request.GetSources() {
+		if source.GetWorkspaceId() != workspace.GetId() {
+			t.addReference(workspace.GetId(), source)
+		}
+	}
+	// The pin leaves the parent, which is retained unless the trim below queues the workspace anyway.
+	mount.Published, mount.ClosedAttempt = getCheckpointID(checkpoint), request.GetAttempt()
+	t.putMount(mount)
+	t.trimHistory(workspace)
+	t.putWorkspace(workspace)
+	return result
+}
+
+// putHead stores checkpoint at the head sequence of workspace, and fills in the fields that follow from that.
+func (t *transaction) putHead(workspace *catalogv1.Workspace, checkpoint *controlv1.Checkpoint) {
+	checkpoint.Epoch, checkpoint.CreatedAt = workspace.GetEpoch(), encodeTime(t.command.GetTime())
+	t.put(newKey(checkpointTable, workspace.GetId(), workspace.GetHeadSequence()), checkpoint)
+	checkpoint.WorkspaceId, checkpoint.Workspace, checkpoint.Sequence = workspace.GetId(), workspace.GetName(), workspace.GetHeadSequence()
+	for _, indexKey := range listIndexKeys(checkpoint) {
+		t.putValue(indexKey, nil)
+	}
+	t.cluster.CheckpointCount++
+}
+
+func listIndexKeys(checkpoint *controlv1.Checkpoint) []key {
+	keys := []key{newKey(digestTable).addBytes(checkpoint.GetDigest()).addNumbers(checkpoint.GetWorkspaceId(), checkpoint.GetSequence())}
+	if commit := checkpoint.GetGitCommit(); commit != "" {
+		keys = append(keys, newKey(commitTable, checkpoint.GetWorkspaceId()).addStrings(commit).addNumbers(checkpoint.GetSequence()))
+	}
+	return keys
+}
+
+// takeRewriteHint removes and returns the hint of workspace, which the caller stores.
+func (t *transaction) takeRewriteHint(workspace *catalogv1.Workspace) *controlv1.RewriteHint {
+	if !workspace.GetHasRewriteHint() {
+		return nil
+	}
+	hintKey := newKey(rewriteHintTable, workspace.GetId())
+	hint := getRow[controlv1.RewriteHint](t.Reader, hintKey)
+	workspace.HasRewriteHint = false
+	t.deleteRow(hintKey)
+	return hint
+}

@@ -1,0 +1,129 @@
+package catalog
+
+import (
+	"crypto/sha256"
+	"encoding/hex"
+	"regexp"
+	"strconv"
+	"strings"
+
+	"github.com/nuvola-labs/tine/api/controlv1"
+	"github.com/nuvola-labs/tine/internal/catalog/catalogv1"
+	"github.com/nuvola-labs/tine/internal/errcode"
+)
+
+var commitPrefixPattern = regexp.MustCompile(`^[0-9A-Fa-f]{4,64}$`)
+
+// Ref names a checkpoint: by Digest alone, or by Name with at most one of Sequence and GitCommit.
+type Ref struct {
+	Name     string
+	Sequence *uint64
+	// GitCommit is a prefix of a commit id, in lowercase.
+	GitCommit string
+	Digest    []byte
+}
+
+// ParseRef parses NAME, NAME@SEQUENCE, NAME@git:COMMIT or sha256:HEX.
+func ParseRef(text string) (Ref, error) {
+	if digits, isDigest := strings.CutPrefix(text, "sha256:"); isDigest {
+		digest, err := hex.DecodeString(digits)
+		if err != nil || len(digest) != sha256.Size {
+			return Ref{}, errcode.InvalidArgument.Errorf("ref %.200q: expected 64 hexadecimal digits after sha256:", text)
+		}
+		return Ref{Digest: digest}, nil
+	}
+	name, version, hasVersion := strings.Cut(text, "@")
+	if err := CheckName(name); err != nil || !hasVersion {
+		return Ref{Name: name}, err
+	}
+	if commit, isCommit := strings.CutPrefix(version, "git:"); isCommit {
+		if !commitPrefixPattern.MatchString(commit) {
+			return Ref{}, errcode.InvalidArgument.Errorf("ref %.200q: expected 4 to 64 hexadecimal digits after git:", text)
+		}
+		return Ref{Name: name, GitCommit: strings.ToLower(commit)}, nil
+	}
+	sequence, err := strconv.ParseUint(version, 10, 64)
+	if err != nil {
+		return Ref{}, errcode.InvalidArgument.Errorf("ref %.200q: expected NAME, NAME@SEQUENCE, NAME@git:COMMIT or sha256:HEX", text)
+	}
+	return Ref{Name: name, Sequence: &sequence}, nil
+}
+
+func (r Ref) String() string {
+	switch {
+	case r.Digest != nil:
+		return "sha256:" + hex.EncodeToString(r.Digest)
+	case r.GitCommit != "":
+		return r.Name + "@git:" + r.GitCommit
+	case r.Sequence != nil:
+		return r.Name + "@" + strconv.FormatUint(*r.Sequence, 10)
+	default:
+		return r.Name
+	}
+}
+
+// Resolve returns the retained checkpoint that a ref names.
+func (r *Reader) Resolve(request *controlv1.ResolveRequest) (*controlv1.ResolveResponse, error) {
+	workspace, checkpoint, err := r.resolveRef(request.GetRef())
+	if err != nil {
+		return nil, r.finish(err)
+	}
+	response := &controlv1.ResolveResponse{Checkpoint: checkpoint, Workspace: r.describeWorkspace(workspace)}
+	return response, r.err
+}
+
+func (r *Reader) resolveRef(text string) (*catalogv1.Workspace, *controlv1.Checkpoint, error) {
+	ref, err := ParseRef(text)
+	if err != nil {
+		return nil, nil, err
+	}
+	if ref.Digest != nil {
+		for suffix := range r.scan(newKey(digestTable).addBytes(ref.Digest)) {
+			if workspace, sequence := r.getWorkspace(suffix.getNumber(0)), suffix.getNumber(1); isRetained(workspace, sequence) {
+				return workspace, r.getCheckpoint(workspace, sequence), nil
+			}
+		}
+		return nil, nil, errcode.NotFound.Errorf("no retained checkpoint has the digest %s", ref)
+	}
+	workspace, err := r.requireWorkspace(ref.Name)
+	if err != nil {
+		return nil, nil, err
+	}
+	sequence := workspace.GetHeadSequence()
+	switch {
+	case workspace.HeadSequence == nil:
+		err = errcode.NotFound.Errorf("workspace %q has no checkpoint yet, as its first import is running; use --wait", ref.Name)
+	case ref.GitCommit != "":
+		sequence, err = r.findCommit(workspace, ref.GitCommit)
+	case ref.Sequence != nil:
+		if sequence = *ref.Sequence; !isRetained(workspace, sequence) {
+			err = errcode.NotFound.Errorf("checkpoint %s does not exist; the workspace retains sequences %d to %d",
+				ref, workspace.GetFirstRetained(), workspace.GetHeadSequence())
+		}
+	}
+	if err != nil {
+		return nil, nil, err
+	}
+	return workspace, r.getCheckpoint(workspace, sequence), nil
+}
+
+// findCommit returns the newest retained checkpoint of the one commit that starts with prefix.
+func (r *Reader) findCommit(workspace *catalogv1.Workspace, prefix string) (sequence uint64, err error) {
+	var commit string
+	for suffix := range r.scan(newKey(commitTable, workspace.GetId()).addBytes([]byte(prefix))) {
+		commitLength := len(suffix) - numberLength
+		candidate, candidateSequence := prefix+suffix[:commitLength].getString(), suffix[commitLength:].getNumber(0)
+		if !isRetained(workspace, candidateSequence) {
+			continue
+		}
+		if commit != "" && commit != candidate {
+			return 0, errcode.InvalidArgument.Errorf("commit %s of workspace %q is ambiguous between %s and %s; give more digits",
+				prefix, workspace.GetName(), commit, candidate)
+		}
+		commit, sequence = candidate, candidateSequence
+	}
+	if commit == "" {
+		return 0, errcode.NotFound.Errorf("workspace %q has no checkpoint of git commit %s; import it, or use --wait", workspace.GetName(), prefix)
+	}
+	return sequence, nil
+}

@@ -1,0 +1,86 @@
+package catalog
+
+import (
+	"bytes"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/nuvola-labs/tine/api/controlv1"
+	"github.com/nuvola-labs/tine/internal/catalog/catalogv1"
+)
+
+// addReference records that the workspace dependantID may use any object that the checkpoint source reaches.
+func (t *transaction) addReference(dependantID uint64, source *controlv1.CheckpointID) {
+	t.put(newKey(referenceTable, dependantID, source.GetWorkspaceId(), source.GetSequence()), &catalogv1.Reference{Index: t.index})
+	t.putValue(newKey(dependantTable, source.GetWorkspaceId(), source.GetSequence(), dependantID), nil)
+}
+
+// queueTask tells the collector that releaseCount holds on workspace have ended.
+func (t *transaction) queueTask(workspace *catalogv1.Workspace, releaseCount uint64) {
+	taskKey := newKey(taskTable, workspace.GetId())
+	task := &catalogv1.Task{WorkspaceId: workspace.GetId(), QueuedAt: t.command.GetTime()}
+	t.load(taskKey, task)
+	task.Index, task.ReleaseCount, task.TraceCost = t.index, task.GetReleaseCount()+releaseCount, workspace.GetTraceCost()
+	t.put(taskKey, task)
+}
+
+// releaseCheckpoint follows the end of a pin or reference, which may have been the checkpoint's last hold.
+func (t *transaction) releaseCheckpoint(id *controlv1.CheckpointID) {
+	if workspace := t.getWorkspace(id.GetWorkspaceId()); workspace != nil && !isRetained(workspace, id.GetSequence()) {
+		workspace.TraceCost = 0 // The collector may now free the workspace without a trace, so it must not defer it.
+		t.queueTask(workspace, 1)
+	}
+}
+
+// replaceReferences makes frontiers stand for everything that a workspace depended on at viewIndex.
+// References that it has used since then stay.
+func (t *transaction) replaceReferences(dependantID, viewIndex uint64, frontiers []*catalogv1.Frontier) {
+	for suffix, value := range t.scan(newKey(referenceTable, dependantID)) {
+		reference := &catalogv1.Reference{}
+		if t.decode(value, reference); reference.GetIndex() <= viewIndex {
+			source := &controlv1.CheckpointID{WorkspaceId: suffix.getNumber(0), Sequence: suffix.getNumber(1)}
+			t.deleteRow(newKey(referenceTable, dependantID, source.WorkspaceId, source.Sequence))
+			t.deleteRow(newKey(dependantTable, source.WorkspaceId, source.Sequence, dependantID))
+			t.releaseCheckpoint(source)
+		}
+	}
+	isOwner := make(map[uint64]bool, len(frontiers))
+	for _, frontier := range frontiers {
+		isOwner[frontier.GetOwnerId()] = true
+		t.putFrontier(dependantID, frontier)
+	}
+	for suffix := range t.scan(newKey(frontierByDependants, dependantID)) {
+		if ownerID := suffix.getNumber(0); !isOwner[ownerID] {
+			t.deleteRow(newKey(frontierByDependants, dependantID, ownerID))
+			t.deleteRow(newKey(frontierTable, ownerID, dependantID))
+			t.releaseObjects(ownerID, true)
+		}
+	}
+}
+
+func (t *transaction) putFrontier(dependantID uint64, frontier *catalogv1.Frontier) {
+	frontierKey := newKey(frontierTable, frontier.GetOwnerId(), dependantID)
+	value, err := proto.MarshalOptions{Deterministic: true}.Marshal(frontier)
+	t.fail(err)
+	isEqual := false
+	existed := t.visit(frontierKey, func(old []byte) { isEqual = bytes.Equal(old, value) })
+	if isEqual {
+		return
+	}
+	t.putValue(frontierKey, value)
+	if existed {
+		t.releaseObjects(frontier.GetOwnerId(), false)
+	} else {
+		t.putValue(newKey(frontierByDependants, dependantID, frontier.GetOwnerId()), nil)
+	}
+}
+
+// releaseObjects follows the change or removal of a frontier. A workspace that retains all checkpoints has no garbage.
+func (t *transaction) releaseObjects(ownerID uint64, isRemoved bool) {
+	if owner := t.getWorkspace(ownerID); owner.GetIsDeleted() || owner.GetIsTrimmed() {
+		if isRemoved {
+			owner.TraceCost = 0 // As in releaseCheckpoint.
+		}
+		t.queueTask(owner, 1)
+	}
+}

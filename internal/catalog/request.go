@@ -1,0 +1,150 @@
+package catalog
+
+import (
+	"hash/fnv"
+	"slices"
+	"time"
+
+	"github.com/google/uuid"
+	"google.golang.org/protobuf/proto"
+
+	"github.com/nuvola-labs/tine/api/controlv1"
+	"github.com/nuvola-labs/tine/internal/catalog/catalogv1"
+	"github.com/nuvola-labs/tine/internal/errcode"
+)
+
+const (
+	// MaxExpiredRequestCount is the number of results that one ExpireRequests command removes at most.
+	MaxExpiredRequestCount = 256
+	maxRefusedCallCount    = 64
+	uuidLength             = 36
+	publishKind            = "publish"
+)
+
+// call describes a command that takes effect at most once per request id.
+type call struct {
+	requestID string
+	kind      string
+	// subject holds the arguments that a repetition must share.
+	subject string
+}
+
+func (c call) hashSubject() uint64 {
+	hash := fnv.New64a()
+	_, _ = hash.Write([]byte(c.subject)) // A hash.Hash never returns an error.
+	return hash.Sum64()
+}
+
+// findResult returns the result of an earlier call with the same request id, or nil if c is to be executed.
+func (r *Reader) findResult(c call, stored *catalogv1.Request) (*catalogv1.Request, error) {
+	if stored.GetKind() == "" {
+		if issuedAt := parseIssueTime(c.requestID); issuedAt != 0 && issuedAt < r.cluster.GetRequestWatermark() {
+			return nil, errcode.FailedPrecondition.Errorf(
+				"request id %q dates from %s, and results before %s have expired; check the outcome with `tine log` and use a new id, or correct the caller's clock",
+				c.requestID, formatTime(issuedAt), formatTime(r.cluster.GetRequestWatermark()))
+		}
+		return nil, nil
+	}
+	if stored.GetKind() != c.kind || stored.GetSubjectHash() != c.hashSubject() {
+		return nil, errcode.InvalidArgument.Errorf("request id %q was used for another call (%s, workspace %q); use a new id",
+			c.requestID, stored.GetKind(), stored.GetWorkspace())
+	}
+	return stored, nil
+}
+
+// executeOnce returns the recorded result of c, after calling execute if there was none.
+//
+// A refusal is not recorded, so the request id can be used again. But the caller takes a refusal as final, and an
+// earlier try of the same call may reach the log later, when it would succeed. So then the call id is barred.
+func (t *transaction) executeOnce(c call, execute func() (*catalogv1.Request, error)) (result *catalogv1.Request, isReplayed bool, err error) {
+	stored := getRow[catalogv1.Request](t.Reader, newRequestKey(c.requestID))
+	if result, err = t.findResult(c, stored); result != nil || err != nil {
+		return result, result != nil, err
+	}
+	refusedCallIDs := stored.GetRefusedCallIds()
+	if slices.Contains(refusedCallIDs, t.command.GetCallId()) {
+		return nil, false, errcode.Unavailable.Errorf("another try of request %q was refused; repeat the request", c.requestID)
+	}
+	result, err = execute()
+	switch {
+	case err == nil:
+		result.Kind, result.SubjectHash = c.kind, c.hashSubject()
+		t.putRequest(c.requestID, result)
+	case t.command.GetIsInDoubt() && len(refusedCallIDs) >= maxRefusedCallCount:
+		err = errcode.OutcomeUnknown.Errorf("an earlier try of request %q may still commit; the last one failed: %s", c.requestID, err.Error())
+	case t.command.GetIsInDoubt():
+		t.putRequest(c.requestID, &catalogv1.Request{RefusedCallIds: append(refusedCallIDs, t.command.GetCallId())})
+	}
+	return result, false, err
+}
+
+func (t *transaction) putRequest(requestID string, request *catalogv1.Request) {
+	// A result must outlive the time from which its id is refused, whatever the clocks say.
+	request.RecordedAt = max(t.command.GetTime(), parseIssueTime(requestID), t.cluster.GetRequestWatermark())
+	checkpoint := request.GetCheckpoint()
+	if checkpoint != nil {
+		root := checkpoint.Root
+		checkpoint.Root = nil
+		defer func() { checkpoint.Root = root }()
+	}
+	t.put(newRequestKey(requestID), request)
+	t.putValue(newKey(requestExpiryTable, uint64(request.RecordedAt)).addStrings(requestID), nil)
+}
+
+// restoreCheckpoint returns the checkpoint of a recorded result, with its root unless that has been collected.
+func (r *Reader) restoreCheckpoint(result *catalogv1.Request) *controlv1.Checkpoint {
+	checkpoint := result.GetCheckpoint()
+	if checkpoint == nil || checkpoint.Root != nil {
+		return checkpoint
+	}
+	checkpoint = proto.CloneOf(checkpoint)
+	checkpoint.Root = getRow[controlv1.Checkpoint](r, newCheckpointKey(getCheckpointID(checkpoint))).GetRoot()
+	return checkpoint
+}
+
+func (t *transaction) expireRequests(command *catalogv1.ExpireRequests) (count uint64) {
+	watermark := max(t.cluster.GetRequestWatermark(), command.GetWatermark())
+	// The cursor keeps the scan from stepping over the tombstones of earlier commands.
+	lower := newKey(requestExpiryTable, uint64(t.cluster.GetRequestExpiryCursor()))
+	t.cluster.RequestWatermark, t.cluster.RequestExpiryCursor, t.hasWrites = watermark, watermark, true
+	for suffix := range t.scanRange(1, lower, newKey(requestExpiryTable, uint64(watermark))) {
+		recordedAt := int64(suffix.getNumber(0))
+		if count == MaxExpiredRequestCount {
+			t.cluster.RequestExpiryCursor = recordedAt
+			break
+		}
+		requestKey := newRequestKey(suffix[numberLength:].getString())
+		if getRow[catalogv1.Request](t.Reader, requestKey).GetRecordedAt() == recordedAt {
+			t.deleteRow(requestKey)
+		}
+		t.deleteRow(newKey(requestExpiryTable).addBytes(suffix))
+		count++
+	}
+	return count
+}
+
+// LookupRequest returns the result of the call that committed with a request id.
+func (r *Reader) LookupRequest(request *controlv1.LookupRequestRequest) (*controlv1.LookupRequestResponse, error) {
+	stored := getRow[catalogv1.Request](r, newRequestKey(request.GetRequestId()))
+	if stored.GetKind() == "" {
+		return nil, r.finish(errcode.NotFound.Errorf("no call with request id %.128q is recorded", request.GetRequestId()))
+	}
+	response := &controlv1.LookupRequestResponse{
+		Kind: stored.GetKind(), WorkspaceId: stored.GetWorkspaceId(), Workspace: stored.GetWorkspace(), Checkpoint: r.restoreCheckpoint(stored),
+		MountId: stored.GetMountId(), Attempt: stored.GetAttempt(), UploadedBytes: stored.GetUploadedBytes(),
+	}
+	return response, r.err
+}
+
+// parseIssueTime returns the time in a request id that starts with a UUIDv7, or else 0.
+func parseIssueTime(requestID string) int64 {
+	id, err := uuid.Parse(requestID[:min(len(requestID), uuidLength)])
+	if err != nil || len(requestID) < uuidLength || id.Version() != 7 {
+		return 0
+	}
+	// UnixNano is undefined after the year 2262.
+	const maxMilliseconds = (1<<63 - 1) / uint64(time.Millisecond)
+	return int64(min(key(id[:]).getNumber(0)>>16, maxMilliseconds)) * int64(time.Millisecond)
+}
+
+func formatTime(nanoseconds int64) string { return time.Unix(0, nanoseconds).UTC().Format(time.RFC3339) }

@@ -1,0 +1,194 @@
+package catalog
+
+import (
+	"cmp"
+	"maps"
+	"slices"
+	"strconv"
+	"time"
+
+	"github.com/nuvola-labs/tine/api/controlv1"
+	"github.com/nuvola-labs/tine/internal/catalog/catalogv1"
+	"github.com/nuvola-labs/tine/internal/errcode"
+)
+
+// trimHistory applies keep_last to workspace, which the caller stores. The rows stay until the collector removes them.
+func (t *transaction) trimHistory(workspace *catalogv1.Workspace) {
+	keepLast := workspace.GetOptions().GetKeepLast()
+	if keepLast == 0 || workspace.GetHeadSequence()-workspace.GetFirstRetained() < keepLast {
+		return
+	}
+	firstRetained := workspace.GetHeadSequence() - keepLast + 1
+	t.queueTask(workspace, firstRetained-workspace.GetFirstRetained())
+	workspace.FirstRetained, workspace.IsTrimmed = firstRetained, true
+}
+
+// markDeleted frees the name of workspace and stores it. Its rows stay until the collector removes them.
+func (t *transaction) markDeleted(workspace *catalogv1.Workspace) {
+	t.revokeLease(workspace, "workspace "+strconv.Quote(workspace.GetName())+" was deleted")
+	t.takeRewriteHint(workspace)
+	workspace.IsDeleted, workspace.Options, workspace.TraceCost = true, nil, 0
+	t.scheduleExpiry(workspace, 0)
+	t.deleteRow(newKey(nameTable).addStrings(workspace.GetName()))
+	t.queueTask(workspace, 1)
+	t.putWorkspace(workspace)
+	t.cluster.WorkspaceCount--
+}
+
+func (r *Reader) checkDeletable(workspace *catalogv1.Workspace) error {
+	if name := workspace.GetName(); workspace.GetOptions().GetProtect() {
+		return errcode.PermissionDenied.Errorf("workspace %q is protected; run `tine set %s --protect=false` first", name, name)
+	}
+	if holder := r.getHolder(workspace); holder != nil {
+		return describeHeld(workspace, holder, "or wait for its lease to lapse if that host is down")
+	}
+	return nil
+}
+
+func (t *transaction) deleteWorkspace(request *controlv1.DeleteWorkspaceRequest) (*controlv1.DeleteWorkspaceResponse, error) {
+	c := call{requestID: request.GetRequestId(), kind: "delete", subject: request.GetName()}
+	_, _, err := t.executeOnce(c, func() (*catalogv1.Request, error) {
+		workspace, err := t.requireWorkspace(request.GetName())
+		if err != nil {
+			return nil, err
+		}
+		if id := request.GetWorkspaceId(); id != 0 && id != workspace.GetId() {
+			return nil, errcode.NotFound.Errorf("workspace id %d does not exist; the name %q now belongs to id %d", id, request.GetName(), workspace.GetId())
+		}
+		if err := t.checkDeletable(workspace); err != nil {
+			return nil, err
+		}
+		t.markDeleted(workspace)
+		return &catalogv1.Request{WorkspaceId: workspace.GetId(), Workspace: workspace.GetName()}, nil
+	})
+	return &controlv1.DeleteWorkspaceResponse{}, err
+}
+
+func (t *transaction) deleteMatching(request *controlv1.DeleteMatchingRequest) (*controlv1.DeleteMatchingResponse, error) {
+	c := call{requestID: request.GetRequestId(), kind: "delete_matching"}
+	c.subject = request.GetFilter().GetSelector() + " " + request.GetFilter().GetOlderThan().AsDuration().String()
+	if request.GetPageToken() != "" {
+		c.requestID += "\x01" + request.GetPageToken() // No caller's id has a control character.
+	}
+	result, _, err := t.executeOnce(c, func() (*catalogv1.Request, error) {
+		parsed, err := parseFilter(request.GetFilter())
+		if err != nil {
+			return nil, err
+		}
+		matches, nextPageToken := t.findMatches(parsed, t.command.GetTime(), request.GetPageToken(), maxPageSize, maxPageSize)
+		response := &controlv1.DeleteMatchingResponse{NextPageToken: nextPageToken}
+		for _, workspace := range matches {
+			if t.checkDeletable(workspace) != nil {
+				response.SkippedNames = append(response.SkippedNames, workspace.GetName())
+				continue
+			}
+			t.markDeleted(workspace)
+			response.DeletedNames = append(response.DeletedNames, workspace.GetName())
+		}
+		return &catalogv1.Request{Deleted: response}, nil
+	})
+	return result.GetDeleted(), err
+}
+
+func (t *transaction) setOptions(request *controlv1.SetOptionsRequest) (*controlv1.SetOptionsResponse, error) {
+	c := call{requestID: request.GetRequestId(), kind: "set", subject: request.GetName()}
+	result, _, err := t.executeOnce(c, func() (*catalogv1.Request, error) {
+		workspace, err := t.requireWorkspace(request.GetName())
+		if err != nil {
+			return nil, err
+		}
+		workspace.Options, workspace.UpdatedAt = mergeOptions(workspace.GetOptions(), request), t.command.GetTime()
+		if err := checkOptionCounts(workspace.GetOptions()); err != nil {
+			return nil, err
+		}
+		t.scheduleExpiry(workspace, workspace.GetUpdatedAt())
+		t.trimHistory(workspace)
+		t.putWorkspace(workspace)
+		return &catalogv1.Request{WorkspaceId: workspace.GetId(), Workspace: workspace.GetName()}, nil
+	})
+	if err != nil {
+		return nil, err
+	}
+	return &controlv1.SetOptionsResponse{Workspace: t.describeResult(result)}, nil
+}
+
+func mergeOptions(old *controlv1.WorkspaceOptions, request *controlv1.SetOptionsRequest) *controlv1.WorkspaceOptions {
+	options := &controlv1.WorkspaceOptions{
+		Labels:   map[string]string{},
+		KeepLast: *cmp.Or(request.KeepLast, new(old.GetKeepLast())),
+		Ttl:      cmp.Or(request.GetTtl(), old.GetTtl()),
+		Protect:  *cmp.Or(request.Protect, new(old.GetProtect())),
+	}
+	maps.Copy(options.Labels, old.GetLabels())
+	for _, label := range request.GetRemoveLabels() {
+		delete(options.Labels, label)
+	}
+	maps.Copy(options.Labels, request.GetSetLabels())
+	if !request.GetClearExcludePatterns() {
+		options.ExcludePatterns = old.GetExcludePatterns()
+	}
+	options.ExcludePatterns = appendPatterns(options.ExcludePatterns, request.GetAddExcludePatterns())
+	return options
+}
+
+// scheduleExpiry sets the next check of workspace, which the caller stores, to one TTL after start.
+// Later activity leaves the index alone, so the check may come early and then reschedules itself.
+func (t *transaction) scheduleExpiry(workspace *catalogv1.Workspace, start int64) {
+	if workspace.GetExpiryCheckAt() != 0 {
+		t.deleteRow(newKey(expiryTable, uint64(workspace.GetExpiryCheckAt()), workspace.GetId()))
+		workspace.ExpiryCheckAt = 0
+	}
+	if ttl := workspace.GetOptions().GetTtl().AsDuration(); ttl > 0 {
+		workspace.ExpiryCheckAt = start + int64(ttl)
+		t.putValue(newKey(expiryTable, uint64(workspace.GetExpiryCheckAt()), workspace.GetId()), nil)
+	}
+}
+
+// isInUse reports whether workspace is protected, mounted read-only, or has a layer that may hold unsaved changes.
+func (r *Reader) isInUse(workspace *catalogv1.Workspace) bool {
+	return workspace.GetOptions().GetProtect() || slices.ContainsFunc(r.listPinningMounts(workspace.GetId()), func(mount *catalogv1.Mount) bool {
+		return cmp.Or(mount.GetWorkspaceId(), mount.GetBase().GetWorkspaceId()) == workspace.GetId()
+	})
+}
+
+func hasOutlivedTTL(workspace *catalogv1.Workspace, now int64) bool {
+	ttl := workspace.GetOptions().GetTtl().AsDuration()
+	return ttl > 0 && now-workspace.GetUpdatedAt() >= int64(ttl)
+}
+
+// ListExpiryChecks returns up to limit workspaces that are due for ExpireWorkspaces, and how many it would delete.
+func (r *Reader) ListExpiryChecks(now time.Time, limit int) (ids []uint64, expiredCount uint64, err error) {
+	for suffix := range r.scanRange(1, newKey(expiryTable), newKey(expiryTable, uint64(now.UnixNano())+1)) {
+		if len(ids) == limit {
+			break
+		}
+		ids = append(ids, suffix.getNumber(1))
+		if workspace := r.getWorkspace(suffix.getNumber(1)); hasOutlivedTTL(workspace, now.UnixNano()) && !r.isInUse(workspace) {
+			expiredCount++
+		}
+	}
+	return ids, expiredCount, r.err
+}
+
+func (t *transaction) expireWorkspaces(command *catalogv1.ExpireWorkspaces) (count uint64, err error) {
+	if err := t.CheckCollectionEnabled(); err != nil {
+		return 0, err
+	}
+	for _, id := range command.GetWorkspaceIds() {
+		workspace := t.getWorkspace(id)
+		switch now := t.command.GetTime(); {
+		case workspace.GetExpiryCheckAt() == 0:
+			continue
+		case !hasOutlivedTTL(workspace, now):
+			t.scheduleExpiry(workspace, workspace.GetUpdatedAt())
+		case t.isInUse(workspace):
+			t.scheduleExpiry(workspace, now)
+		default:
+			t.markDeleted(workspace)
+			count++
+			continue
+		}
+		t.putWorkspace(workspace)
+	}
+	return count, nil
+}

@@ -1,0 +1,156 @@
+package catalog
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+	"time"
+
+	"google.golang.org/protobuf/proto"
+	"google.golang.org/protobuf/types/known/timestamppb"
+
+	"github.com/nuvola-labs/tine/api/controlv1"
+	"github.com/nuvola-labs/tine/internal/catalog/catalogv1"
+	"github.com/nuvola-labs/tine/internal/errcode"
+)
+
+// maxGeneratedPrefixLength keeps the generated names in a chain of forks from growing.
+const maxGeneratedPrefixLength = 40
+
+// isRetained reports whether a user can name the checkpoint. Once it is false, it stays false.
+func isRetained(workspace *catalogv1.Workspace, sequence uint64) bool {
+	return workspace != nil && !workspace.GetIsDeleted() && workspace.HeadSequence != nil &&
+		sequence >= workspace.GetFirstRetained() && sequence <= workspace.GetHeadSequence()
+}
+
+func (r *Reader) getWorkspaceByName(name string) (workspace *catalogv1.Workspace) {
+	r.visit(newKey(nameTable).addStrings(name), func(value []byte) { workspace = r.getWorkspace(key(value).getNumber(0)) })
+	return workspace
+}
+
+// isAbandoned reports whether the lease of the import that created workspace lapsed before its first checkpoint.
+// A lapse touches no workspace, so such a row counts as absent until a later command removes it.
+func (r *Reader) isAbandoned(workspace *catalogv1.Workspace) bool {
+	return workspace.HeadSequence == nil && r.getHolder(workspace) == nil
+}
+
+// findWorkspace returns the workspace that users know by name, or nil.
+func (r *Reader) findWorkspace(name string) *catalogv1.Workspace {
+	if workspace := r.getWorkspaceByName(name); workspace != nil && !r.isAbandoned(workspace) {
+		return workspace
+	}
+	return nil
+}
+
+func (r *Reader) requireWorkspace(name string) (*catalogv1.Workspace, error) {
+	workspace := r.findWorkspace(name)
+	if workspace == nil {
+		return nil, errcode.NotFound.Errorf("workspace %.200q does not exist; `tine list` shows the workspaces", name)
+	}
+	return workspace, nil
+}
+
+func (r *Reader) describeWorkspace(workspace *catalogv1.Workspace) *controlv1.Workspace {
+	described := &controlv1.Workspace{
+		Id: workspace.GetId(), Name: workspace.GetName(), Epoch: workspace.GetEpoch(), Options: workspace.GetOptions(),
+		CreatedAt: encodeTime(workspace.GetCreatedAt()), UpdatedAt: encodeTime(workspace.GetUpdatedAt()), ForkedFrom: workspace.GetForkedFrom(),
+	}
+	if workspace.HeadSequence != nil {
+		described.Head = r.getCheckpoint(workspace, workspace.GetHeadSequence())
+	}
+	if host := r.getHolder(workspace); host != nil {
+		lease := workspace.GetLease()
+		described.Holder = &controlv1.LeaseHolder{HostId: host.GetId(), HostName: host.GetName(), MountId: lease.GetMountId(), Purpose: lease.GetPurpose()}
+	}
+	return described
+}
+
+// describeResult returns the present state of the workspace of a recorded call.
+func (r *Reader) describeResult(result *catalogv1.Request) *controlv1.Workspace {
+	if workspace := r.getWorkspace(result.GetWorkspaceId()); workspace != nil && !workspace.GetIsDeleted() {
+		return r.describeWorkspace(workspace)
+	}
+	return &controlv1.Workspace{Id: result.GetWorkspaceId(), Name: result.GetWorkspace(), Head: r.restoreCheckpoint(result)}
+}
+
+func encodeTime(nanoseconds int64) *timestamppb.Timestamp { return timestamppb.New(time.Unix(0, nanoseconds)) }
+
+// createWorkspace returns a workspace with no checkpoint, which the caller stores. The name must be free.
+func (t *transaction) createWorkspace(name string, options *controlv1.WorkspaceOptions) *catalogv1.Workspace {
+	if abandoned := t.getWorkspaceByName(name); abandoned != nil {
+		t.markDeleted(abandoned)
+	}
+	now := t.command.GetTime()
+	workspace := &catalogv1.Workspace{Id: t.index, Name: name, Options: options, CreatedAt: now, UpdatedAt: now}
+	t.putValue(newKey(nameTable).addStrings(name), key(nil).addNumbers(workspace.Id))
+	t.scheduleExpiry(workspace, now)
+	t.cluster.WorkspaceCount++
+	return workspace
+}
+
+func (t *transaction) generateName(sourceName string) string {
+	name := fmt.Sprintf("%s-%d", sourceName[:min(len(sourceName), maxGeneratedPrefixLength)], t.index)
+	for candidate, suffix := name, 1; ; suffix++ {
+		if t.findWorkspace(candidate) == nil {
+			return candidate
+		}
+		candidate = fmt.Sprintf("%s.%d", name, suffix)
+	}
+}
+
+func describeNameTaken(name string) error {
+	return errcode.AlreadyExists.Errorf("workspace %q already exists; choose another name, or delete it", name)
+}
+
+func (t *transaction) forkWorkspace(request *controlv1.ForkRequest) (*controlv1.ForkResponse, error) {
+	c := call{requestID: request.GetRequestId(), kind: "fork", subject: request.GetRef() + " " + request.GetName()}
+	result, isReplayed, err := t.executeOnce(c, func() (*catalogv1.Request, error) { return t.executeFork(request) })
+	if err != nil {
+		return nil, err
+	}
+	return &controlv1.ForkResponse{Workspace: t.describeResult(result), Replayed: isReplayed}, nil
+}
+
+func (t *transaction) executeFork(request *controlv1.ForkRequest) (*catalogv1.Request, error) {
+	var host *catalogv1.Host
+	if request.GetMount() != nil {
+		var err error
+		if host, err = t.checkNewMount(request.GetMount()); err != nil {
+			return nil, err
+		}
+	}
+	source, origin, err := t.resolveRef(request.GetRef())
+	if err != nil {
+		return nil, err
+	}
+	options := proto.CloneOf(cmp.Or(request.GetOptions(), &controlv1.WorkspaceOptions{}))
+	options.ExcludePatterns = appendPatterns(source.GetOptions().GetExcludePatterns(), options.GetExcludePatterns())
+	if err := checkOptionCounts(options); err != nil {
+		return nil, err
+	}
+	name := request.GetName()
+	if name == "" {
+		name = t.generateName(source.GetName())
+	} else if t.findWorkspace(name) != nil {
+		return nil, describeNameTaken(name)
+	}
+
+	workspace := t.createWorkspace(name, options)
+	workspace.ForkedFrom = Ref{Name: source.GetName(), Sequence: &origin.Sequence}.String()
+	workspace.HeadSequence = new(uint64(0))
+	if host != nil {
+		t.grantLease(workspace, host, request.GetMount().GetMountId(), controlv1.Purpose_PURPOSE_MOUNT)
+	}
+	checkpoint := &controlv1.Checkpoint{
+		Digest: origin.GetDigest(), Root: origin.GetRoot(), GitCommit: origin.GetGitCommit(), ForkedFrom: workspace.GetForkedFrom(),
+	}
+	t.putHead(workspace, checkpoint)
+	t.addReference(workspace.GetId(), getCheckpointID(origin))
+	t.putWorkspace(workspace)
+	return &catalogv1.Request{WorkspaceId: workspace.GetId(), Workspace: name, Checkpoint: checkpoint, MountId: request.GetMount().GetMountId()}, nil
+}
+
+// appendPatterns keeps the last of equal patterns, since that one decides in gitignore syntax.
+func appendPatterns(patterns, added []string) []string {
+	return append(slices.DeleteFunc(slices.Clone(patterns), func(pattern string) bool { return slices.Contains(added, pattern) }), added...)
+}
