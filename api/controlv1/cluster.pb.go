@@ -317,6 +317,8 @@ type GetLeaderResponse struct {
 	LeaderName    string `protobuf:"bytes,2,opt,name=leader_name,json=leaderName,proto3" json:"leader_name,omitempty"`
 	LeaderAddress string `protobuf:"bytes,3,opt,name=leader_address,json=leaderAddress,proto3" json:"leader_address,omitempty"`
 	IsLeader      bool   `protobuf:"varint,4,opt,name=is_leader,json=isLeader,proto3" json:"is_leader,omitempty"`
+	// The server that answers.
+	Name          string `protobuf:"bytes,5,opt,name=name,proto3" json:"name,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -377,6 +379,13 @@ func (x *GetLeaderResponse) GetIsLeader() bool {
 		return x.IsLeader
 	}
 	return false
+}
+
+func (x *GetLeaderResponse) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
 }
 
 type GetClusterStatusRequest struct {
@@ -1095,13 +1104,14 @@ const file_tine_control_v1_cluster_proto_rawDesc = "" +
 	"\x10GetLeaderRequest\x12\x12\n" +
 	"\x04wait\x18\x01 \x01(\bR\x04wait\x12\x1d\n" +
 	"\n" +
-	"known_term\x18\x02 \x01(\x04R\tknownTerm\"\x8c\x01\n" +
+	"known_term\x18\x02 \x01(\x04R\tknownTerm\"\xa0\x01\n" +
 	"\x11GetLeaderResponse\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x1f\n" +
 	"\vleader_name\x18\x02 \x01(\tR\n" +
 	"leaderName\x12%\n" +
 	"\x0eleader_address\x18\x03 \x01(\tR\rleaderAddress\x12\x1b\n" +
-	"\tis_leader\x18\x04 \x01(\bR\bisLeader\"\x19\n" +
+	"\tis_leader\x18\x04 \x01(\bR\bisLeader\x12\x12\n" +
+	"\x04name\x18\x05 \x01(\tR\x04name\"\x19\n" +
 	"\x17GetClusterStatusRequest\"s\n" +
 	"\fServerStatus\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x18\n" +

@@ -70,6 +70,9 @@ type transaction struct {
 
 func (t *transaction) execute() (any, error) {
 	if err := t.CheckCaller(t.command.GetCaller()); err != nil {
+		if t.command.GetIsInDoubt() {
+			err = errcode.OutcomeUnknown.Errorf("an earlier try may have committed: %s", err.Error())
+		}
 		return nil, err
 	}
 	switch operation := t.command.GetOperation().(type) {

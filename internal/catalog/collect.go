@@ -99,11 +99,11 @@ func (t *transaction) completeCollection(workspace *catalogv1.Workspace, collect
 	}
 	workspace.TraceCost = collection.GetTraceCost()
 	t.putWorkspace(workspace)
-	if task := getRow[catalogv1.Task](t.Reader, taskKey); task.GetIndex() <= viewIndex {
+	if task := getRow[catalogv1.Task](t.Reader, taskKey); task == nil || task.GetIndex() <= viewIndex {
 		t.deleteRow(taskKey)
-	} else if !workspace.GetIsDeleted() {
+	} else {
 		// Releases since the view remain. A busy workspace would otherwise keep its count, and never be deferred.
 		task.QueuedAt, task.ReleaseCount, task.TraceCost = t.command.GetTime(), 1, workspace.GetTraceCost()
-		t.put(taskKey, task)
+		t.putTask(task)
 	}
 }

@@ -91,7 +91,9 @@ func (t *transaction) removeHost(request *controlv1.RemoveHostRequest) (*control
 		if err != nil {
 			return nil, err
 		}
-		isMatch := func(host HostState) bool { return host.GetId() == request.GetHost() || host.GetName() == request.GetHost() }
+		isMatch := func(host HostState) bool {
+			return host.GetId() == request.GetHost() || host.GetName() == request.GetHost()
+		}
 		result := &catalogv1.Request{}
 		for _, host := range hosts {
 			if !isMatch(host) {

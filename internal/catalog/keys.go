@@ -79,7 +79,9 @@ func newCheckpointKey(id *controlv1.CheckpointID) key {
 	return newKey(checkpointTable, id.GetWorkspaceId(), id.GetSequence())
 }
 
-func newPackKey(id pack.ID) key { return newKey(packTable, id.Workspace, id.Epoch, id.Attempt, id.Nonce) }
+func newPackKey(id pack.ID) key {
+	return newKey(packTable, id.Workspace, id.Epoch, id.Attempt, id.Nonce)
+}
 
 func newMountKey(hostID, mountID string) key { return newKey(mountTable).addStrings(hostID, mountID) }
 

@@ -17,7 +17,9 @@ const (
 	maxScannedRowCount = 10_000
 )
 
-func getPageSize(requested uint32) int { return int(min(cmp.Or(requested, defaultPageSize), maxPageSize)) }
+func getPageSize(requested uint32) int {
+	return int(min(cmp.Or(requested, defaultPageSize), maxPageSize))
+}
 
 func describeBadToken(token string) error {
 	return errcode.InvalidArgument.Errorf("page token %.200q is not one that this listing returned", token)

@@ -15,19 +15,26 @@ func (t *transaction) addReference(dependantID uint64, source *controlv1.Checkpo
 	t.putValue(newKey(dependantTable, source.GetWorkspaceId(), source.GetSequence(), dependantID), nil)
 }
 
-// queueTask tells the collector that releaseCount holds on workspace have ended.
-func (t *transaction) queueTask(workspace *catalogv1.Workspace, releaseCount uint64) {
-	taskKey := newKey(taskTable, workspace.GetId())
+// buildTask returns the task of workspace after releaseCount more of its holds have ended.
+func (t *transaction) buildTask(workspace *catalogv1.Workspace, releaseCount uint64) *catalogv1.Task {
 	task := &catalogv1.Task{WorkspaceId: workspace.GetId(), QueuedAt: t.command.GetTime()}
-	t.load(taskKey, task)
+	t.load(newKey(taskTable, workspace.GetId()), task)
 	task.Index, task.ReleaseCount, task.TraceCost = t.index, task.GetReleaseCount()+releaseCount, workspace.GetTraceCost()
-	t.put(taskKey, task)
+	task.IsDeleted = workspace.GetIsDeleted()
+	return task
+}
+
+func (t *transaction) putTask(task *catalogv1.Task) {
+	t.put(newKey(taskTable, task.GetWorkspaceId()), task)
+}
+
+func (t *transaction) queueTask(workspace *catalogv1.Workspace, releaseCount uint64) {
+	t.putTask(t.buildTask(workspace, releaseCount))
 }
 
 // releaseCheckpoint follows the end of a pin or reference, which may have been the checkpoint's last hold.
 func (t *transaction) releaseCheckpoint(id *controlv1.CheckpointID) {
 	if workspace := t.getWorkspace(id.GetWorkspaceId()); workspace != nil && !isRetained(workspace, id.GetSequence()) {
-		workspace.TraceCost = 0 // The collector may now free the workspace without a trace, so it must not defer it.
 		t.queueTask(workspace, 1)
 	}
 }
@@ -53,7 +60,7 @@ func (t *transaction) replaceReferences(dependantID, viewIndex uint64, frontiers
 		if ownerID := suffix.getNumber(0); !isOwner[ownerID] {
 			t.deleteRow(newKey(frontierByDependants, dependantID, ownerID))
 			t.deleteRow(newKey(frontierTable, ownerID, dependantID))
-			t.releaseObjects(ownerID, true)
+			t.releaseObjects(ownerID)
 		}
 	}
 }
@@ -69,18 +76,17 @@ func (t *transaction) putFrontier(dependantID uint64, frontier *catalogv1.Fronti
 	}
 	t.putValue(frontierKey, value)
 	if existed {
-		t.releaseObjects(frontier.GetOwnerId(), false)
+		t.releaseObjects(frontier.GetOwnerId())
 	} else {
 		t.putValue(newKey(frontierByDependants, dependantID, frontier.GetOwnerId()), nil)
 	}
 }
 
 // releaseObjects follows the change or removal of a frontier. A workspace that retains all checkpoints has no garbage.
-func (t *transaction) releaseObjects(ownerID uint64, isRemoved bool) {
+func (t *transaction) releaseObjects(ownerID uint64) {
 	if owner := t.getWorkspace(ownerID); owner.GetIsDeleted() || owner.GetIsTrimmed() {
-		if isRemoved {
-			owner.TraceCost = 0 // As in releaseCheckpoint.
-		}
-		t.queueTask(owner, 1)
+		task := t.buildTask(owner, 1)
+		task.HasFrontierChange = true
+		t.putTask(task)
 	}
 }

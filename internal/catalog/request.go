@@ -147,4 +147,6 @@ func parseIssueTime(requestID string) int64 {
 	return int64(min(key(id[:]).getNumber(0)>>16, maxMilliseconds)) * int64(time.Millisecond)
 }
 
-func formatTime(nanoseconds int64) string { return time.Unix(0, nanoseconds).UTC().Format(time.RFC3339) }
+func formatTime(nanoseconds int64) string {
+	return time.Unix(0, nanoseconds).UTC().Format(time.RFC3339)
+}

@@ -73,7 +73,9 @@ func (r *Reader) describeResult(result *catalogv1.Request) *controlv1.Workspace 
 	return &controlv1.Workspace{Id: result.GetWorkspaceId(), Name: result.GetWorkspace(), Head: r.restoreCheckpoint(result)}
 }
 
-func encodeTime(nanoseconds int64) *timestamppb.Timestamp { return timestamppb.New(time.Unix(0, nanoseconds)) }
+func encodeTime(nanoseconds int64) *timestamppb.Timestamp {
+	return timestamppb.New(time.Unix(0, nanoseconds))
+}
 
 // createWorkspace returns a workspace with no checkpoint, which the caller stores. The name must be free.
 func (t *transaction) createWorkspace(name string, options *controlv1.WorkspaceOptions) *catalogv1.Workspace {

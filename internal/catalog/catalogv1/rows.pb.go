@@ -964,10 +964,13 @@ type Task struct {
 	Index    uint64 `protobuf:"varint,2,opt,name=index,proto3" json:"index,omitempty"`
 	QueuedAt int64  `protobuf:"varint,3,opt,name=queued_at,json=queuedAt,proto3" json:"queued_at,omitempty"`
 	// The number of such commands, which estimates the garbage.
-	ReleaseCount  uint64 `protobuf:"varint,4,opt,name=release_count,json=releaseCount,proto3" json:"release_count,omitempty"`
-	TraceCost     uint64 `protobuf:"varint,5,opt,name=trace_cost,json=traceCost,proto3" json:"trace_cost,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	ReleaseCount uint64 `protobuf:"varint,4,opt,name=release_count,json=releaseCount,proto3" json:"release_count,omitempty"`
+	TraceCost    uint64 `protobuf:"varint,5,opt,name=trace_cost,json=traceCost,proto3" json:"trace_cost,omitempty"`
+	// A frontier in the workspace has changed, so there may be garbage though no checkpoint is dead.
+	HasFrontierChange bool `protobuf:"varint,6,opt,name=has_frontier_change,json=hasFrontierChange,proto3" json:"has_frontier_change,omitempty"`
+	IsDeleted         bool `protobuf:"varint,7,opt,name=is_deleted,json=isDeleted,proto3" json:"is_deleted,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *Task) Reset() {
@@ -1033,6 +1036,20 @@ func (x *Task) GetTraceCost() uint64 {
 		return x.TraceCost
 	}
 	return 0
+}
+
+func (x *Task) GetHasFrontierChange() bool {
+	if x != nil {
+		return x.HasFrontierChange
+	}
+	return false
+}
+
+func (x *Task) GetIsDeleted() bool {
+	if x != nil {
+		return x.IsDeleted
+	}
+	return false
 }
 
 var File_tine_catalog_v1_rows_proto protoreflect.FileDescriptor
@@ -1140,14 +1157,17 @@ const file_tine_catalog_v1_rows_proto_rawDesc = "" +
 	"\aPackUse\x12'\n" +
 	"\x02id\x18\x01 \x01(\v2\x17.tine.control.v1.PackIDR\x02id\x12\x1d\n" +
 	"\n" +
-	"used_bytes\x18\x02 \x01(\x04R\tusedBytes\"\xa0\x01\n" +
+	"used_bytes\x18\x02 \x01(\x04R\tusedBytes\"\xef\x01\n" +
 	"\x04Task\x12!\n" +
 	"\fworkspace_id\x18\x01 \x01(\x04R\vworkspaceId\x12\x14\n" +
 	"\x05index\x18\x02 \x01(\x04R\x05index\x12\x1b\n" +
 	"\tqueued_at\x18\x03 \x01(\x03R\bqueuedAt\x12#\n" +
 	"\rrelease_count\x18\x04 \x01(\x04R\freleaseCount\x12\x1d\n" +
 	"\n" +
-	"trace_cost\x18\x05 \x01(\x04R\ttraceCostBBZ@github.com/nuvola-labs/tine/internal/catalog/catalogv1;catalogv1b\x06proto3"
+	"trace_cost\x18\x05 \x01(\x04R\ttraceCost\x12.\n" +
+	"\x13has_frontier_change\x18\x06 \x01(\bR\x11hasFrontierChange\x12\x1d\n" +
+	"\n" +
+	"is_deleted\x18\a \x01(\bR\tisDeletedBBZ@github.com/nuvola-labs/tine/internal/catalog/catalogv1;catalogv1b\x06proto3"
 
 var (
 	file_tine_catalog_v1_rows_proto_rawDescOnce sync.Once

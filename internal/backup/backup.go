@@ -1,0 +1,155 @@
+// Package backup keeps copies of the catalog in the object store.
+//
+// A backup is a run of parts and a manifest. The manifest is written last, so a backup without one does not exist.
+package backup
+
+import (
+	"context"
+	"crypto/rand"
+	"crypto/sha256"
+	"encoding/hex"
+	"encoding/json"
+	"fmt"
+	"io"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/nuvola-labs/tine/internal/errcode"
+	"github.com/nuvola-labs/tine/internal/store"
+)
+
+const (
+	formatVersion  = 1
+	partBytes      = 16 << 20
+	manifestSuffix = ".json"
+	// A name is its creation time in this layout and a random suffix, so names sort by age and keys are never reused.
+	timeLayout = "20060102T150405.000Z"
+)
+
+// Repository is the set of one cluster's backups.
+type Repository struct {
+	Store     store.Store
+	ClusterID string
+}
+
+// Manifest describes a complete backup.
+type Manifest struct {
+	FormatVersion int       `json:"format_version"`
+	Name          string    `json:"name"`
+	CreatedAt     time.Time `json:"created_at"`
+	Size          int64     `json:"size"`
+	// PartDigests are the SHA-256 hashes of the parts, in hexadecimal.
+	PartDigests []string `json:"part_digests"`
+}
+
+func (r Repository) getManifestPrefix() string { return r.ClusterID + "/backups/manifests/" }
+func (r Repository) getPartPrefix() string     { return r.ClusterID + "/backups/parts/" }
+func (r Repository) getManifestKey(name string) string {
+	return r.getManifestPrefix() + name + manifestSuffix
+}
+
+func (r Repository) getPartKey(name string, index int) string {
+	return fmt.Sprintf("%s%s-%06d", r.getPartPrefix(), name, index)
+}
+
+func hashPart(part []byte) string {
+	digest := sha256.Sum256(part)
+	return hex.EncodeToString(digest[:])
+}
+
+// partWriter uploads a part whenever its buffer is full.
+type partWriter struct {
+	buffer []byte
+	upload func(part []byte) error
+}
+
+func (w *partWriter) Write(data []byte) (int, error) {
+	for remaining := data; len(remaining) > 0; {
+		count := min(len(remaining), partBytes-len(w.buffer))
+		w.buffer, remaining = append(w.buffer, remaining[:count]...), remaining[count:]
+		if len(w.buffer) == partBytes {
+			if err := w.upload(w.buffer); err != nil {
+				return 0, err
+			}
+			w.buffer = w.buffer[:0]
+		}
+	}
+	return len(data), nil
+}
+
+// Create stores what produce writes as a new backup.
+func (r Repository) Create(ctx context.Context, produce func(context.Context, io.Writer) error) (*Manifest, error) {
+	manifest := &Manifest{FormatVersion: formatVersion, CreatedAt: time.Now().UTC()}
+	manifest.Name = manifest.CreatedAt.Format(timeLayout) + "-" + rand.Text()[:8]
+	writer := &partWriter{upload: func(part []byte) error {
+		key := r.getPartKey(manifest.Name, len(manifest.PartDigests))
+		manifest.Size, manifest.PartDigests = manifest.Size+int64(len(part)), append(manifest.PartDigests, hashPart(part))
+		return r.Store.Put(ctx, key, part)
+	}}
+	err := produce(ctx, writer)
+	if err == nil && len(writer.buffer) > 0 {
+		err = writer.upload(writer.buffer)
+	}
+	if err != nil {
+		return nil, fmt.Errorf("write backup %s: %w", manifest.Name, err)
+	}
+	encoded, err := json.Marshal(manifest)
+	if err != nil {
+		return nil, err
+	}
+	return manifest, r.Store.Put(ctx, r.getManifestKey(manifest.Name), encoded)
+}
+
+// ListNames returns the names of the complete backups, oldest first.
+func (r Repository) ListNames(ctx context.Context) ([]string, error) {
+	var names []string
+	for object, err := range r.Store.List(ctx, r.getManifestPrefix(), "") {
+		if err != nil {
+			return nil, err
+		}
+		name := strings.TrimSuffix(strings.TrimPrefix(object.Key, r.getManifestPrefix()), manifestSuffix)
+		if !ParseCreationTime(name).IsZero() {
+			names = append(names, name)
+		}
+	}
+	return names, nil
+}
+
+// ParseCreationTime returns the time in a backup's name, or the zero time if name is not one.
+func ParseCreationTime(name string) time.Time {
+	text, _, _ := strings.Cut(name, "-")
+	createdAt, _ := time.Parse(timeLayout, text) // An error comes with the zero time.
+	return createdAt
+}
+
+// Prune deletes all but the newest keepCount backups, and the parts of incomplete ones that precede the newest.
+// It must not run during a Create that started before the newest backup's.
+func (r Repository) Prune(ctx context.Context, keepCount int) error {
+	names, err := r.ListNames(ctx)
+	if err != nil || len(names) == 0 {
+		return err
+	}
+	var manifestKeys, partKeys []string
+	keptNames := names[max(len(names)-keepCount, 0):]
+	for _, name := range names[:len(names)-len(keptNames)] {
+		manifestKeys = append(manifestKeys, r.getManifestKey(name))
+	}
+	if err := r.Store.Delete(ctx, manifestKeys); err != nil {
+		return err
+	}
+	for object, err := range r.Store.List(ctx, r.getPartPrefix(), "") {
+		if err != nil {
+			return err
+		}
+		name := strings.TrimPrefix(object.Key[:max(strings.LastIndexByte(object.Key, '-'), 0)], r.getPartPrefix())
+		if ParseCreationTime(name).IsZero() || name >= names[len(names)-1] || slices.Contains(keptNames, name) {
+			continue
+		}
+		// A listing may omit a manifest, so only a read shows that there is none.
+		if _, err := r.Store.Get(ctx, r.getManifestKey(name), 0, 1); errcode.Classify(err) == errcode.NotFound {
+			partKeys = append(partKeys, object.Key)
+		}
+	}
+	return r.Store.Delete(ctx, partKeys)
+}

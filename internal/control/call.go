@@ -1,0 +1,199 @@
+package control
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"math/rand/v2"
+	"net/http/httptrace"
+	"strconv"
+	"sync/atomic"
+	"time"
+
+	"connectrpc.com/connect"
+
+	"github.com/nuvola-labs/tine/internal/errcode"
+)
+
+const (
+	// suspicionDelay is the wait for an answer after which the client asks the other servers for a newer leader.
+	// It is below the election timeout, so it adds nothing to a failover.
+	suspicionDelay = 150 * time.Millisecond
+	// maxCallDuration ends a call that an overloaded leader keeps refusing.
+	maxCallDuration = time.Minute
+	minRetryDelay   = 5 * time.Millisecond
+	maxRetryDelay   = 2 * time.Second
+)
+
+// policy says how a method is called.
+type policy struct {
+	name       string
+	isMutating bool
+	isPriority bool
+	// isLongRunning lets the leader take as long as the caller's context allows.
+	isLongRunning bool
+	// isRemoval makes not_found a success if an earlier try may have done the removal.
+	isRemoval bool
+}
+
+type method[Request, Response any] = func(service, context.Context, *connect.Request[Request]) (*connect.Response[Response], error)
+
+// call is the state of one method call over all of its tries.
+type call struct {
+	*Client
+	policy
+	id        string
+	isInDoubt bool
+	// outageDeadline ends the call. It moves whenever a leader shows that it is alive.
+	outageDeadline time.Time
+	retryDelay     time.Duration
+	lastError      error
+}
+
+func invoke[Request, Response any](ctx context.Context, client *Client, p policy, send method[Request, Response], message *Request) (*Response, error) {
+	start := time.Now()
+	c := &call{Client: client, policy: p, id: strconv.FormatUint(rand.Uint64(), 10), outageDeadline: start.Add(client.config.OutageTimeout)}
+	response := new(Response)
+	err := c.run(ctx, func(ctx context.Context, leader service) error {
+		request := connect.NewRequest(message)
+		if p.isMutating {
+			request.Header().Set(CallIDHeader, c.id)
+			if c.isInDoubt {
+				request.Header().Set(InDoubtHeader, "1")
+			}
+		}
+		answer, err := send(leader, ctx, request)
+		if err == nil {
+			response = answer.Msg
+		}
+		return err
+	})
+	if err != nil {
+		client.callSeconds.WithLabelValues(p.name, string(errcode.Classify(err))).Observe(time.Since(start).Seconds())
+		return nil, err
+	}
+	client.callSeconds.WithLabelValues(p.name, "ok").Observe(time.Since(start).Seconds())
+	return response, nil
+}
+
+func (c *call) run(ctx context.Context, send func(context.Context, service) error) error {
+	c.retryBudget.Deposit()
+	for deadline := time.Now().Add(maxCallDuration); ctx.Err() == nil && c.lifetime.Err() == nil && time.Now().Before(c.outageDeadline); {
+		r := c.getRoute()
+		if r.leader == nil {
+			searchCtx, cancel := context.WithDeadline(ctx, c.outageDeadline)
+			c.lastError = cmp.Or(c.watchRoute(searchCtx, r), c.lastError)
+			cancel()
+			continue
+		}
+		if c.retryDelay != 0 {
+			c.retryCount.Inc()
+		}
+		wasSent, err := c.sendTry(ctx, r, send)
+		if err == nil {
+			return nil
+		}
+		if refusal := findFinalRefusal(err, wasSent); refusal != nil {
+			if c.isRemoval && c.isInDoubt && errors.Is(refusal, errcode.NotFound) {
+				return nil
+			}
+			return refusal
+		}
+		if !c.prepareRetry(ctx, r, wasSent, err) || (!c.isLongRunning && time.Now().After(deadline)) {
+			break
+		}
+	}
+	return c.describeFailure(ctx)
+}
+
+// sendTry makes one try, which ends early if the route is replaced. wasSent is false only if no byte left the process.
+func (c *call) sendTry(ctx context.Context, r *route, send func(context.Context, service) error) (wasSent bool, err error) {
+	var cancel context.CancelFunc
+	if c.isLongRunning {
+		ctx, cancel = context.WithCancel(ctx)
+	} else {
+		// The server learns the deadline, and drops a request that is still queued then.
+		ctx, cancel = context.WithTimeout(ctx, c.config.OutageTimeout)
+	}
+	defer cancel()
+	defer context.AfterFunc(r.lifetime, cancel)()
+	defer time.AfterFunc(suspicionDelay, func() { _ = c.watchRoute(ctx, r) }).Stop() // The try reports its own error.
+	var hasConnection atomic.Bool
+	trace := &httptrace.ClientTrace{GotConn: func(httptrace.GotConnInfo) { hasConnection.Store(true) }}
+	leader := r.leader.service
+	if c.isPriority {
+		leader = r.leader.priorityService
+	}
+	err = send(httptrace.WithClientTrace(ctx, trace), leader)
+	return hasConnection.Load(), err
+}
+
+// findFinalRefusal returns the error for the caller if no further try can change the outcome, or else nil.
+func findFinalRefusal(err error, wasSent bool) error {
+	if answer := errcode.FromConnect(err); answer != nil {
+		if code := errcode.Classify(answer); code != errcode.Unavailable && code != errcode.OutcomeUnknown {
+			return answer
+		}
+		return nil
+	}
+	switch code := connect.CodeOf(err); {
+	case !wasSent && (code == connect.CodeInternal || code == connect.CodeResourceExhausted):
+		return errcode.InvalidArgument.Errorf("the request cannot be encoded; text must be UTF-8, and the whole at most %d bytes: %w", MaxMessageBytes, err)
+	case code == connect.CodeUnimplemented:
+		return errcode.Unsupported.Errorf("the server does not have this call; upgrade the servers: %w", err)
+	default:
+		return nil
+	}
+}
+
+// prepareRetry records a failed try, waits as long as it calls for, and reports whether another is allowed.
+func (c *call) prepareRetry(ctx context.Context, r *route, wasSent bool, err error) bool {
+	answer := errcode.FromConnect(err)
+	isRefused := answer != nil && errcode.Classify(answer) == errcode.Unavailable
+	c.isInDoubt = c.isInDoubt || (c.isMutating && wasSent && !isRefused)
+	c.lastError = cmp.Or(answer, err)
+	if ctx.Err() != nil {
+		return false
+	}
+	if retryAfter := getRetryAfter(err); retryAfter > 0 {
+		// The budget never keeps a renewal from being sent, or an unknown outcome from being resolved.
+		if !c.isPriority && !c.isInDoubt && !c.retryBudget.Withdraw() {
+			return false
+		}
+		c.retryDelay = max(retryAfter, min(2*c.retryDelay, maxRetryDelay))
+		sleepWithJitter(ctx, c.retryDelay)
+		c.outageDeadline = time.Now().Add(c.config.OutageTimeout)
+		return true
+	}
+	c.retryDelay = max(minRetryDelay, min(2*c.retryDelay, maxPollDelay))
+	if r.lifetime.Err() == nil {
+		// One call's timeout or refusal is no reason to abort the other calls to a leader that may be healthy.
+		if isNotLeader(err) || (answer == nil && connect.CodeOf(err) != connect.CodeDeadlineExceeded) {
+			c.replaceRoute(r, nil, 0)
+		}
+		sleepWithJitter(ctx, c.retryDelay)
+	}
+	return true
+}
+
+func getErrorHeader(err error, name string) string {
+	if connectError, isConnectError := errors.AsType[*connect.Error](err); isConnectError {
+		return connectError.Meta().Get(name)
+	}
+	return ""
+}
+
+func isNotLeader(err error) bool { return getErrorHeader(err, NotLeaderHeader) != "" }
+
+func getRetryAfter(err error) time.Duration {
+	milliseconds, _ := strconv.ParseUint(getErrorHeader(err, RetryAfterHeader), 10, 16) // An absent header gives 0.
+	return time.Duration(milliseconds) * time.Millisecond
+}
+
+func (c *call) describeFailure(ctx context.Context) error {
+	cause := cmp.Or(c.lastError, ctx.Err(), errors.New("no server answered")).Error()
+	if c.isInDoubt {
+		return errcode.OutcomeUnknown.Errorf("the control service may have committed the %s call; repeat it with the same request id: %s", c.name, cause)
+	}
+	return errcode.Unavailable.Errorf("the control service is unavailable, and the %s call changed nothing; check `tine cluster status` and retry: %s", c.name, cause)
+}

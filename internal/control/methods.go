@@ -1,0 +1,141 @@
+package control
+
+import (
+	"context"
+	"crypto/rand"
+
+	"google.golang.org/protobuf/proto"
+	"google.golang.org/protobuf/reflect/protoreflect"
+
+	"github.com/nuvola-labs/tine/api/controlv1"
+)
+
+// ensureRequestID returns request, or a copy with a random id if it has none. That id carries no time: nobody can
+// repeat it later, and a wrong clock must not get the call refused.
+func ensureRequestID[Request interface {
+	proto.Message
+	GetRequestId() string
+}](request Request) Request {
+	if request.GetRequestId() != "" {
+		return request
+	}
+	request = proto.CloneOf(request)
+	message := request.ProtoReflect()
+	message.Set(message.Descriptor().Fields().ByName("request_id"), protoreflect.ValueOfString(rand.Text()))
+	return request
+}
+
+// Renew extends all of the host's leases.
+func (c *Client) Renew(ctx context.Context, request *controlv1.RenewRequest) (*controlv1.RenewResponse, error) {
+	return invoke(ctx, c, policy{name: "Renew", isPriority: true}, service.Renew, request)
+}
+
+// Reconcile starts the host's next session.
+func (c *Client) Reconcile(ctx context.Context, request *controlv1.ReconcileRequest) (*controlv1.ReconcileResponse, error) {
+	return invoke(ctx, c, policy{name: "Reconcile", isMutating: true}, service.Reconcile, ensureRequestID(request))
+}
+
+// Fork creates a workspace, and optionally takes its lease.
+func (c *Client) Fork(ctx context.Context, request *controlv1.ForkRequest) (*controlv1.ForkResponse, error) {
+	return invoke(ctx, c, policy{name: "Fork", isMutating: true}, service.Fork, ensureRequestID(request))
+}
+
+// Acquire takes a workspace's lease.
+func (c *Client) Acquire(ctx context.Context, request *controlv1.AcquireRequest) (*controlv1.AcquireResponse, error) {
+	return invoke(ctx, c, policy{name: "Acquire", isMutating: true}, service.Acquire, ensureRequestID(request))
+}
+
+// Pin resolves a ref and protects it from collection.
+func (c *Client) Pin(ctx context.Context, request *controlv1.PinRequest) (*controlv1.PinResponse, error) {
+	return invoke(ctx, c, policy{name: "Pin", isMutating: true}, service.Pin, ensureRequestID(request))
+}
+
+// Release ends a mount's lease and pins.
+func (c *Client) Release(ctx context.Context, request *controlv1.ReleaseRequest) (*controlv1.ReleaseResponse, error) {
+	return invoke(ctx, c, policy{name: "Release", isMutating: true}, service.Release, request)
+}
+
+// Publish appends a checkpoint.
+func (c *Client) Publish(ctx context.Context, request *controlv1.PublishRequest) (*controlv1.PublishResponse, error) {
+	return invoke(ctx, c, policy{name: "Publish", isMutating: true}, service.Publish, ensureRequestID(request))
+}
+
+// ConfirmLease returns the head if the mount still has the lease.
+func (c *Client) ConfirmLease(ctx context.Context, request *controlv1.ConfirmLeaseRequest) (*controlv1.ConfirmLeaseResponse, error) {
+	return invoke(ctx, c, policy{name: "ConfirmLease"}, service.ConfirmLease, request)
+}
+
+// LookupRequest returns the result of a committed request id.
+func (c *Client) LookupRequest(ctx context.Context, request *controlv1.LookupRequestRequest) (*controlv1.LookupRequestResponse, error) {
+	return invoke(ctx, c, policy{name: "LookupRequest"}, service.LookupRequest, request)
+}
+
+// Resolve returns the checkpoint that a ref names.
+func (c *Client) Resolve(ctx context.Context, request *controlv1.ResolveRequest) (*controlv1.ResolveResponse, error) {
+	return invoke(ctx, c, policy{name: "Resolve"}, service.Resolve, request)
+}
+
+// ListCheckpoints returns one page of a workspace's history.
+func (c *Client) ListCheckpoints(ctx context.Context, request *controlv1.ListCheckpointsRequest) (*controlv1.ListCheckpointsResponse, error) {
+	return invoke(ctx, c, policy{name: "ListCheckpoints"}, service.ListCheckpoints, request)
+}
+
+// ListWorkspaces returns one page of the workspaces that match a filter.
+func (c *Client) ListWorkspaces(ctx context.Context, request *controlv1.ListWorkspacesRequest) (*controlv1.ListWorkspacesResponse, error) {
+	return invoke(ctx, c, policy{name: "ListWorkspaces"}, service.ListWorkspaces, request)
+}
+
+// ListRetained returns one page of all retained or pinned checkpoints.
+func (c *Client) ListRetained(ctx context.Context, request *controlv1.ListRetainedRequest) (*controlv1.ListRetainedResponse, error) {
+	return invoke(ctx, c, policy{name: "ListRetained"}, service.ListRetained, request)
+}
+
+// DeleteWorkspace deletes an unmounted workspace.
+func (c *Client) DeleteWorkspace(ctx context.Context, request *controlv1.DeleteWorkspaceRequest) (*controlv1.DeleteWorkspaceResponse, error) {
+	return invoke(ctx, c, policy{name: "DeleteWorkspace", isMutating: true}, service.DeleteWorkspace, ensureRequestID(request))
+}
+
+// DeleteMatching deletes one page of the workspaces that match a filter.
+func (c *Client) DeleteMatching(ctx context.Context, request *controlv1.DeleteMatchingRequest) (*controlv1.DeleteMatchingResponse, error) {
+	return invoke(ctx, c, policy{name: "DeleteMatching", isMutating: true}, service.DeleteMatching, ensureRequestID(request))
+}
+
+// SetOptions changes a workspace's labels and retention.
+func (c *Client) SetOptions(ctx context.Context, request *controlv1.SetOptionsRequest) (*controlv1.SetOptionsResponse, error) {
+	return invoke(ctx, c, policy{name: "SetOptions", isMutating: true}, service.SetOptions, ensureRequestID(request))
+}
+
+// Collect runs one collection. An interrupted one may have deleted some garbage.
+func (c *Client) Collect(ctx context.Context, request *controlv1.CollectRequest) (*controlv1.CollectResponse, error) {
+	return invoke(ctx, c, policy{name: "Collect", isLongRunning: true}, service.Collect, request)
+}
+
+// SetCollection suspends or resumes collection.
+func (c *Client) SetCollection(ctx context.Context, request *controlv1.SetCollectionRequest) (*controlv1.SetCollectionResponse, error) {
+	return invoke(ctx, c, policy{name: "SetCollection", isMutating: true}, service.SetCollection, ensureRequestID(request))
+}
+
+// GetClusterStatus describes the servers, the hosts and the catalog.
+func (c *Client) GetClusterStatus(ctx context.Context, request *controlv1.GetClusterStatusRequest) (*controlv1.GetClusterStatusResponse, error) {
+	return invoke(ctx, c, policy{name: "GetClusterStatus"}, service.GetClusterStatus, request)
+}
+
+// RemoveHost drops a host's leases and pins for good.
+func (c *Client) RemoveHost(ctx context.Context, request *controlv1.RemoveHostRequest) (*controlv1.RemoveHostResponse, error) {
+	return invoke(ctx, c, policy{name: "RemoveHost", isMutating: true}, service.RemoveHost, ensureRequestID(request))
+}
+
+// AddServer returns once the new server has caught up and votes.
+func (c *Client) AddServer(ctx context.Context, request *controlv1.AddServerRequest) (*controlv1.AddServerResponse, error) {
+	return invoke(ctx, c, policy{name: "AddServer", isMutating: true, isLongRunning: true}, service.AddServer, request)
+}
+
+// RemoveServer removes a member.
+func (c *Client) RemoveServer(ctx context.Context, request *controlv1.RemoveServerRequest) (*controlv1.RemoveServerResponse, error) {
+	return invoke(ctx, c, policy{name: "RemoveServer", isMutating: true, isLongRunning: true, isRemoval: true}, service.RemoveServer, request)
+}
+
+// Backup writes the catalog to the object store.
+func (c *Client) Backup(ctx context.Context, request *controlv1.BackupRequest) (*controlv1.BackupResponse, error) {
+	return invoke(ctx, c, policy{name: "Backup", isLongRunning: true}, service.Backup, request)
+}

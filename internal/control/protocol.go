@@ -1,0 +1,21 @@
+package control
+
+import "github.com/google/uuid"
+
+// The headers that the client and the servers exchange beside the messages.
+const (
+	// CallIDHeader is a random decimal number that is the same in all tries of one call.
+	CallIDHeader = "Tine-Call-Id"
+	// InDoubtHeader is present if an earlier try of the call may have reached a server.
+	InDoubtHeader = "Tine-In-Doubt"
+	// NotLeaderHeader is on a refusal by a server that is not the leader.
+	NotLeaderHeader = "Tine-Not-Leader"
+	// RetryAfterHeader is on a refusal by an overloaded leader, and holds the least delay in milliseconds.
+	RetryAfterHeader = "Tine-Retry-After-Ms"
+)
+
+// MaxMessageBytes limits a request or response.
+const MaxMessageBytes = 30 << 20
+
+// NewRequestID returns a UUIDv7. The service refuses it, with or without a suffix, once its result may have expired.
+func NewRequestID() string { return uuid.Must(uuid.NewV7()).String() }

@@ -1,0 +1,134 @@
+package server
+
+import (
+	"context"
+	"errors"
+	"path"
+	"strconv"
+	"sync/atomic"
+	"time"
+
+	"connectrpc.com/connect"
+
+	"github.com/nuvola-labs/tine/internal/consensus"
+	"github.com/nuvola-labs/tine/internal/control"
+	"github.com/nuvola-labs/tine/internal/errcode"
+)
+
+const (
+	// A renewal waits for every admitted command to be applied, so this limit also bounds its latency.
+	defaultMaxConcurrentCommands = 512
+	// queueFactor is the length of a queue in multiples of its limit on concurrent calls.
+	queueFactor = 8
+	// maxQueueDelay is how long a call may queue. It is well below the client's timeout for a try.
+	maxQueueDelay = time.Second
+	retryAfter    = 250 * time.Millisecond
+)
+
+var errOverloaded = errcode.Unavailable.Errorf("the control service is overloaded")
+
+// limiter admits a bounded number of concurrent calls, in order of arrival, from a bounded queue.
+type limiter struct {
+	slots          chan struct{}
+	queueLength    atomic.Int64
+	maxQueueLength int64
+}
+
+func newLimiter(concurrency, maxQueueLength int) *limiter {
+	return &limiter{slots: make(chan struct{}, concurrency), maxQueueLength: int64(maxQueueLength)}
+}
+
+// acquireSlot refuses a call that has expired, as its caller no longer waits for it.
+func (l *limiter) acquireSlot(ctx context.Context) error {
+	if ctx.Err() != nil {
+		return errOverloaded
+	}
+	select {
+	case l.slots <- struct{}{}:
+		return nil
+	default:
+	}
+	defer l.queueLength.Add(-1)
+	if l.queueLength.Add(1) > l.maxQueueLength {
+		return errOverloaded
+	}
+	timer := time.NewTimer(maxQueueDelay)
+	defer timer.Stop()
+	select {
+	case l.slots <- struct{}{}:
+		return nil
+	case <-timer.C:
+	case <-ctx.Done():
+	}
+	return errOverloaded
+}
+
+func (l *limiter) releaseSlot() { <-l.slots }
+
+// admission gives each class of calls its own capacity, so that no class can starve another.
+type admission struct {
+	renewals, reconciliations, commands, reads, operations *limiter
+}
+
+func newAdmission(maxConcurrentCommands int) *admission {
+	return &admission{
+		// A host has one renewal and one reconciliation in flight, so these queues hold the whole fleet.
+		renewals:        newLimiter(1024, 8192),
+		reconciliations: newLimiter(16, 8192),
+		commands:        newLimiter(maxConcurrentCommands, queueFactor*maxConcurrentCommands),
+		reads:           newLimiter(256, queueFactor*256),
+		operations:      newLimiter(16, queueFactor*16),
+	}
+}
+
+func (a *admission) getLimiter(method string) *limiter {
+	switch method {
+	case "Renew":
+		return a.renewals
+	case "Reconcile":
+		return a.reconciliations
+	case "ConfirmLease", "LookupRequest", "Resolve", "ListCheckpoints", "ListWorkspaces", "ListRetained":
+		return a.reads
+	case "Collect", "SetCollection", "GetClusterStatus", "RemoveHost", "AddServer", "RemoveServer", "Backup":
+		return a.operations
+	default:
+		return a.commands
+	}
+}
+
+// interceptCall applies admission control, and converts and counts errors.
+func (s *server) interceptCall(next connect.UnaryFunc) connect.UnaryFunc {
+	return func(ctx context.Context, request connect.AnyRequest) (connect.AnyResponse, error) {
+		method := path.Base(request.Spec().Procedure)
+		if method == "GetLeader" {
+			return next(ctx, request)
+		}
+		start := time.Now()
+		response, err := s.admitCall(ctx, s.admission.getLimiter(method), request, next)
+		if err == nil {
+			s.metrics.callSeconds.WithLabelValues(method, "ok").Observe(time.Since(start).Seconds())
+			return response, nil
+		}
+		converted, code := errcode.ToConnect(err), string(errcode.Classify(err))
+		if _, isNotLeader := errors.AsType[*consensus.NotLeaderError](err); isNotLeader {
+			converted.Meta().Set(control.NotLeaderHeader, "1")
+			code = "not_leader"
+		} else if errors.Is(err, errOverloaded) {
+			converted.Meta().Set(control.RetryAfterHeader, strconv.FormatInt(retryAfter.Milliseconds(), 10))
+			code = "overloaded"
+		}
+		s.metrics.callSeconds.WithLabelValues(method, code).Observe(time.Since(start).Seconds())
+		return nil, converted
+	}
+}
+
+func (s *server) admitCall(ctx context.Context, l *limiter, request connect.AnyRequest, next connect.UnaryFunc) (connect.AnyResponse, error) {
+	if leadership, _ := s.node.GetLeadership(); !leadership.IsLeader {
+		return nil, &consensus.NotLeaderError{Leader: leadership.Leader}
+	}
+	if err := l.acquireSlot(ctx); err != nil {
+		return nil, err
+	}
+	defer l.releaseSlot()
+	return next(ctx, request)
+}

@@ -1,0 +1,66 @@
+package server
+
+import (
+	"context"
+	"time"
+
+	"connectrpc.com/connect"
+	"google.golang.org/protobuf/types/known/timestamppb"
+
+	"github.com/nuvola-labs/tine/api/controlv1"
+	"github.com/nuvola-labs/tine/internal/backup"
+)
+
+const maxBackupCheckInterval = time.Minute
+
+func (s *server) Backup(ctx context.Context, _ *connect.Request[controlv1.BackupRequest]) (*connect.Response[controlv1.BackupResponse], error) {
+	if err := s.checkCaller(ctx); err != nil {
+		return nil, err
+	}
+	manifest, err := s.createBackup(ctx)
+	if err != nil {
+		return nil, err
+	}
+	return connect.NewResponse(&controlv1.BackupResponse{
+		Name: manifest.Name, Size: uint64(manifest.Size), CreatedAt: timestamppb.New(manifest.CreatedAt),
+	}), nil
+}
+
+func (s *server) createBackup(ctx context.Context) (*backup.Manifest, error) {
+	select {
+	case s.backupSlot <- struct{}{}:
+		defer func() { <-s.backupSlot }()
+	case <-ctx.Done():
+		return nil, ctx.Err()
+	}
+	manifest, err := s.config.getBackups().Create(ctx, s.node.Backup)
+	if err != nil {
+		return nil, err
+	}
+	s.metrics.backupTime.Set(float64(manifest.CreatedAt.Unix()))
+	s.config.Logger.Info("backed up the catalog", "backup", manifest.Name, "bytes", manifest.Size)
+	if err := s.config.getBackups().Prune(ctx, s.config.BackupCount); err != nil {
+		s.config.Logger.Warn("cannot delete old backups", "error", err)
+	}
+	return manifest, nil
+}
+
+// runBackups takes its schedule from the store, so that a change of leader neither adds nor delays a backup.
+func (s *server) runBackups(ctx context.Context) {
+	s.repeatTask(ctx, "back up the catalog", min(s.config.BackupInterval, maxBackupCheckInterval), func() error {
+		names, err := s.config.getBackups().ListNames(ctx)
+		if err != nil {
+			return err
+		}
+		previous := s.startedAt
+		if len(names) > 0 {
+			previous = backup.ParseCreationTime(names[len(names)-1])
+			s.metrics.backupTime.Set(float64(previous.Unix()))
+		}
+		// A backup that is dated far ahead by a wrong clock must not stop the schedule.
+		if time.Since(previous).Abs() >= s.config.BackupInterval {
+			_, err = s.createBackup(ctx)
+		}
+		return err
+	})
+}

@@ -1,0 +1,82 @@
+package server
+
+import (
+	"context"
+	"errors"
+	"net/http"
+	"strconv"
+	"time"
+
+	"connectrpc.com/connect"
+
+	"github.com/nuvola-labs/tine/internal/catalog"
+	"github.com/nuvola-labs/tine/internal/catalog/catalogv1"
+	"github.com/nuvola-labs/tine/internal/control"
+	"github.com/nuvola-labs/tine/internal/errcode"
+	"github.com/nuvola-labs/tine/internal/failpoint"
+)
+
+// proposeCommand commits command and returns its response. A term other than 0 is the only one in which it may commit.
+func (s *server) proposeCommand(ctx context.Context, term uint64, command *catalogv1.Command) (any, error) {
+	command.Time = time.Now().UnixNano()
+	encoded, err := catalog.EncodeCommand(command)
+	if err != nil {
+		return nil, err
+	}
+	applied, err := s.node.ProposeInTerm(ctx, term, encoded)
+	if err != nil {
+		return nil, err
+	}
+	result, isResult := applied.(catalog.Result)
+	if !isResult {
+		return nil, errcode.OutcomeUnknown.Errorf("the command's result has type %T", applied)
+	}
+	return result.Response, result.Refusal
+}
+
+// executeCall commits the command of a client's call.
+func executeCall[Response any](ctx context.Context, s *server, header http.Header, command *catalogv1.Command) (*connect.Response[Response], error) {
+	// A caller that sends no call id, such as curl, does not retry by itself.
+	command.CallId, _ = strconv.ParseUint(header.Get(control.CallIDHeader), 10, 64)
+	command.Caller, command.IsInDoubt = getHostName(ctx), command.CallId != 0 && header.Get(control.InDoubtHeader) != ""
+	result, err := s.proposeCommand(ctx, 0, command)
+	if err != nil {
+		return nil, err
+	}
+	failpoint.Reach("server-after-commit")
+	response, isResponse := result.(*Response)
+	if !isResponse {
+		return nil, errcode.OutcomeUnknown.Errorf("the command's response has type %T", result)
+	}
+	return connect.NewResponse(response), nil
+}
+
+// readLocal runs query on what this replica has applied, if the caller has not been removed.
+func readLocal[Result any](ctx context.Context, s *server, query func(*catalog.Reader) (Result, error)) (result Result, err error) {
+	view, err := s.node.OpenView()
+	if err != nil {
+		return result, errcode.Unavailable.Errorf("open the catalog: %w", err)
+	}
+	defer func() { err = errors.Join(err, view.Close()) }()
+	reader := catalog.NewReader(view)
+	if err := reader.CheckCaller(getHostName(ctx)); err != nil {
+		return result, err
+	}
+	return query(reader)
+}
+
+// readLatest is readLocal on a view that has every command which was acknowledged before the call.
+func readLatest[Result any](ctx context.Context, s *server, query func(*catalog.Reader) (Result, error)) (result Result, err error) {
+	if _, err := s.node.ReadBarrier(ctx); err != nil {
+		return result, err
+	}
+	return readLocal(ctx, s, query)
+}
+
+// answerQuery answers a call with a linearizable query.
+func answerQuery[Request, Response any](
+	ctx context.Context, s *server, request *connect.Request[Request], query func(*catalog.Reader, *Request) (*Response, error),
+) (*connect.Response[Response], error) {
+	response, err := readLatest(ctx, s, func(reader *catalog.Reader) (*Response, error) { return query(reader, request.Msg) })
+	return connect.NewResponse(response), err
+}

@@ -1,0 +1,104 @@
+package server
+
+import (
+	"context"
+	"time"
+
+	"connectrpc.com/connect"
+
+	"github.com/nuvola-labs/tine/api/controlv1"
+	"github.com/nuvola-labs/tine/internal/catalog"
+	"github.com/nuvola-labs/tine/internal/consensus"
+)
+
+const maxLeaderWait = time.Second
+
+// checkCaller refuses a removed host in a call that does not otherwise read the catalog.
+func (s *server) checkCaller(ctx context.Context) error {
+	_, err := readLatest(ctx, s, (*catalog.Reader).GetCluster)
+	return err
+}
+
+func (s *server) GetLeader(ctx context.Context, request *connect.Request[controlv1.GetLeaderRequest]) (*connect.Response[controlv1.GetLeaderResponse], error) {
+	ctx, cancel := context.WithTimeout(ctx, maxLeaderWait)
+	defer cancel()
+	name := s.config.Credentials.Identity().Name
+	for {
+		leadership, changed := s.node.GetLeadership()
+		hasLeader := leadership.IsLeader || (leadership.Leader.Name != "" && leadership.Leader.Name != name)
+		if !request.Msg.GetWait() || ctx.Err() != nil || (hasLeader && leadership.Term > request.Msg.GetKnownTerm()) {
+			return connect.NewResponse(&controlv1.GetLeaderResponse{
+				Name: name, Term: leadership.Term, IsLeader: leadership.IsLeader,
+				LeaderName: leadership.Leader.Name, LeaderAddress: leadership.Leader.Address,
+			}), nil
+		}
+		select {
+		case <-changed:
+		case <-ctx.Done():
+		}
+	}
+}
+
+func (s *server) GetClusterStatus(
+	ctx context.Context, request *connect.Request[controlv1.GetClusterStatusRequest],
+) (*connect.Response[controlv1.GetClusterStatusResponse], error) {
+	return answerQuery(ctx, s, request, s.describeCluster)
+}
+
+func (s *server) describeCluster(reader *catalog.Reader, _ *controlv1.GetClusterStatusRequest) (*controlv1.GetClusterStatusResponse, error) {
+	cluster, err := reader.GetCluster()
+	if err != nil {
+		return nil, err
+	}
+	status := s.node.GetStatus()
+	response := &controlv1.GetClusterStatusResponse{
+		ClusterId: s.config.Credentials.Identity().ClusterID, LeaderName: status.Name, Term: status.Term, GraceSeconds: s.config.Grace.Seconds(),
+		WorkspaceCount: cluster.GetWorkspaceCount(), CheckpointCount: cluster.GetCheckpointCount(),
+		PackCount: cluster.GetPackCount(), PackBytes: cluster.GetPackBytes(), CollectionSuspended: cluster.GetCollectionSuspended(),
+	}
+	for _, member := range status.Members {
+		response.Servers = append(response.Servers, &controlv1.ServerStatus{
+			Name: member.Name, Address: member.Address, State: describeMember(member, status.Name), MatchIndex: member.MatchIndex,
+		})
+	}
+	hosts, err := reader.ListHosts()
+	for _, host := range hosts {
+		response.Hosts = append(response.Hosts, &controlv1.HostStatus{
+			Id: host.GetId(), Name: host.GetName(), PeerAddress: host.GetPeerAddress(), Session: host.GetSession(), Lapsed: !host.IsLive,
+			MountCount: host.GetMountCount(), IdleSeconds: s.leases.getIdleTime(host.GetId(), time.Now()).Seconds(),
+		})
+	}
+	return response, err
+}
+
+func describeMember(member consensus.MemberStatus, leaderName string) string {
+	switch {
+	case member.Name == leaderName:
+		return "leader"
+	case member.IsReceivingSnapshot:
+		return "rejoining"
+	case !member.IsReachable:
+		return "unreachable"
+	case member.IsLearner:
+		return "learner"
+	default:
+		return "follower"
+	}
+}
+
+func (s *server) AddServer(ctx context.Context, request *connect.Request[controlv1.AddServerRequest]) (*connect.Response[controlv1.AddServerResponse], error) {
+	if err := s.checkCaller(ctx); err != nil {
+		return nil, err
+	}
+	member := consensus.Member{Name: request.Msg.GetName(), Address: request.Msg.GetAddress()}
+	return connect.NewResponse(&controlv1.AddServerResponse{}), s.node.AddServer(ctx, member)
+}
+
+func (s *server) RemoveServer(
+	ctx context.Context, request *connect.Request[controlv1.RemoveServerRequest],
+) (*connect.Response[controlv1.RemoveServerResponse], error) {
+	if err := s.checkCaller(ctx); err != nil {
+		return nil, err
+	}
+	return connect.NewResponse(&controlv1.RemoveServerResponse{}), s.node.RemoveServer(ctx, request.Msg.GetName())
+}

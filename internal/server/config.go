@@ -1,0 +1,99 @@
+// Package server runs one replica of the control service: the Raft node, the RPC handlers with admission control,
+// and, on the leader, the lease clocks, collection and backups.
+package server
+
+import (
+	"cmp"
+	"context"
+	"log/slog"
+	"net"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+
+	"github.com/nuvola-labs/tine/internal/catalog"
+	"github.com/nuvola-labs/tine/internal/consensus"
+	"github.com/nuvola-labs/tine/internal/errcode"
+	"github.com/nuvola-labs/tine/internal/pki"
+	"github.com/nuvola-labs/tine/internal/store"
+)
+
+// The defaults of Config.
+const (
+	DefaultGrace              = 2 * time.Minute
+	DefaultCollectionInterval = time.Minute
+	DefaultCollectionRate     = 10_000
+	DefaultBackupInterval     = time.Hour
+	DefaultBackupCount        = 24
+	DefaultRequestRetention   = 24 * time.Hour
+)
+
+const minGrace = 100 * time.Millisecond
+
+// Config describes one server. Directory and Credentials are always required, and Run also needs Store and one of
+// ListenAddress and Listener. A zero value selects the default.
+type Config struct {
+	Directory string
+	// Credentials give the cluster id and the server's name.
+	Credentials   *pki.Credentials
+	ListenAddress string
+	// Listener replaces ListenAddress. Run closes it.
+	Listener net.Listener
+	// Peers override the stored addresses of members.
+	Peers []consensus.Member
+	Store store.Store
+
+	// Grace is how long a host may write without a renewal. All servers must have the same value.
+	Grace time.Duration
+	// CollectionInterval and BackupInterval are the pauses between scheduled runs. A negative one switches them off.
+	CollectionInterval, BackupInterval time.Duration
+	// CollectionRate limits the store requests and catalog rows of collection, per second.
+	CollectionRate int
+	// BackupCount is the number of backups that are kept.
+	BackupCount int
+	// RequestRetention is how long a request id returns its first result.
+	RequestRetention time.Duration
+	// MaxConcurrentCommands bounds the calls that wait for a commit. Eight times as many may queue behind them.
+	MaxConcurrentCommands int
+	// ElectionTimeout and CacheBytes are those of consensus.Config.
+	ElectionTimeout time.Duration
+	CacheBytes      int64
+
+	// Health, if set, follows this server while it runs.
+	Health     *Health
+	Logger     *slog.Logger
+	Registerer prometheus.Registerer
+	// Dial replaces the network between servers in tests.
+	Dial func(ctx context.Context, address string) (net.Conn, error)
+}
+
+// complete checks the fields that every use of the configuration needs, and fills in the defaults.
+func (c *Config) complete() error {
+	c.Grace = cmp.Or(c.Grace, DefaultGrace)
+	c.CollectionInterval = cmp.Or(c.CollectionInterval, DefaultCollectionInterval)
+	c.CollectionRate = cmp.Or(c.CollectionRate, DefaultCollectionRate)
+	c.BackupInterval = cmp.Or(c.BackupInterval, DefaultBackupInterval)
+	c.BackupCount = cmp.Or(c.BackupCount, DefaultBackupCount)
+	c.RequestRetention = cmp.Or(c.RequestRetention, DefaultRequestRetention)
+	c.MaxConcurrentCommands = cmp.Or(c.MaxConcurrentCommands, defaultMaxConcurrentCommands)
+	c.Logger = cmp.Or(c.Logger, slog.New(slog.DiscardHandler))
+	switch {
+	case c.Credentials == nil || c.Credentials.Identity().Role != pki.RoleServer:
+		return errcode.InvalidArgument.Errorf("a server needs a certificate with the role %q", pki.RoleServer)
+	case c.Grace < minGrace || c.RequestRetention < minGrace:
+		return errcode.InvalidArgument.Errorf("the grace window (%s) and the request retention (%s) must be at least %s", c.Grace, c.RequestRetention, minGrace)
+	case c.CollectionRate < 0 || c.BackupCount < 0 || c.MaxConcurrentCommands < 0:
+		return errcode.InvalidArgument.Errorf("the collection rate (%d), the backup count (%d) and the limit on concurrent commands (%d) must be positive",
+			c.CollectionRate, c.BackupCount, c.MaxConcurrentCommands)
+	}
+	return nil
+}
+
+func (c *Config) buildConsensusConfig() consensus.Config {
+	identity := c.Credentials.Identity()
+	return consensus.Config{
+		Directory: c.Directory, ClusterID: identity.ClusterID, Name: identity.Name, StateMachine: catalog.StateMachine{},
+		Peers: c.Peers, TLS: c.Credentials.NewClientConfig(pki.RoleServer), ElectionTimeout: c.ElectionTimeout, CacheBytes: c.CacheBytes,
+		Logger: c.Logger, Registerer: c.Registerer, Dial: c.Dial,
+	}
+}

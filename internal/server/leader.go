@@ -1,0 +1,75 @@
+package server
+
+import (
+	"context"
+	"sync"
+	"time"
+
+	"github.com/nuvola-labs/tine/internal/catalog"
+	"github.com/nuvola-labs/tine/internal/catalog/catalogv1"
+)
+
+const (
+	maxRequestExpiryInterval = 10 * time.Second
+	// maxWatermarkSpeed is the multiple of real time at which the request watermark may advance. A leader whose clock
+	// is stepped forward would otherwise expire every result, and refuse every new id until real time caught up.
+	maxWatermarkSpeed = 4
+)
+
+// runLeaderTasks runs the periodic tasks during each term in which this server leads.
+func (s *server) runLeaderTasks(ctx context.Context) {
+	for ctx.Err() == nil {
+		leadership, changed := s.node.GetLeadership()
+		termCtx, cancel := context.WithCancel(ctx)
+		var tasks sync.WaitGroup
+		if leadership.IsLeader {
+			tasks.Go(func() { s.runLeaseClocks(termCtx, leadership.Term) })
+			tasks.Go(func() { s.runRequestExpiry(termCtx) })
+			tasks.Go(func() { s.runBackups(termCtx) })
+		}
+		// The tasks must not restart within a term: the lease clocks would forget a lapse that may still commit.
+		for latest := leadership; ctx.Err() == nil && latest.Term == leadership.Term && latest.IsLeader == leadership.IsLeader; {
+			select {
+			case <-changed:
+				latest, changed = s.node.GetLeadership()
+			case <-ctx.Done():
+			}
+		}
+		cancel()
+		tasks.Wait()
+	}
+}
+
+// repeatTask calls task after each pause of interval until ctx ends. A negative interval switches the task off.
+func (s *server) repeatTask(ctx context.Context, description string, interval time.Duration, task func() error) {
+	for interval >= 0 {
+		select {
+		case <-ctx.Done():
+			return
+		case <-time.After(interval):
+		}
+		if err := task(); err != nil && ctx.Err() == nil {
+			s.config.Logger.Warn("a periodic task failed, and will be repeated", "task", description, "error", err)
+		}
+	}
+}
+
+func (s *server) runRequestExpiry(ctx context.Context) {
+	interval := min(s.config.RequestRetention/8, maxRequestExpiryInterval)
+	s.repeatTask(ctx, "expire request ids", interval, func() error {
+		cluster, err := readLocal(ctx, s, (*catalog.Reader).GetCluster)
+		if err != nil {
+			return err
+		}
+		expiry := &catalogv1.ExpireRequests{Watermark: time.Now().Add(-s.config.RequestRetention).UnixNano()}
+		if previous := cluster.GetRequestWatermark(); previous != 0 {
+			expiry.Watermark = min(expiry.Watermark, previous+maxWatermarkSpeed*int64(interval))
+		}
+		for {
+			count, err := s.proposeCommand(ctx, 0, &catalogv1.Command{Operation: &catalogv1.Command_ExpireRequests{ExpireRequests: expiry}})
+			if err != nil || count != uint64(catalog.MaxExpiredRequestCount) {
+				return err
+			}
+		}
+	})
+}

@@ -1,0 +1,119 @@
+package server
+
+import (
+	"context"
+	"time"
+
+	"connectrpc.com/connect"
+	"golang.org/x/sync/errgroup"
+
+	"github.com/nuvola-labs/tine/api/controlv1"
+	"github.com/nuvola-labs/tine/internal/catalog"
+	"github.com/nuvola-labs/tine/internal/catalog/catalogv1"
+	"github.com/nuvola-labs/tine/internal/failpoint"
+)
+
+const maxConcurrentLapses = 64
+
+// getLapseTimeout adds a margin to the grace window, for clock drift and for the host's switch to read-only.
+func getLapseTimeout(grace time.Duration) time.Duration {
+	return grace + grace/8 + 500*time.Millisecond
+}
+
+// peerList caches the live hosts, which every host asks for after each change.
+type peerList struct {
+	version uint64
+	peers   []*controlv1.Peer
+}
+
+func (s *server) Renew(ctx context.Context, request *connect.Request[controlv1.RenewRequest]) (*connect.Response[controlv1.RenewResponse], error) {
+	// A later leader starts its clocks after this confirmation, which is after the host sent the request.
+	if _, err := s.node.ReadBarrier(ctx); err != nil {
+		return nil, err
+	}
+	// The view is opened after this, so it has every lapse that the clocks no longer show.
+	lapsingSession := s.leases.recordContact(request.Msg.GetHostId(), getHostName(ctx), time.Now())
+	response, err := readLocal(ctx, s, func(reader *catalog.Reader) (*controlv1.RenewResponse, error) {
+		host, lostMountIDs, err := reader.GetHost(request.Msg.GetHostId(), getHostName(ctx))
+		if err != nil {
+			return nil, err
+		}
+		peers, err := s.getPeerList(reader)
+		if err != nil {
+			return nil, err
+		}
+		response := &controlv1.RenewResponse{
+			Session: host.GetSession(), MustReconcile: !host.IsLive || host.GetSession() == lapsingSession,
+			GraceNanoseconds: int64(s.config.Grace), LostMountIds: lostMountIDs, PeerListVersion: peers.version,
+		}
+		if peers.version != request.Msg.GetPeerListVersion() {
+			response.Peers = peers.peers
+		}
+		return response, nil
+	})
+	return connect.NewResponse(response), err
+}
+
+func (s *server) getPeerList(reader *catalog.Reader) (*peerList, error) {
+	cluster, err := reader.GetCluster()
+	if cached := s.peerList.Load(); err != nil || (cached != nil && cached.version >= cluster.GetPeerListVersion()) {
+		return cached, err
+	}
+	hosts, err := reader.ListHosts()
+	if err != nil {
+		return nil, err
+	}
+	list := &peerList{version: cluster.GetPeerListVersion()}
+	for _, host := range hosts {
+		if host.IsLive && host.GetPeerAddress() != "" {
+			list.peers = append(list.peers, &controlv1.Peer{HostId: host.GetId(), Address: host.GetPeerAddress()})
+		}
+	}
+	s.peerList.Store(list)
+	return list, nil
+}
+
+func (s *server) Reconcile(ctx context.Context, request *connect.Request[controlv1.ReconcileRequest]) (*connect.Response[controlv1.ReconcileResponse], error) {
+	// Before the commit, or the new session could be lapsed for the old one's silence.
+	s.leases.recordContact(request.Msg.GetHostId(), getHostName(ctx), time.Now())
+	command := &catalogv1.Command{Operation: &catalogv1.Command_Reconcile{Reconcile: request.Msg}}
+	response, err := executeCall[controlv1.ReconcileResponse](ctx, s, request.Header(), command)
+	if err == nil {
+		response.Msg.GraceNanoseconds = int64(s.config.Grace)
+	}
+	return response, err
+}
+
+// runLeaseClocks logs the lapse of each host that falls silent during term.
+func (s *server) runLeaseClocks(ctx context.Context, term uint64) {
+	s.leases.resetAll()
+	interval := min(s.config.Grace/8, time.Second)
+	checkedAt := time.Now()
+	s.repeatTask(ctx, "check the lease clocks", interval, func() error {
+		hosts, err := readLatest(ctx, s, (*catalog.Reader).ListHosts)
+		if err != nil {
+			return err
+		}
+		// A late check means that this process or its quorum was stalled, and no host could renew.
+		now := time.Now()
+		downtime := max(now.Sub(checkedAt)-2*interval, 0)
+		checkedAt = now
+		var group errgroup.Group
+		group.SetLimit(maxConcurrentLapses)
+		for _, host := range s.leases.findLapses(hosts, now, getLapseTimeout(s.config.Grace), downtime) {
+			group.Go(func() error { return s.lapseHost(ctx, term, host) })
+		}
+		return group.Wait()
+	})
+}
+
+func (s *server) lapseHost(ctx context.Context, term uint64, host catalog.HostState) error {
+	failpoint.Reach("server-before-lapse")
+	lapse := &catalogv1.Lapse{HostId: host.GetId(), Session: host.GetSession()}
+	if _, err := s.proposeCommand(ctx, term, &catalogv1.Command{Operation: &catalogv1.Command_Lapse{Lapse: lapse}}); err != nil {
+		return err
+	}
+	s.metrics.lapseCount.Inc()
+	s.config.Logger.Warn("a host's leases lapsed", "host", host.GetName(), "host_id", host.GetId(), "mount_count", host.GetMountCount())
+	return nil
+}

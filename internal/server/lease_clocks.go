@@ -1,0 +1,84 @@
+package server
+
+import (
+	"sync"
+	"time"
+
+	"github.com/nuvola-labs/tine/internal/catalog"
+)
+
+// leaseClocks hold when the leader last heard from each live host. They are in memory only, and restart in each term.
+//
+// A lapse takes a commit, and a renewal that arrives meanwhile would still find the host live in the catalog. If it
+// were acknowledged, the host would write for another grace window while others may mount. So the decision to lapse
+// a session and the record of a renewal share one lock, and no renewal of a lapsing session is acknowledged.
+type leaseClocks struct {
+	mutex sync.Mutex
+	hosts map[string]*leaseClock
+}
+
+type leaseClock struct {
+	hostName string
+	heardAt  time.Time
+	// lapsingSession is the session whose lapse has been decided, whether or not that is committed yet.
+	lapsingSession uint64
+}
+
+func (c *leaseClocks) resetAll() {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.hosts = nil
+}
+
+// recordContact restarts a host's clock, and returns its lapsing session or 0.
+// A host with no clock gets one at the next findLapses, which is later and so is safe.
+func (c *leaseClocks) recordContact(hostID, hostName string, now time.Time) (lapsingSession uint64) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	clock := c.hosts[hostID]
+	if clock == nil || clock.hostName != hostName {
+		return 0
+	}
+	if now.After(clock.heardAt) {
+		clock.heardAt = now
+	}
+	return clock.lapsingSession
+}
+
+// findLapses returns the live hosts that have been silent for longer than timeout, and those whose lapse was decided
+// earlier and is not yet committed. downtime is time since the last call that counts against no host.
+func (c *leaseClocks) findLapses(hosts []catalog.HostState, now time.Time, timeout, downtime time.Duration) (lapses []catalog.HostState) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	clocks := make(map[string]*leaseClock, len(hosts))
+	for _, host := range hosts {
+		if !host.IsLive {
+			continue
+		}
+		clock := c.hosts[host.GetId()]
+		if clock == nil {
+			clock = &leaseClock{hostName: host.GetName(), heardAt: now}
+		}
+		if clock.heardAt.Before(now) {
+			clock.heardAt = clock.heardAt.Add(min(downtime, now.Sub(clock.heardAt)))
+		}
+		if now.Sub(clock.heardAt) > timeout {
+			clock.lapsingSession = host.GetSession()
+		}
+		if clock.lapsingSession == host.GetSession() {
+			lapses = append(lapses, host)
+		}
+		clocks[host.GetId()] = clock
+	}
+	c.hosts = clocks
+	return lapses
+}
+
+func (c *leaseClocks) getIdleTime(hostID string, now time.Time) time.Duration {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if clock := c.hosts[hostID]; clock != nil {
+		return max(now.Sub(clock.heardAt), 0)
+	}
+	return 0
+}

@@ -1,0 +1,138 @@
+package server
+
+import (
+	"context"
+	"crypto/tls"
+	"errors"
+	"fmt"
+	"log/slog"
+	"net"
+	"net/http"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"connectrpc.com/connect"
+
+	"github.com/nuvola-labs/tine/api/controlv1/controlv1connect"
+	"github.com/nuvola-labs/tine/internal/consensus"
+	"github.com/nuvola-labs/tine/internal/control"
+	"github.com/nuvola-labs/tine/internal/errcode"
+	"github.com/nuvola-labs/tine/internal/pki"
+)
+
+const (
+	handshakeTimeout = 10 * time.Second
+	// A connection that is silent for pingDelay is pinged, so that a dead host's connections are closed.
+	pingDelay               = 30 * time.Second
+	maxStreamsPerConnection = 1000
+)
+
+// server implements controlv1connect.ControlServiceHandler.
+type server struct {
+	controlv1connect.UnimplementedControlServiceHandler
+	config    Config
+	node      *consensus.Node
+	metrics   *metrics
+	admission *admission
+	leases    leaseClocks
+	peerList  atomic.Pointer[peerList]
+	// backupSlot admits one backup at a time.
+	backupSlot chan struct{}
+	startedAt  time.Time
+}
+
+// Run serves until ctx ends, when it returns nil, or the replica fails. It does not wait for a quorum before it listens.
+func Run(ctx context.Context, config Config) (err error) {
+	listener := config.Listener
+	if listener == nil {
+		if listener, err = new(net.ListenConfig).Listen(ctx, "tcp", config.ListenAddress); err != nil {
+			return fmt.Errorf("listen on %q: %w", config.ListenAddress, err)
+		}
+	}
+	defer listener.Close()
+	if err := config.complete(); err != nil {
+		return err
+	}
+	if config.Store == nil {
+		return errcode.InvalidArgument.Errorf("a server needs the object store, for collection and backups")
+	}
+	s := &server{config: config, admission: newAdmission(config.MaxConcurrentCommands), backupSlot: make(chan struct{}, 1), startedAt: time.Now()}
+	if s.node, err = consensus.Open(config.buildConsensusConfig()); err != nil {
+		return err
+	}
+	defer func() { err = errors.Join(err, s.node.Close()) }()
+	if s.metrics, err = registerMetrics(s); err != nil {
+		return err
+	}
+	if config.Health != nil {
+		config.Health.node.Store(s.node)
+		defer config.Health.node.Store(nil)
+	}
+	return s.serve(ctx, listener)
+}
+
+func (s *server) serve(ctx context.Context, listener net.Listener) error {
+	ctx, cancel := context.WithCancel(ctx)
+	var goroutines sync.WaitGroup
+	defer goroutines.Wait()
+	defer cancel()
+	goroutines.Go(func() { s.runLeaderTasks(ctx) })
+
+	tlsConfig := s.config.Credentials.NewServerConfig(pki.RoleHost, pki.RoleServer)
+	tlsConfig.NextProtos = []string{"h2", "http/1.1"} // The servers upgrade HTTP/1.1 connections for Raft.
+	httpServer := &http.Server{
+		Handler: s.newHandler(), ReadHeaderTimeout: handshakeTimeout,
+		HTTP2:       &http.HTTP2Config{MaxConcurrentStreams: maxStreamsPerConnection, SendPingTimeout: pingDelay},
+		BaseContext: func(net.Listener) context.Context { return ctx },
+		ErrorLog:    slog.NewLogLogger(s.config.Logger.Handler(), slog.LevelDebug),
+	}
+	served := make(chan error, 1)
+	goroutines.Go(func() { served <- httpServer.Serve(tls.NewListener(listener, tlsConfig)) })
+	s.config.Logger.Info("the control service is listening", "address", listener.Addr().String(), "grace", s.config.Grace)
+	var err error
+	select {
+	case <-ctx.Done():
+	case <-s.node.Done():
+		err = s.node.Err()
+	case err = <-served:
+	}
+	// Clients resolve a call that is cut off, as they do after a crash.
+	return errors.Join(err, httpServer.Close())
+}
+
+func (s *server) newHandler() http.Handler {
+	mux := http.NewServeMux()
+	mux.Handle(controlv1connect.NewControlServiceHandler(s, connect.WithInterceptors(connect.UnaryInterceptorFunc(s.interceptCall)),
+		connect.WithReadMaxBytes(control.MaxMessageBytes), connect.WithCompression("gzip", nil, nil)))
+	mux.HandleFunc(consensus.PathPrefix, func(writer http.ResponseWriter, request *http.Request) {
+		if getIdentity(request.Context()).Role != pki.RoleServer {
+			http.Error(writer, "replication needs a server's certificate", http.StatusForbidden)
+			return
+		}
+		s.node.ServeHTTP(writer, request)
+	})
+	return http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+		identity, err := pki.GetPeerIdentity(request.TLS)
+		if err != nil {
+			http.Error(writer, err.Error(), http.StatusForbidden)
+			return
+		}
+		mux.ServeHTTP(writer, request.WithContext(context.WithValue(request.Context(), identityKey{}, identity)))
+	})
+}
+
+type identityKey struct{}
+
+func getIdentity(ctx context.Context) pki.Identity {
+	identity, _ := ctx.Value(identityKey{}).(pki.Identity)
+	return identity
+}
+
+// getHostName returns the certificate name of the calling host, or "" if the caller is not a host.
+func getHostName(ctx context.Context) string {
+	if identity := getIdentity(ctx); identity.Role == pki.RoleHost {
+		return identity.Name
+	}
+	return ""
+}
