@@ -39,8 +39,14 @@ func ParseShard(text string) (Shard, error) {
 
 func (s Shard) String() string { return fmt.Sprintf("%d/%d", s.Index, max(s.Count, 1)) }
 
-// Owns reports whether the item with this number belongs to the shard.
-func (s Shard) Owns(number int) bool { return number%max(s.Count, 1) == s.Index }
+// Divide returns the shard's part of total. The parts of all shards differ by at most 1 and add up to total.
+func (s Shard) Divide(total int) int {
+	count := max(s.Count, 1)
+	if s.Index < total%count {
+		return total/count + 1
+	}
+	return total / count
+}
 
 // PlanArrivals returns the shard's part of a Poisson process with count arrivals in duration.
 // Each arrival goes to a random shard, so that every shard's part is a Poisson process too.
@@ -54,9 +60,19 @@ func PlanArrivals(seed uint64, count int, duration time.Duration, shard Shard) [
 	slices.Sort(offsets)
 	var arrivals []Arrival
 	for index, offset := range offsets {
-		if arrival := (Arrival{index, offset, random.Uint64()}); shard.Owns(int(random.Int32())) {
+		if arrival := (Arrival{index, offset, random.Uint64()}); int(random.Int32())%max(shard.Count, 1) == shard.Index {
 			arrivals = append(arrivals, arrival)
 		}
+	}
+	return arrivals
+}
+
+// PlanIntervals returns evenly spaced arrivals within duration, rate per second. The first comes after phase, a fraction of an interval.
+func PlanIntervals(seed uint64, rate, phase float64, duration time.Duration) []Arrival {
+	random := rand.New(rand.NewPCG(seed, 3))
+	var arrivals []Arrival
+	for index := 0; (float64(index)+phase)/rate < duration.Seconds(); index++ {
+		arrivals = append(arrivals, Arrival{index, time.Duration((float64(index) + phase) / rate * float64(time.Second)), random.Uint64()})
 	}
 	return arrivals
 }

@@ -129,13 +129,13 @@ func FuzzParseShard(f *testing.F) {
 	f.Add("4/4")
 	f.Fuzz(func(t *testing.T, text string) {
 		if shard, err := measure.ParseShard(text); err == nil {
-			require.True(t, shard.Owns(shard.Index+shard.Count) || shard.Index+shard.Count < 0)
+			require.Equal(t, []int{0, 1}, []int{shard.Divide(shard.Index), shard.Divide(shard.Index + 1)})
 		}
 	})
 }
 
 func FuzzReadSamples(f *testing.F) {
-	f.Add(`{"version":1,"report":{"series":[{"name":"a","start_ms":[1,900],"latency_us":[5,7],"failed":[1]}]}}`)
+	f.Add(`{"version":1,"report":{"series":[{"name":"a","is_primary":true,"start_ms":[1,900],"latency_us":[5,7],"failed":[1]}]}}`)
 	f.Add(`{"version":1,"report":{"series":[{"start_ms":[1]},null]}}`)
 	f.Fuzz(func(t *testing.T, text string) {
 		var file bytes.Buffer

@@ -80,6 +80,7 @@ func (r *Report) addReport(other *Report) {
 	shift := other.Origin.Sub(r.Origin).Milliseconds()
 	for _, source := range other.Series {
 		target := r.getSeries(source.Name)
+		target.IsPrimary = source.IsPrimary
 		for _, index := range source.FailedIndexes {
 			target.FailedIndexes = append(target.FailedIndexes, len(target.StartMilliseconds)+index)
 		}

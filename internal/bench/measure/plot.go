@@ -14,7 +14,7 @@ import (
 const maxTimelineIntervalCount = 120
 
 // WritePlot draws the named series as SVG: the latency distribution, p99 over time, and completions and errors over time.
-// Without names it draws every series that has at least 20 samples, or else all.
+// Without names it draws the primary series.
 func (r *Report) WritePlot(output io.Writer, names []string) error {
 	selected, err := r.selectSeries(names)
 	if err != nil {
@@ -37,18 +37,14 @@ func (r *Report) WritePlot(output io.Writer, names []string) error {
 }
 
 func (r *Report) selectSeries(names []string) ([]*Series, error) {
-	for _, minCount := range []int{20, 1} {
-		selected := slices.DeleteFunc(slices.Clone(r.Series), func(series *Series) bool {
-			if len(names) > 0 {
-				return len(series.StartMilliseconds) == 0 || !slices.Contains(names, series.Name)
-			}
-			return len(series.StartMilliseconds) < minCount
-		})
-		if len(selected) >= max(len(names), 1) {
-			return selected, nil
-		}
+	selected := slices.DeleteFunc(slices.Clone(r.Series), func(series *Series) bool {
+		isSelected := slices.Contains(names, series.Name) || len(names) == 0 && series.IsPrimary
+		return !isSelected || len(series.StartMilliseconds) == 0
+	})
+	if len(selected) < max(len(names), 1) {
+		return nil, errcode.InvalidArgument.Errorf("not all of the series %q have samples: give names from the table", names)
 	}
-	return nil, errcode.InvalidArgument.Errorf("the samples lack a series to plot among %q: use names from the table", names)
+	return selected, nil
 }
 
 func chooseInterval(selected []*Series) time.Duration {
@@ -59,7 +55,7 @@ func chooseInterval(selected []*Series) time.Duration {
 	// An interval also holds 20 samples of the longest series on average, or its percentile would be noise.
 	longest := slices.MaxFunc(selected, func(a, b *Series) int { return len(a.StartMilliseconds) - len(b.StartMilliseconds) })
 	count := int64(min(maxTimelineIntervalCount, 1+len(longest.StartMilliseconds)/20))
-	return time.Duration(max((last-first)/count/100, 0)+1) * 100 * time.Millisecond
+	return time.Duration((last-first)/count/100+1) * 100 * time.Millisecond
 }
 
 // computeDistribution stretches the tail: x is the number of nines of the percentile.

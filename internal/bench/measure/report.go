@@ -38,6 +38,8 @@ type Report struct {
 // Series holds one sample per operation, in columns.
 type Series struct {
 	Name string `json:"name"`
+	// IsPrimary marks the series that a plot shows by default.
+	IsPrimary bool `json:"is_primary"`
 	// StartMilliseconds is each operation's scheduled time after the report's Origin.
 	StartMilliseconds   []int64 `json:"start_ms"`
 	LatencyMicroseconds []int64 `json:"latency_us"`
@@ -68,12 +70,24 @@ type Failure struct {
 	FirstMessage string `json:"first_message"`
 }
 
-// DeclareSeries fixes the order in which the named series are printed.
-func (r *Report) DeclareSeries(names ...string) {
+// SetOrigin moves the zero of the timeline, for the samples so far too.
+func (r *Report) SetOrigin(origin time.Time) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	for _, series := range r.Series {
+		for index := range series.StartMilliseconds {
+			series.StartMilliseconds[index] += r.Origin.Sub(origin).Milliseconds()
+		}
+	}
+	r.Origin = origin
+}
+
+// DeclarePrimarySeries adds the named series in order, as those that a plot shows by default.
+func (r *Report) DeclarePrimarySeries(names ...string) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	for _, name := range names {
-		r.getSeries(name)
+		r.getSeries(name).IsPrimary = true
 	}
 }
 

@@ -1,0 +1,86 @@
+package simulated
+
+import (
+	"bytes"
+	"context"
+	"crypto/rand"
+	"fmt"
+	"time"
+
+	"github.com/nuvola-labs/tine/api/controlv1"
+	"github.com/nuvola-labs/tine/client"
+	"github.com/nuvola-labs/tine/internal/bench/measure"
+	"github.com/nuvola-labs/tine/internal/lease"
+	"github.com/nuvola-labs/tine/internal/object"
+	"github.com/nuvola-labs/tine/internal/pack"
+	"github.com/nuvola-labs/tine/internal/tree"
+)
+
+// PackSize is the size of a simulated checkpoint's pack: about that of a real one after a small edit.
+const PackSize = 8 << 10
+
+// Mount is a lease on a fork. It is not safe for concurrent use.
+type Mount struct {
+	host  *Host
+	lease *lease.Lease
+	root  tree.Entry
+}
+
+// Checkpoint is an acknowledged checkpoint.
+type Checkpoint struct {
+	Sequence uint64
+	Digest   object.Digest
+	Pack     pack.ID
+}
+
+// Fork creates a workspace from ref and takes its lease.
+func (h *Host) Fork(ctx context.Context, ref, name string, labels map[string]string) (*Mount, error) {
+	held, _, err := h.keeper.Fork(ctx, &controlv1.ForkRequest{
+		RequestId: client.NewRequestID(), Ref: ref, Name: name, Options: &controlv1.WorkspaceOptions{Labels: labels},
+	})
+	if err != nil {
+		return nil, err
+	}
+	root, err := tree.DecodeRoot(held.GetState().Head.GetRoot())
+	return &Mount{h, held, root}, err
+}
+
+// GetState returns what the host knows about the lease.
+func (m *Mount) GetState() lease.State { return m.lease.GetState() }
+
+// Release ends the lease.
+func (m *Mount) Release(ctx context.Context) { m.lease.Release(ctx) }
+
+// Publish makes a checkpoint with one new pack, as the daemon does once it has captured a change.
+func (m *Mount) Publish(ctx context.Context) (Checkpoint, error) {
+	attempt, err := m.lease.BeginAttempt(ctx)
+	if err != nil {
+		return Checkpoint{}, err
+	}
+	m.root.ModTime = tree.NewTimestamp(time.Now())
+	expected := Checkpoint{attempt.Head.GetSequence() + 1, tree.HashRoot(m.root), pack.NewID(attempt.WorkspaceID, attempt.Epoch, attempt.Number)}
+	if upload := m.host.config.Upload; upload != nil {
+		data := make([]byte, PackSize)
+		_, _ = rand.Read(data) // crypto/rand.Read never returns an error.
+		if err := upload(ctx, expected.Pack, data); err != nil {
+			return Checkpoint{}, err
+		}
+	}
+	id := &controlv1.PackID{WorkspaceId: attempt.WorkspaceID, Epoch: attempt.Epoch, Attempt: attempt.Number, Nonce: expected.Pack.Nonce}
+	response, _, err := m.lease.Publish(ctx, attempt, &controlv1.PublishRequest{
+		RequestId: client.NewRequestID(), Root: tree.EncodeRoot(m.root), Digest: expected.Digest[:], Packs: []*controlv1.Pack{{Id: id, Size: PackSize}},
+	})
+	if err != nil {
+		return Checkpoint{}, err
+	}
+	return expected, expected.Check(response.GetCheckpoint())
+}
+
+// Check returns a measure.ErrWrongAnswer unless actual, which may be nil, is the same checkpoint.
+func (c Checkpoint) Check(actual *controlv1.Checkpoint) error {
+	if actual.GetSequence() == c.Sequence && bytes.Equal(actual.GetDigest(), c.Digest[:]) {
+		return nil
+	}
+	return fmt.Errorf("workspace %d has sequence %d with digest %x, expected %d with %x: %w",
+		c.Pack.Workspace, actual.GetSequence(), actual.GetDigest(), c.Sequence, c.Digest[:], measure.ErrWrongAnswer)
+}
