@@ -79,6 +79,9 @@ func New(config Config) (*Filesystem, error) {
 		errorLog:    rate.Sometimes{Interval: errorLogInterval},
 	}
 	f.populator = newPopulator(f)
+	if knobPrefault == 1 {
+		inodes.Prefault()
+	}
 	return f, nil
 }
 

@@ -15,8 +15,11 @@ var (
 	knobList     = readKnob("LIST", 1) == 1
 	knobStore    = readKnob("STORE", 1) == 1
 	knobSubtree  = readKnob("SUBTREE", 1) == 1
-	knobHold     = readKnob("HOLD", 1)
+	knobHold     = readKnob("HOLD", 0)
 	knobHoldTime = time.Duration(readKnob("HOLDTIME", 3000)) * time.Microsecond
+	knobThread   = readKnob("THREAD", 0)
+	knobPrefault = readKnob("PREFAULT", 1)
+	knobParallel = readKnob("PARALLEL", 0)
 	knobReads    = readKnob("READS", denseReadCount)
 	knobLookups  = readKnob("LOOKUPS", denseLookupCount)
 )

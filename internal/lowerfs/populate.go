@@ -3,6 +3,7 @@ package lowerfs
 import (
 	"context"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/nuvola-labs/tine/internal/lowerfs/inode"
@@ -27,7 +28,8 @@ type populator struct {
 	ctx  context.Context //nolint:containedctx // It scopes the tasks, which outlive the requests that start them.
 	stop context.CancelFunc
 	// slots holds one value for each running task.
-	slots chan struct{}
+	slots        chan struct{}
+	denseThreads [256]atomic.Int64
 }
 
 type populateTask struct {
@@ -88,11 +90,24 @@ func (p *populator) handleLookup(directory *Directory) {
 // handleRead precedes the reply to the first READ of file. It delays the reply, so that the job does not race the task
 // for the next files. The delay is bounded: the task may be waiting for the store, or for a page that another delayed
 // READ has locked.
-func (p *populator) handleRead(directory *Directory, file inode.ID) {
+func (p *populator) handleRead(directory *Directory, file inode.ID, threadID uint32) {
 	if !knobPopulate {
 		return
 	}
-	scope := directory.recordRead()
+	var scope *Directory
+	if knobThread == 0 {
+		scope = directory.recordRead()
+	} else {
+		now, last := time.Now().UnixNano(), &p.denseThreads[threadID%256]
+		if directory.getPopulateState().readCount.Add(1) >= int32(knobReads) {
+			last.Store(now)
+		}
+		if now-last.Load() < int64(time.Second) {
+			for scope = directory; scope.Parent.isSmall(); {
+				scope = scope.Parent
+			}
+		}
+	}
 	if scope == nil || directory.populate.isClaimed.Load() || directory.populate.storedCount.Load() >= directory.Entry.Ref.Size {
 		return
 	}
@@ -128,6 +143,10 @@ func (t *populateTask) run(first, scope *Directory) {
 func (t *populateTask) populateSubtrees(directories []*Directory, done *Directory) {
 	for _, directory := range directories {
 		if done == nil || directory.id != done.id {
+			forked := &populateTask{populator: t.populator, heldFile: t.heldFile}
+			if len(t.slots) < knobParallel && t.startTask(func() { forked.populateSubtrees(forked.populateDirectory(directory), nil) }) {
+				continue
+			}
 			t.populateSubtrees(t.populateDirectory(directory), nil)
 		}
 	}

@@ -17,7 +17,7 @@ const (
 	// maxHandlerCount bounds the requests that wait for the store at once. Further ones wait in the kernel.
 	maxHandlerCount = 4096
 	// maxIdleHandlerCount is how many goroutines wait for a request when there is none.
-	maxIdleHandlerCount = 2
+	maxIdleHandlerCount = 8
 )
 
 // server feeds requests to go-fuse's protocol layer. Each goroutine reads a request and answers it itself, after making

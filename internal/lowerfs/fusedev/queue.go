@@ -1,11 +1,12 @@
 package fusedev
 
 import (
+	"cmp"
+	"encoding/binary"
 	"errors"
 	"fmt"
-	"os"
 	"sync"
-	"syscall"
+	"sync/atomic"
 	"time"
 	"unsafe"
 
@@ -36,59 +37,96 @@ func allocateReplyBuffer(payloadBytes int) *[]byte {
 	return &buffer
 }
 
+// Spin is how long Receive polls before it sleeps.
 var Spin time.Duration
 
 // Request is a request in wire format. Queue.Receive reuses its memory.
 type Request []byte
 
-// Queue reads and answers a connection's requests through the Go runtime's poller. It is safe for concurrent use.
+// Queue reads and answers a connection's requests. It is safe for concurrent use.
+//
+// Receivers block in epoll_wait on an instance of their own. A request then wakes exactly one thread, the one that ran
+// last, with no handoff between goroutines; and unlike a blocking read, the wait can be interrupted.
 type Queue struct {
-	file       *os.File
-	raw        syscall.RawConn
-	descriptor int
-	// buffer is guarded by the file's read lock. It is locked in memory, because the kernel fails a request with EIO if
-	// it has to fault in a page of a reader that has just been killed.
+	descriptor, epoll, interrupt int
+
+	isPolling atomic.Bool
+	mutex     sync.Mutex
+	// buffer is locked in memory, because the kernel fails a request with EIO if it has to fault in a page of a reader
+	// that has just been killed.
 	buffer []byte
 }
 
 // OpenQueue returns a Queue with its own descriptor.
 func (c *Connection) OpenQueue() (*Queue, error) {
-	descriptor, err := unix.FcntlInt(c.Device.Fd(), unix.F_DUPFD_CLOEXEC, 0)
-	if err != nil {
-		return nil, fmt.Errorf("duplicate the FUSE descriptor: %w", err)
-	}
-	err = unix.SetNonblock(descriptor, true)
-	q := &Queue{file: os.NewFile(uintptr(descriptor), "/dev/fuse"), descriptor: descriptor}
-	if err == nil {
-		q.raw, err = q.file.SyscallConn()
-	}
-	if err == nil {
-		q.buffer, err = unix.Mmap(-1, 0, MaxRequestBytes, unix.PROT_READ|unix.PROT_WRITE,
-			unix.MAP_PRIVATE|unix.MAP_ANONYMOUS|unix.MAP_LOCKED)
-	}
-	if err != nil {
-		return nil, errors.Join(fmt.Errorf("prepare to read FUSE requests: %w", err), q.file.Close())
+	q := &Queue{}
+	var errs [7]error
+	q.descriptor, errs[0] = unix.FcntlInt(c.Device.Fd(), unix.F_DUPFD_CLOEXEC, 0)
+	q.epoll, errs[1] = unix.EpollCreate1(unix.EPOLL_CLOEXEC)
+	q.interrupt, errs[2] = unix.Eventfd(0, unix.EFD_CLOEXEC)
+	q.buffer, errs[3] = unix.Mmap(-1, 0, MaxRequestBytes, unix.PROT_READ|unix.PROT_WRITE,
+		unix.MAP_PRIVATE|unix.MAP_ANONYMOUS|unix.MAP_LOCKED)
+	errs[4] = unix.SetNonblock(q.descriptor, true)
+	errs[5] = q.watchDevice(unix.EPOLL_CTL_ADD)
+	errs[6] = unix.EpollCtl(q.epoll, unix.EPOLL_CTL_ADD, q.interrupt, &unix.EpollEvent{Events: unix.EPOLLIN, Fd: int32(q.interrupt)})
+	if err := cmp.Or(errs[:]...); err != nil {
+		_ = q.Close() // It fails for whatever was not created.
+		return nil, fmt.Errorf("prepare to read FUSE requests: %w", err)
 	}
 	return q, nil
 }
 
-// Receive waits for the next request. It fails after Interrupt, and when the connection is aborted.
+// watchDevice lets the next request, or one that is already pending, wake one receiver.
+func (q *Queue) watchDevice(operation int) error {
+	event := unix.EpollEvent{Events: unix.EPOLLIN | unix.EPOLLONESHOT, Fd: int32(q.descriptor)}
+	return unix.EpollCtl(q.epoll, operation, q.descriptor, &event)
+}
+
+// Receive waits for the next request. It fails with ECANCELED after Interrupt, and ENODEV if the connection is aborted.
 func (q *Queue) Receive(request *Request) error {
-	var readErr error
-	err := q.raw.Read(func(descriptor uintptr) bool {
-		var length int
-		length, readErr = unix.Read(int(descriptor), q.buffer)
-		if Spin > 0 && readErr == unix.EAGAIN {
-			for start := time.Now(); readErr == unix.EAGAIN && time.Since(start) < Spin; {
-				length, readErr = unix.Read(int(descriptor), q.buffer)
-			}
+	if Spin > 0 && q.pollRequest(request) {
+		return nil
+	}
+	for {
+		var events [2]unix.EpollEvent
+		count, err := unix.EpollWait(q.epoll, events[:], -1)
+		switch {
+		case err != nil:
+		case count > 1 || int(events[0].Fd) == q.interrupt:
+			err = unix.ECANCELED
+		default:
+			err = q.readRequest(request)
 		}
-		if readErr == nil {
-			*request = append((*request)[:0], q.buffer[:length]...)
+		if !errors.Is(err, unix.EINTR) && !errors.Is(err, unix.EAGAIN) {
+			return err
 		}
-		return !errors.Is(readErr, unix.EAGAIN)
-	})
-	return errors.Join(err, readErr)
+	}
+}
+
+// pollRequest spins for a request, with the other receivers disarmed so that the job does not pay for waking one.
+func (q *Queue) pollRequest(request *Request) bool {
+	if q.isPolling.Swap(true) {
+		return false
+	}
+	defer q.isPolling.Store(false)
+	_ = unix.EpollCtl(q.epoll, unix.EPOLL_CTL_MOD, q.descriptor, &unix.EpollEvent{Events: unix.EPOLLONESHOT, Fd: int32(q.descriptor)})
+	descriptors := []unix.PollFd{{Fd: int32(q.descriptor), Events: unix.POLLIN}}
+	for start := time.Now(); time.Since(start) < Spin; {
+		if count, _ := unix.Poll(descriptors, 0); count > 0 {
+			break
+		}
+	}
+	return q.readRequest(request) == nil
+}
+
+func (q *Queue) readRequest(request *Request) error {
+	q.mutex.Lock()
+	length, err := unix.Read(q.descriptor, q.buffer)
+	if err == nil {
+		*request = append((*request)[:0], q.buffer[:length]...)
+	}
+	q.mutex.Unlock()
+	return cmp.Or(q.watchDevice(unix.EPOLL_CTL_MOD), err)
 }
 
 // Answer passes request to protocol and writes the reply, unless it is EIO and skipFailure returns true.
@@ -129,7 +167,12 @@ func ignoreUnknownRequest(err error) error {
 }
 
 // Interrupt makes every call of Receive fail, now and later.
-func (q *Queue) Interrupt() error { return q.file.SetReadDeadline(time.Unix(0, 1)) }
+func (q *Queue) Interrupt() error {
+	_, err := unix.Write(q.interrupt, binary.NativeEndian.AppendUint64(nil, 1))
+	return err
+}
 
 // Close must follow the last call of any other method. The connection stays open.
-func (q *Queue) Close() error { return errors.Join(q.file.Close(), unix.Munmap(q.buffer)) }
+func (q *Queue) Close() error {
+	return errors.Join(unix.Close(q.epoll), unix.Close(q.interrupt), unix.Close(q.descriptor), unix.Munmap(q.buffer))
+}

@@ -97,6 +97,15 @@ func Open(file *os.File, capacity uint32) (*Table, error) {
 	return t, nil
 }
 
+// Prefault maps the buckets and the first records, which the first job would otherwise fault in one page at a time.
+// It takes a few milliseconds, and may run while the table is in use.
+func (t *Table) Prefault() {
+	const recordCount = 8192
+	memory := unsafe.Slice((*byte)(unsafe.Pointer(t.header)), int(unsafe.Sizeof(header{}))+recordCount*RecordBytes)
+	_ = unix.Madvise(memory, unix.MADV_POPULATE_WRITE) // A failure leaves the faults for later.
+	runtime.KeepAlive(t)
+}
+
 // Acquire returns the ID of key, creating it if needed, and adds one to its lookup count. Call it before the reply that
 // gives the ID to the kernel. parent is the directory in which key was found.
 func (t *Table) Acquire(key *Key, parent ID) (ID, error) {

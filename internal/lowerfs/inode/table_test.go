@@ -162,7 +162,7 @@ func TestKillLeavesHeldInodesValid(t *testing.T) {
 	for index := heldKeyCount; index < cap(ids); index++ {
 		id, err := table.Acquire(buildKey(index), 1)
 		require.NoError(t, err)
-		ids = append(ids, id) //nolint:makezero // The first part is filled above.
+		ids = append(ids, id)
 	}
 	for index, id := range ids {
 		requireHeld(t, table, buildKey(index), id)
