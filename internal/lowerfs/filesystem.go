@@ -9,10 +9,10 @@ import (
 	"cmp"
 	"context"
 	"log/slog"
+	"runtime"
 	"sync"
 	"time"
 
-	"github.com/hanwen/go-fuse/v2/fuse"
 	lru "github.com/hashicorp/golang-lru/v2"
 	"github.com/prometheus/client_golang/prometheus"
 	"golang.org/x/time/rate"
@@ -20,6 +20,14 @@ import (
 	"github.com/nuvola-labs/tine/internal/lowerfs/fusedev"
 	"github.com/nuvola-labs/tine/internal/lowerfs/inode"
 	"github.com/nuvola-labs/tine/internal/snapshot"
+)
+
+const (
+	// minProcessorCount is the least GOMAXPROCS that Serve runs with, however few CPUs there are. A thread that waits for
+	// a request, or inside the mount for a reply, keeps its processor until the runtime's monitor takes it, up to 10 ms
+	// later. The thread that it waits for needs another one.
+	minProcessorCount = 4
+	drainTimeout      = 200 * time.Millisecond
 )
 
 // Config configures a Filesystem.
@@ -49,6 +57,7 @@ type Filesystem struct {
 	metrics    *metrics
 
 	inodes      *inode.Table
+	generation  uint32
 	attachments *attachments
 	directories *lru.Cache[inode.ID, *Directory]
 	populator   *populator
@@ -73,22 +82,23 @@ func New(config Config) (*Filesystem, error) {
 		logger:      cmp.Or(config.Logger, slog.Default()),
 		metrics:     newMetrics(config.Registerer),
 		inodes:      inodes,
+		generation:  inodes.GetGeneration(),
 		attachments: newAttachments(config.MaxIdleSnapshots),
 		directories: directories,
 		callers:     callers{requests: map[*request]struct{}{}},
 		errorLog:    rate.Sometimes{Interval: errorLogInterval},
 	}
 	f.populator = newPopulator(f)
-	if knobPrefault == 1 {
-		inodes.Prefault()
-	}
+	inodes.Prefault()
 	return f, nil
 }
 
 // Serve answers requests until ctx ends, which returns nil, or until the connection is aborted. Call it once.
-// A request that is unanswered when ctx ends stays pending for the next worker.
+// A request that is unanswered when ctx ends stays pending for the next worker. It raises GOMAXPROCS to 4 if lower.
 func (f *Filesystem) Serve(ctx context.Context) error {
-	const drainTimeout = 200 * time.Millisecond
+	if runtime.GOMAXPROCS(0) < minProcessorCount {
+		runtime.GOMAXPROCS(minProcessorCount)
+	}
 	serving, stopServing := context.WithCancel(context.WithoutCancel(ctx))
 	var background sync.WaitGroup
 	background.Go(func() {
@@ -96,13 +106,7 @@ func (f *Filesystem) Serve(ctx context.Context) error {
 		f.populator.drain(drainTimeout)
 		stopServing()
 	})
-	h := &handler{fuse.NewDefaultRawFileSystem(), f}
-	var err error
-	if knobLibrary {
-		err = f.serveWithLibraryLoop(serving, h)
-	} else {
-		err = f.serveDevice(serving, h, func() bool { return ctx.Err() != nil })
-	}
+	err := f.serveDevice(serving, func() bool { return ctx.Err() != nil })
 	stopServing()
 	background.Wait()
 	if ctx.Err() != nil {

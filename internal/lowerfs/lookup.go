@@ -64,7 +64,10 @@ func (h *handler) fillEntry(header *fuse.InHeader, key *inode.Key, out *fuse.Ent
 	if err != nil {
 		return h.reportError(header, err)
 	}
-	*out = fuse.EntryOut{NodeId: uint64(id), EntryValid: validSeconds, AttrValid: validSeconds, Attr: buildAttributes(key)}
+	*out = fuse.EntryOut{
+		NodeId: uint64(id), Generation: uint64(h.generation),
+		EntryValid: validSeconds, AttrValid: validSeconds, Attr: buildAttributes(key),
+	}
 	return fuse.OK
 }
 

@@ -59,9 +59,6 @@ func (m *mount) serve() {
 	go func() { result <- filesystem.Serve(ctx) }()
 	m.Filesystem, m.stop = filesystem, sync.OnceFunc(func() {
 		cancel()
-		if knobLibrary {
-			_ = fusedev.Abort(m.connection.MountPoint)
-		}
 		require.NoError(m.t, <-result)
 	})
 }

@@ -2,8 +2,6 @@ package lowerfs
 
 import (
 	"context"
-	"sync"
-	"sync/atomic"
 	"time"
 
 	"github.com/nuvola-labs/tine/internal/lowerfs/inode"
@@ -22,21 +20,21 @@ const (
 // populator fills the kernel's caches ahead of a job that reads whole directories. Such a job otherwise makes two round
 // trips per file, LOOKUP and READ. The populator makes one per directory: it lists the directory through the mount, so
 // that READDIRPLUS creates every dentry and inode, and then pushes the files' pages with FUSE_NOTIFY_STORE.
+//
+// A task can wait for a request, for a dentry in lookup or a locked page, so no request ever waits for a task.
 // See journal/kernel-cache-population.md.
 type populator struct {
 	*Filesystem
 	ctx  context.Context //nolint:containedctx // It scopes the tasks, which outlive the requests that start them.
 	stop context.CancelFunc
 	// slots holds one value for each running task.
-	slots        chan struct{}
-	denseThreads [256]atomic.Int64
+	slots chan struct{}
 }
 
 type populateTask struct {
 	*populator
-	// heldFile's READ is waiting for release. Its pages are locked until then, so a store would block.
-	heldFile   inode.ID
-	release    func()
+	// trigger is the file whose READ started the task, and needs no store.
+	trigger    inode.ID
 	entryCount int
 	byteCount  uint64
 }
@@ -73,7 +71,7 @@ func (p *populator) drain(timeout time.Duration) {
 	}
 }
 
-// handleLookup follows the lookup of a file. It cannot delay the reply, because READDIRPLUS waits for that dentry.
+// handleLookup follows the lookup of a file.
 func (p *populator) handleLookup(directory *Directory) {
 	state := &directory.populate
 	if !directory.recordLookup() || state.listedCount.Load() >= directory.Entry.Ref.Size || state.isClaimed.Swap(true) {
@@ -87,54 +85,18 @@ func (p *populator) handleLookup(directory *Directory) {
 	}
 }
 
-// handleRead precedes the reply to the first READ of file. It delays the reply, so that the job does not race the task
-// for the next files. The delay is bounded: the task may be waiting for the store, or for a page that another delayed
-// READ has locked.
-func (p *populator) handleRead(directory *Directory, file inode.ID, threadID uint32) {
-	if !knobPopulate {
-		return
-	}
-	var scope *Directory
-	if knobThread == 0 {
-		scope = directory.recordRead()
-	} else {
-		now, last := time.Now().UnixNano(), &p.denseThreads[threadID%256]
-		if directory.getPopulateState().readCount.Add(1) >= int32(knobReads) {
-			last.Store(now)
-		}
-		if now-last.Load() < int64(time.Second) {
-			for scope = directory; scope.Parent.isSmall(); {
-				scope = scope.Parent
-			}
-		}
-	}
-	if scope == nil || directory.populate.isClaimed.Load() || directory.populate.storedCount.Load() >= directory.Entry.Ref.Size {
-		return
-	}
-	released := make(chan struct{})
-	task := &populateTask{populator: p, heldFile: file, release: sync.OnceFunc(func() { close(released) })}
-	if !p.startTask(func() { task.run(directory, scope) }) || knobHold == 0 {
-		return
-	}
-	timer := time.NewTimer(knobHoldTime)
-	defer timer.Stop()
-	select {
-	case <-released:
-	case <-timer.C:
+// handleRead follows the first READ of file. Delaying the reply until the task is done saves requests, but no time.
+func (p *populator) handleRead(directory *Directory, file inode.ID) {
+	scope, state := directory.recordRead(), &directory.populate
+	if scope != nil && !state.isClaimed.Load() && state.storedCount.Load() < directory.Entry.Ref.Size {
+		task := &populateTask{populator: p, trigger: file}
+		p.startTask(func() { task.run(directory, scope) })
 	}
 }
 
 // run populates first, then the rest of scope, nearest directories first.
 func (t *populateTask) run(first, scope *Directory) {
-	defer t.release()
-	children := t.populateDirectory(first)
-	if knobHold == 1 {
-		t.release()
-	}
-	if !knobSubtree {
-		return
-	}
-	t.populateSubtrees(children, nil)
+	t.populateSubtrees(t.populateDirectory(first), nil)
 	for done := first; done != scope; done = done.Parent {
 		t.populateSubtrees(t.populateDirectory(done.Parent), done)
 	}
@@ -143,10 +105,6 @@ func (t *populateTask) run(first, scope *Directory) {
 func (t *populateTask) populateSubtrees(directories []*Directory, done *Directory) {
 	for _, directory := range directories {
 		if done == nil || directory.id != done.id {
-			forked := &populateTask{populator: t.populator, heldFile: t.heldFile}
-			if len(t.slots) < knobParallel && t.startTask(func() { forked.populateSubtrees(forked.populateDirectory(directory), nil) }) {
-				continue
-			}
 			t.populateSubtrees(t.populateDirectory(directory), nil)
 		}
 	}
@@ -195,7 +153,7 @@ func (t *populateTask) populateDirectory(directory *Directory) (children []*Dire
 func (t *populateTask) storeFile(directory *Directory, entry *tree.Entry) bool {
 	key := directory.key.DeriveChild(entry)
 	id, isKnown := t.inodes.Find(&key)
-	if !isKnown || id == t.heldFile || entry.Ref.Size == 0 || entry.Ref.Level > 0 || !knobStore {
+	if !isKnown || id == t.trigger || entry.Ref.Size == 0 || entry.Ref.Level > 0 {
 		return true
 	}
 	if t.byteCount += entry.Ref.Size; t.byteCount > maxTaskBytes {

@@ -20,7 +20,7 @@ var listingBuffers = sync.Pool{New: func() any { return new([listingBytes]byte) 
 func (p *populator) listEntries(directory *Directory, end uint64) {
 	listedCount := &directory.populate.listedCount
 	start, end := listedCount.Load(), min(end, directory.Entry.Ref.Size)
-	if start >= end || !knobList {
+	if start >= end {
 		return
 	}
 	// Reading the last node first keeps this thread from waiting for the store inside the kernel, where it cannot exit.

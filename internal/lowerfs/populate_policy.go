@@ -50,7 +50,7 @@ func (d *Directory) isSmall() bool {
 // the first miss next to it is enough, and populates the smallest subtree that holds both, if that is small.
 func (d *Directory) recordRead() *Directory {
 	scope := d
-	if d.getPopulateState().readCount.Add(1) < int32(knobReads) {
+	if d.getPopulateState().readCount.Add(1) < denseReadCount {
 		for !scope.getPopulateState().isDense.Load() && scope.Parent.isSmall() {
 			scope = scope.Parent
 		}
@@ -64,13 +64,10 @@ func (d *Directory) recordRead() *Directory {
 			break
 		}
 	}
-	if !knobSubtree {
-		return d
-	}
 	return scope
 }
 
 // recordLookup counts a file of d that had no dentry, and reports whether the rest should get theirs.
 func (d *Directory) recordLookup() bool {
-	return knobLookups > 0 && d.getPopulateState().lookupCount.Add(1) >= int32(knobLookups)
+	return d.getPopulateState().lookupCount.Add(1) >= denseLookupCount
 }

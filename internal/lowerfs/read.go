@@ -30,7 +30,7 @@ func (h *handler) Read(_ <-chan struct{}, in *fuse.ReadIn, buffer []byte) (fuse.
 		return nil, h.reportError(&in.InHeader, err)
 	}
 	if directory != nil && key.Ref.Level == 0 {
-		h.populator.handleRead(directory, inode.ID(in.NodeId), in.Pid)
+		h.populator.handleRead(directory, inode.ID(in.NodeId))
 	}
 	h.metrics.readBytes.Add(float64(count))
 	return fuse.ReadResultData(buffer[:count]), fuse.OK

@@ -34,12 +34,13 @@ type server struct {
 }
 
 // serveDevice answers requests until ctx ends or the connection is aborted.
-func (f *Filesystem) serveDevice(ctx context.Context, h *handler, isStopping func() bool) error {
+func (f *Filesystem) serveDevice(ctx context.Context, isStopping func() bool) error {
 	queue, err := f.connection.OpenQueue()
 	if err != nil {
 		return err
 	}
 	ctx, fail := context.WithCancelCause(ctx)
+	h := &handler{fuse.NewDefaultRawFileSystem(), f}
 	s := &server{queue: queue, fail: fail, isStopping: isStopping, protocol: fuse.NewProtocolServer(h, &fuse.MountOptions{
 		Name: "tine", Logger: slog.NewLogLogger(f.logger.Handler(), slog.LevelWarn),
 	})}

@@ -1,12 +1,14 @@
 package supervisor
 
 import (
+	"context"
 	"errors"
 	"log/slog"
 	"sync"
 	"time"
 
 	"golang.org/x/sys/unix"
+	"golang.org/x/time/rate"
 )
 
 // thawRequest is FITHAW, _IOWR('X', 120, int).
@@ -18,7 +20,9 @@ const thawRequest = 0xc0045878
 // So it is repeated until the worker reports its own thaw or has exited.
 type freezeGuard struct {
 	logger  *slog.Logger
+	thaw    func(context.Context, string) error
 	timeout time.Duration
+	log     rate.Sometimes
 
 	mutex     sync.Mutex
 	deadlines map[string]time.Time
@@ -49,19 +53,22 @@ func (g *freezeGuard) thawOverdue(workerIsDead bool) {
 	var thaws sync.WaitGroup
 	for _, path := range paths {
 		thaws.Go(func() {
-			switch err := thawFilesystem(path); {
+			ctx, cancel := context.WithTimeout(context.Background(), g.timeout)
+			defer cancel()
+			switch err := g.thaw(ctx, path); {
 			case err == nil:
-				g.logger.Warn("thawed a filesystem for the worker", "path", path, "worker_is_dead", workerIsDead)
+				g.log.Do(func() {
+					g.logger.Warn("thawed a filesystem for the worker", "path", path, "worker_is_dead", workerIsDead)
+				})
 			case !errors.Is(err, unix.EINVAL): // EINVAL: it is not frozen.
-				g.logger.Error("cannot thaw a filesystem; run fsfreeze --unfreeze", "path", path, "error", err)
-				g.recordThaw(path)
+				g.log.Do(func() { g.logger.Error("cannot thaw a filesystem", "path", path, "error", err) })
 			}
 		})
 	}
 	thaws.Wait()
 }
 
-func thawFilesystem(path string) error {
+func thawMountPoint(_ context.Context, path string) error {
 	descriptor, err := unix.Open(path, unix.O_RDONLY|unix.O_DIRECTORY|unix.O_NOFOLLOW|unix.O_CLOEXEC, 0)
 	if err != nil {
 		return err

@@ -19,7 +19,7 @@ func mountVolume(t *testing.T) string {
 		require.NoError(t, err, string(output))
 	}
 	t.Cleanup(func() {
-		_ = thawFilesystem(path) // It is frozen only if the test has failed.
+		_ = thawMountPoint(t.Context(), path) // It is frozen only if the test has failed.
 		require.NoError(t, unix.Unmount(path, unix.MNT_DETACH))
 	})
 	return path

@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"golang.org/x/sys/unix"
+	"golang.org/x/time/rate"
 )
 
 // process is one worker, from its start until it is reaped.
@@ -49,18 +50,19 @@ func (s *supervisor) startProcess(binary *executable) (*process, error) {
 	}
 	p := &process{
 		command: &exec.Cmd{
-			Path:       binary.resolvePath(),
-			Args:       append([]string{binary.file.Name()}, s.WorkerCommand[1:]...),
-			Env:        append(os.Environ(), "NOTIFY_SOCKET=", startupVariable+"="+string(parameters)),
-			Stdout:     os.Stdout,
-			Stderr:     os.Stderr,
-			ExtraFiles: append([]*os.File{workerEnd, s.connection.Device, s.connection.InodeTable}, s.listeners...),
-			SysProcAttr: &syscall.SysProcAttr{
-				Pdeathsig: syscall.SIGKILL,
-			},
+			Path:        binary.resolvePath(),
+			Args:        append([]string{binary.file.Name()}, s.WorkerCommand[1:]...),
+			Env:         append(os.Environ(), "NOTIFY_SOCKET=", startupVariable+"="+string(parameters)),
+			Stdout:      os.Stdout,
+			Stderr:      os.Stderr,
+			ExtraFiles:  append([]*os.File{workerEnd, s.connection.Device, s.connection.InodeTable}, s.listeners...),
+			SysProcAttr: &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL},
 		},
-		control:  control,
-		freezes:  freezeGuard{logger: s.Logger, timeout: s.FreezeTimeout, deadlines: map[string]time.Time{}},
+		control: control,
+		freezes: freezeGuard{
+			logger: s.Logger, thaw: s.Thaw, timeout: s.FreezeTimeout,
+			log: rate.Sometimes{First: 10, Interval: time.Second}, deadlines: map[string]time.Time{},
+		},
 		ready:    make(chan struct{}, 1),
 		upgrades: make(chan string, 1),
 		exited:   make(chan struct{}),

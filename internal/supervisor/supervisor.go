@@ -34,6 +34,9 @@ type Config struct {
 	// Listen, if not nil, opens the TCP and Unix listeners that each worker inherits by name. It is called with the data
 	// directory locked, so it may remove stale socket files. Run closes the listeners.
 	Listen func() (map[string]net.Listener, error)
+	// Thaw thaws the filesystem that a worker named in ReportFrozen, and returns nil or EINVAL if it is not frozen.
+	// The default takes path for a mount point.
+	Thaw   func(ctx context.Context, path string) error
 	Logger *slog.Logger
 
 	// HangTimeout is how long a worker may sleep without a heartbeat; default 2 s. One that is runnable or waits for a
@@ -68,6 +71,9 @@ func Run(ctx context.Context, config Config) (err error) {
 		return errcode.InvalidArgument.Errorf("supervisor needs WorkerCommand, DataDirectory and MountPoint")
 	}
 	config.Logger = cmp.Or(config.Logger, slog.Default())
+	if config.Thaw == nil {
+		config.Thaw = thawMountPoint
+	}
 	config.HangTimeout = cmp.Or(config.HangTimeout, 2*time.Second)
 	config.FreezeTimeout = cmp.Or(config.FreezeTimeout, 10*time.Second)
 	config.UpgradeTimeout = cmp.Or(config.UpgradeTimeout, 30*time.Second)

@@ -121,7 +121,7 @@ func (w *Worker) ReportReady() error {
 	return w.control.send(message{Kind: readyMessage})
 }
 
-// ReportFrozen must be called with true before FIFREEZE on the filesystem mounted at path, and with false after FITHAW.
+// ReportFrozen must be called with true before FIFREEZE on the filesystem that path names to Config.Thaw, and with false after FITHAW.
 // In between, the supervisor thaws it if this worker dies or Config.FreezeTimeout passes. The worker's own FITHAW then
 // fails with EINVAL, which means that whatever it copied is not a point-in-time image.
 func (w *Worker) ReportFrozen(path string, frozen bool) error {

@@ -6,8 +6,6 @@ import (
 	"errors"
 	"fmt"
 	"sync"
-	"sync/atomic"
-	"time"
 	"unsafe"
 
 	"github.com/hanwen/go-fuse/v2/fuse"
@@ -37,9 +35,6 @@ func allocateReplyBuffer(payloadBytes int) *[]byte {
 	return &buffer
 }
 
-// Spin is how long Receive polls before it sleeps.
-var Spin time.Duration
-
 // Request is a request in wire format. Queue.Receive reuses its memory.
 type Request []byte
 
@@ -50,8 +45,7 @@ type Request []byte
 type Queue struct {
 	descriptor, epoll, interrupt int
 
-	isPolling atomic.Bool
-	mutex     sync.Mutex
+	mutex sync.Mutex
 	// buffer is locked in memory, because the kernel fails a request with EIO if it has to fault in a page of a reader
 	// that has just been killed.
 	buffer []byte
@@ -84,9 +78,6 @@ func (q *Queue) watchDevice(operation int) error {
 
 // Receive waits for the next request. It fails with ECANCELED after Interrupt, and ENODEV if the connection is aborted.
 func (q *Queue) Receive(request *Request) error {
-	if Spin > 0 && q.pollRequest(request) {
-		return nil
-	}
 	for {
 		var events [2]unix.EpollEvent
 		count, err := unix.EpollWait(q.epoll, events[:], -1)
@@ -101,22 +92,6 @@ func (q *Queue) Receive(request *Request) error {
 			return err
 		}
 	}
-}
-
-// pollRequest spins for a request, with the other receivers disarmed so that the job does not pay for waking one.
-func (q *Queue) pollRequest(request *Request) bool {
-	if q.isPolling.Swap(true) {
-		return false
-	}
-	defer q.isPolling.Store(false)
-	_ = unix.EpollCtl(q.epoll, unix.EPOLL_CTL_MOD, q.descriptor, &unix.EpollEvent{Events: unix.EPOLLONESHOT, Fd: int32(q.descriptor)})
-	descriptors := []unix.PollFd{{Fd: int32(q.descriptor), Events: unix.POLLIN}}
-	for start := time.Now(); time.Since(start) < Spin; {
-		if count, _ := unix.Poll(descriptors, 0); count > 0 {
-			break
-		}
-	}
-	return q.readRequest(request) == nil
 }
 
 func (q *Queue) readRequest(request *Request) error {

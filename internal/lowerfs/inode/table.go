@@ -29,14 +29,15 @@ const (
 // ErrFull reports that the kernel holds as many inodes as the table can.
 var ErrFull = errors.New("inode table is full")
 
-// ID is a FUSE node id: a generation in the high half and a record index in the low half. IDs are not reused, so a stale
+// ID is a FUSE node id: a reuse count in the high half and a record index in the low half. IDs are not reused, so a stale
 // one, such as a hint or the target of a notification, cannot name another file. No ID is below 1<<32.
 type ID uint64
 
 type header struct {
-	version  atomic.Uint32
-	capacity uint32
-	seed     uint64
+	version    atomic.Uint32
+	capacity   uint32
+	seed       uint64
+	generation uint32
 	// lastIndex is the highest record index ever used. Index 0 ends a list.
 	lastIndex atomic.Uint32
 	freeList  atomic.Uint32
@@ -48,7 +49,7 @@ type record struct {
 	key         Key
 	parent      ID
 	lookupCount atomic.Uint64
-	generation  atomic.Uint32
+	reuseCount  atomic.Uint32
 	// next links the record into a bucket or into the free list.
 	next atomic.Uint32
 }
@@ -85,7 +86,7 @@ func Open(file *os.File, capacity uint32) (*Table, error) {
 	runtime.AddCleanup(t, func(memory []byte) { _ = unix.Munmap(memory) }, memory)
 	switch version := t.header.version.Load(); version {
 	case 0:
-		t.header.capacity, t.header.seed = min(capacity, MaxCount), rand.Uint64()
+		t.header.capacity, t.header.seed, t.header.generation = min(capacity, MaxCount), rand.Uint64(), rand.Uint32()
 		t.header.version.Store(formatVersion)
 	case formatVersion:
 	default:
@@ -95,6 +96,14 @@ func Open(file *os.File, capacity uint32) (*Table, error) {
 	}
 	t.records = unsafe.Slice((*record)(unsafe.Pointer(&memory[headerBytes])), t.header.capacity+1)
 	return t, nil
+}
+
+// GetGeneration returns a random number that is fixed for the life of the table, and so of its FUSE connection.
+// Overlayfs stores (ID, generation) on disk, and must not find another file under it after the next mount.
+func (t *Table) GetGeneration() uint32 {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	return t.header.generation
 }
 
 // Prefault maps the buckets and the first records, which the first job would otherwise fault in one page at a time.
@@ -119,7 +128,7 @@ func (t *Table) Acquire(key *Key, parent ID) (ID, error) {
 		}
 		r := &t.records[index]
 		r.key = *key
-		r.generation.Store(max(r.generation.Load()+1, 1))
+		r.reuseCount.Store(max(r.reuseCount.Load()+1, 1))
 		r.next.Store(bucket.Load())
 		bucket.Store(index)
 		t.header.liveCount.Add(1)
@@ -194,7 +203,7 @@ func (t *Table) allocate() uint32 {
 }
 
 func (t *Table) getID(index uint32) ID {
-	return ID(t.records[index].generation.Load())<<32 | ID(index)
+	return ID(t.records[index].reuseCount.Load())<<32 | ID(index)
 }
 
 func (t *Table) getRecord(id ID) *record {
