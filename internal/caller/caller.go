@@ -16,8 +16,9 @@ import (
 
 // Identity is a user and its groups. The zero value is root.
 type Identity struct {
-	UID, GID uint32
-	Groups   []uint32
+	UID    uint32   `json:"uid"`
+	GID    uint32   `json:"gid"`
+	Groups []uint32 `json:"groups,omitempty"`
 }
 
 // Identify returns the credentials that the peer of connection had when it connected.

@@ -187,3 +187,8 @@ func sleep(ctx context.Context, duration time.Duration) bool {
 		return false
 	}
 }
+
+// WaitForSession returns once the host is connected, and none of its calls with an unknown outcome can commit any more.
+func (k *Keeper) WaitForSession(ctx context.Context) error {
+	return k.callInSession(ctx, func(context.Context, uint64) error { return nil })
+}

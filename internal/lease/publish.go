@@ -26,9 +26,10 @@ func (l *Lease) BeginAttempt(ctx context.Context) (Attempt, error) {
 		return Attempt{}, err
 	}
 	var attempt Attempt
-	err := l.keeper.callInSession(ctx, func(context.Context, uint64) error {
+	err := l.keeper.callInSession(ctx, func(_ context.Context, session uint64) error {
 		l.update(func() {
-			l.attempt++
+			// Starting from the session keeps two copies of one disk from using the same number for different layers.
+			l.attempt = max(l.attempt, session<<32) + 1
 			attempt = Attempt{State: l.state, Number: l.attempt, Hint: l.hint}
 		})
 		return attempt.CheckHeld()

@@ -17,9 +17,9 @@ import (
 // GetDescriptorPath returns a path that names file itself, whatever happens to the path by which it was opened.
 func GetDescriptorPath(file *os.File) string { return fmt.Sprint("/proc/self/fd/", file.Fd()) }
 
-// OpenEmptyDirectory opens the directory at path with the rights of identity, and creates it if it is missing.
-// It must be empty, and must belong to identity unless that is root.
-func OpenEmptyDirectory(path string, identity caller.Identity) (directory *os.File, isCreated bool, err error) {
+// OpenOwnedDirectory opens the directory at path with the rights of identity, and creates it if it is missing.
+// It must belong to identity unless that is root.
+func OpenOwnedDirectory(path string, identity caller.Identity) (directory *os.File, isCreated bool, err error) {
 	if !filepath.IsAbs(path) {
 		return nil, false, errcode.InvalidArgument.Errorf("path %q is not absolute", path)
 	}
@@ -37,13 +37,13 @@ func OpenEmptyDirectory(path string, identity caller.Identity) (directory *os.Fi
 	} else if err != nil {
 		return nil, false, fmt.Errorf("%w; give a directory that uid %d can create or owns", err, identity.UID)
 	}
-	if err := checkEmptyAndOwned(directory, identity); err != nil {
+	if err := checkOwner(directory, identity); err != nil {
 		return nil, false, errors.Join(err, directory.Close())
 	}
 	return directory, isCreated, nil
 }
 
-func checkEmptyAndOwned(directory *os.File, identity caller.Identity) error {
+func checkOwner(directory *os.File, identity caller.Identity) error {
 	var status unix.Stat_t
 	if err := unix.Fstat(int(directory.Fd()), &status); err != nil {
 		return err
@@ -51,11 +51,19 @@ func checkEmptyAndOwned(directory *os.File, identity caller.Identity) error {
 	if !identity.IsRoot() && status.Uid != identity.UID {
 		return errcode.PermissionDenied.Errorf("directory %q belongs to uid %d: give one that uid %d owns", directory.Name(), status.Uid, identity.UID)
 	}
+	return nil
+}
+
+// OpenEmptyDirectory is OpenOwnedDirectory for a directory that must also be empty.
+func OpenEmptyDirectory(path string, identity caller.Identity) (directory *os.File, isCreated bool, err error) {
+	if directory, isCreated, err = OpenOwnedDirectory(path, identity); err != nil {
+		return nil, false, err
+	}
 	names, err := directory.Readdirnames(1)
 	if errors.Is(err, io.EOF) {
-		return nil
-	} else if err != nil {
-		return err
+		return directory, isCreated, nil
+	} else if err == nil {
+		err = errcode.AlreadyExists.Errorf("directory %q is not empty, it holds %q: give a new or empty directory", path, names[0])
 	}
-	return errcode.AlreadyExists.Errorf("directory %q is not empty, it holds %q: give a new or empty directory", directory.Name(), names[0])
+	return nil, false, errors.Join(err, directory.Close())
 }

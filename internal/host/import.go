@@ -1,0 +1,127 @@
+package host
+
+import (
+	"context"
+	"errors"
+	"path/filepath"
+	"time"
+
+	"connectrpc.com/connect"
+
+	"github.com/nuvola-labs/tine/api/controlv1"
+	"github.com/nuvola-labs/tine/api/tinev1"
+	"github.com/nuvola-labs/tine/internal/errcode"
+	"github.com/nuvola-labs/tine/internal/exclude"
+	"github.com/nuvola-labs/tine/internal/gitrepo/gitmount"
+	"github.com/nuvola-labs/tine/internal/lease"
+	"github.com/nuvola-labs/tine/internal/localdir"
+)
+
+const importPollInterval = 100 * time.Millisecond
+
+// acquireFunc takes the lease under which a call publishes. It sets the request's name and purpose.
+type acquireFunc func(request *controlv1.AcquireRequest) (*lease.Lease, error)
+
+// runWithNewLease runs a call that publishes to the workspace name under a lease of its own, unless its request id has done so.
+// A workspace that the call creates and does not publish to disappears with the lease.
+func (d *daemon) runWithNewLease(ctx context.Context, name string, run func(acquire acquireFunc) (outcome, error)) (outcome, error) {
+	var held *lease.Lease
+	defer func() {
+		if held != nil {
+			held.Release(context.WithoutCancel(ctx))
+		}
+	}()
+	if err := d.waitForSession(ctx); err != nil {
+		return outcome{}, err
+	}
+	if result, isFound, err := d.findPublished(ctx, name); isFound || err != nil {
+		return result, err
+	}
+	getCall(ctx).mayHaveCommitted = false
+	return run(func(request *controlv1.AcquireRequest) (_ *lease.Lease, err error) {
+		request.Name, request.Purpose, request.CreateIfMissing = name, controlv1.Purpose_PURPOSE_IMPORT, true
+		held, err = d.acquireAfterImports(ctx, request)
+		return held, err
+	})
+}
+
+// waitForSession returns once none of this host's earlier calls can commit any more.
+func (d *daemon) waitForSession(ctx context.Context) error {
+	ctx, cancel := withIdleTimeout(ctx)
+	defer cancel()
+	return d.keeper.WaitForSession(ctx)
+}
+
+// acquireAfterImports waits while another import holds the workspace, as when two pushes arrive together.
+func (d *daemon) acquireAfterImports(ctx context.Context, request *controlv1.AcquireRequest) (*lease.Lease, error) {
+	for deadline := time.Now().Add(getCall(ctx).idleTimeout); ; {
+		request.RequestId = ""
+		held, err := callControl(ctx, d.keeper.Acquire, request)
+		if errors.Is(err, errcode.OutcomeUnknown) {
+			return nil, errcode.Unavailable.Errorf("nothing was saved: %s", err.Error())
+		} else if !errors.Is(err, errcode.LeaseHeld) {
+			return held, err
+		}
+		resolved, _ := callControl(ctx, d.control.Resolve, &controlv1.ResolveRequest{Ref: request.GetName()}) // A first import has no head to resolve.
+		if resolved.GetWorkspace().GetHolder().GetPurpose() == controlv1.Purpose_PURPOSE_MOUNT || time.Until(deadline) < 2*importPollInterval || !sleep(ctx, importPollInterval) {
+			return nil, err
+		}
+	}
+}
+
+// Import implements the API.
+func (d *daemon) Import(ctx context.Context, request *connect.Request[tinev1.ImportRequest]) (*connect.Response[tinev1.ImportResponse], error) {
+	message := request.Msg
+	options, err := convertOptions(message.GetWorkspaceOptions())
+	switch {
+	case err != nil:
+		return nil, err
+	case !filepath.IsAbs(message.GetPath()):
+		return nil, errcode.InvalidArgument.Errorf("source path %q is not absolute", message.GetPath())
+	case !message.GetGit() && (message.GetRevision() != "" || message.GetForce()):
+		return nil, errcode.InvalidArgument.Errorf("revision and force apply only to an import from git")
+	}
+	result, err := d.runWithNewLease(ctx, message.GetName(), func(acquire acquireFunc) (outcome, error) {
+		held, err := acquire(&controlv1.AcquireRequest{Options: options})
+		if err != nil {
+			return outcome{}, err
+		}
+		return d.importWithLease(ctx, held, message)
+	})
+	if err != nil {
+		return nil, err
+	}
+	return connect.NewResponse(&tinev1.ImportResponse{Checkpoint: convertCheckpoint(result.checkpoint), UploadedBytes: result.uploadedBytes}), nil
+}
+
+func (d *daemon) importWithLease(ctx context.Context, held *lease.Lease, request *tinev1.ImportRequest) (outcome, error) {
+	var references []*controlv1.Checkpoint
+	if request.GetBase() != "" {
+		base, err := callControl(ctx, held.AddPin, request.GetBase())
+		if err != nil {
+			return outcome{}, err
+		}
+		references = append(references, base)
+	}
+	return runAttempts(ctx, held, func(attempt lease.Attempt, _ error) (outcome, error) {
+		p := &publication{lease: held, attempt: attempt, requestID: request.GetRequestId(), message: request.GetMessage(), references: references}
+		if request.GetGit() {
+			return d.importCommit(ctx, p, request)
+		}
+		return d.importDirectory(ctx, p, request.GetPath())
+	})
+}
+
+func (d *daemon) importDirectory(ctx context.Context, p *publication, path string) (outcome, error) {
+	excluded, err := exclude.Compile(p.attempt.Options.GetExcludePatterns())
+	if err != nil {
+		return outcome{}, err
+	}
+	scan, err := localdir.NewScan(path, getCall(ctx).identity, excluded.Match)
+	if err != nil {
+		return outcome{}, err
+	}
+	defer scan.Close()
+	p.changes = gitmount.RemoveRecord(scan.Root)
+	return d.publish(ctx, p)
+}

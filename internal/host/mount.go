@@ -1,0 +1,143 @@
+package host
+
+import (
+	"context"
+	"sync"
+	"sync/atomic"
+
+	"github.com/nuvola-labs/tine/api/controlv1"
+	"github.com/nuvola-labs/tine/api/tinev1"
+	"github.com/nuvola-labs/tine/internal/errcode"
+	"github.com/nuvola-labs/tine/internal/exclude"
+	"github.com/nuvola-labs/tine/internal/host/record"
+	"github.com/nuvola-labs/tine/internal/layer"
+	"github.com/nuvola-labs/tine/internal/lease"
+	"github.com/nuvola-labs/tine/internal/tree"
+)
+
+// The values of Mount.state in the API.
+const (
+	stateWritable = "writable"
+	stateReadOnly = "read_only"
+	stateFenced   = "fenced"
+)
+
+// mount ties a layer to its lease. It lives from the saving of its record to the deletion of that,
+// whether or not its overlay is attached.
+type mount struct {
+	// record is constant, except for Restore, which operationLock guards.
+	record    *record.Mount
+	base      *tree.Entry
+	excluded  *exclude.Matcher
+	lowerPath string
+	lease     *lease.Lease
+	layer     *layer.Layer
+	access    access
+
+	// operationLock serializes checkpoint, restore, rescue, unmount and discard. Status and the grace deadline never wait for it.
+	operationLock chan struct{}
+	// lifetime ends when the mount is being removed, which cancels the operation that holds the lock.
+	lifetime context.Context //nolint:containedctx // It scopes the calls that use the mount.
+	cancel   context.CancelFunc
+	// stopServices ends autosave and the control socket, and is nil while they are stopped. operationLock guards it.
+	stopServices func()
+
+	// baseline is the checkpoint that the layer's last committed capture was published as.
+	// baselineMutex keeps it in step with the layer for a concurrent status.
+	baselineMutex sync.RWMutex
+	baseline      *controlv1.Checkpoint
+
+	headMutex sync.Mutex
+	savedHead record.Head
+	isRemoved atomic.Bool
+}
+
+// newMount attaches the base. The caller sets the layer, and calls lower.Detach if the mount is not used.
+func (d *daemon) newMount(saved *record.Mount, held *lease.Lease) (*mount, error) {
+	m := &mount{record: saved, lease: held, baseline: saved.Base.Checkpoint, operationLock: make(chan struct{}, 1)}
+	var err error
+	if m.base, err = decodeRoot(saved.Base.Checkpoint); err != nil {
+		return nil, err
+	}
+	if m.excluded, err = exclude.Compile(saved.ExcludePatterns); err != nil {
+		return nil, err
+	}
+	if m.lowerPath, err = d.lower.Attach(*m.base, saved.Owner.UID, saved.Owner.GID); err != nil {
+		return nil, err
+	}
+	m.lifetime, m.cancel = context.WithCancel(d.lifetime)
+	return m, nil
+}
+
+func (d *daemon) createLayer(ctx context.Context, m *mount) (*layer.Layer, error) {
+	return d.layers.Create(ctx, m.record.ID, layer.CreateOptions{
+		MaxBytes: m.record.MaxBytes, UID: m.record.Owner.UID, GID: m.record.Owner.GID, RootMode: m.base.Mode, RootModTime: m.base.ModTime.Time(),
+	})
+}
+
+func (m *mount) setLayer(opened *layer.Layer) {
+	if m.layer = opened; m.excluded != nil {
+		opened.SetExclude(m.excluded.Match)
+	}
+}
+
+func (m *mount) getName() string { return m.record.Base.GetWorkspace() }
+
+// lock takes operationLock, or fails if the mount is removed first.
+func (m *mount) lock(ctx context.Context) error {
+	ctx, cancel := withIdleTimeout(ctx)
+	defer cancel()
+	select {
+	case m.operationLock <- struct{}{}:
+	case <-ctx.Done():
+		return errcode.Unavailable.Errorf("another operation on workspace %q is still running; retry when it has ended", m.getName())
+	}
+	if m.isRemoved.Load() {
+		m.unlock()
+		return errcode.NotFound.Errorf("workspace %q has been unmounted", m.getName())
+	}
+	return nil
+}
+
+func (m *mount) unlock() { <-m.operationLock }
+
+// runLocked runs operation with operationLock held. A discard cancels it.
+func (m *mount) runLocked(ctx context.Context, operation func(ctx context.Context) error) error {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	defer context.AfterFunc(m.lifetime, cancel)()
+	if err := m.lock(ctx); err != nil {
+		return err
+	}
+	defer m.unlock()
+	return operation(ctx)
+}
+
+func (m *mount) getState() string {
+	switch {
+	case m.lease.GetState().Phase == lease.Lost:
+		return stateFenced
+	case m.access.isWritable.Load():
+		return stateWritable
+	default:
+		return stateReadOnly
+	}
+}
+
+func (m *mount) describe() *tinev1.Mount {
+	return &tinev1.Mount{Checkpoint: convertCheckpoint(m.lease.GetState().Head), Path: m.record.Path, State: m.getState()}
+}
+
+// saveHead records the lease's state for a restart during an outage.
+func (d *daemon) saveHead(m *mount) {
+	m.headMutex.Lock()
+	defer m.headMutex.Unlock()
+	state := m.lease.GetState()
+	if m.isRemoved.Load() || (isSameCheckpoint(state.Head, m.savedHead.Checkpoint.Checkpoint) && state.Reason == m.savedHead.LostReason) {
+		return
+	}
+	m.savedHead = record.Head{Checkpoint: record.Checkpoint{Checkpoint: state.Head}, LostReason: state.Reason}
+	if err := d.records.SaveHead(m.record.ID, m.savedHead); err != nil {
+		d.logger.Warn("after a restart, status may list saved changes as unsaved", "workspace", m.getName(), "error", err)
+	}
+}

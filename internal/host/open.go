@@ -1,0 +1,220 @@
+package host
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"math"
+	"os"
+	"path/filepath"
+	"strings"
+	"time"
+
+	"github.com/nuvola-labs/tine/api/controlv1"
+	"github.com/nuvola-labs/tine/api/tinev1"
+	"github.com/nuvola-labs/tine/internal/caller"
+	"github.com/nuvola-labs/tine/internal/errcode"
+	"github.com/nuvola-labs/tine/internal/failpoint"
+	"github.com/nuvola-labs/tine/internal/host/record"
+	"github.com/nuvola-labs/tine/internal/lease"
+	"github.com/nuvola-labs/tine/internal/localdir"
+)
+
+const minAutosaveInterval = 100 * time.Millisecond
+
+// takeLeaseFunc takes the lease or pin of a new mount. isNewWorkspace is true if that call created the workspace.
+type takeLeaseFunc func(ctx context.Context) (held *lease.Lease, isNewWorkspace bool, err error)
+
+// opening is a mount that is being made, with the steps that undo it.
+type opening struct {
+	record *record.Mount
+	target *os.File
+	undo   []func() error
+}
+
+// openMount makes a mount, or leaves nothing behind. After a crash, recovery keeps it exactly if its record was saved.
+func (d *daemon) openMount(ctx context.Context, path string, options *tinev1.MountOptions, takeLease takeLeaseFunc) (*tinev1.Mount, error) {
+	c := getCall(ctx)
+	if repeated := d.mounts.filter(func(m *mount) bool { return m.record.RequestID == c.requestID }); len(repeated) > 0 {
+		return d.describeRepeated(ctx, repeated[0]), nil
+	}
+	saved, err := d.newRecord(c, options)
+	if err != nil {
+		return nil, err
+	}
+	o := &opening{record: saved}
+	m, err := d.runOpening(ctx, o, path, takeLease)
+	if o.target != nil {
+		_ = o.target.Close() // It was opened read-only.
+	}
+	if err == nil {
+		return m.describe(), nil
+	}
+	for index := len(o.undo) - 1; index >= 0; index-- {
+		if undoErr := o.undo[index](); undoErr != nil {
+			d.logger.Warn("cannot undo a step of a failed mount", "path", saved.Path, "error", undoErr)
+			if errors.Is(undoErr, errcode.OutcomeUnknown) {
+				err = errcode.OutcomeUnknown.Errorf("%w", err)
+			}
+		}
+	}
+	return nil, err
+}
+
+// describeRepeated lets a restarted worker confirm the lease first, so that the retry of a fork gets a writable mount.
+func (d *daemon) describeRepeated(ctx context.Context, m *mount) *tinev1.Mount {
+	if m.lease.GetState().Phase == lease.Unconfirmed {
+		_, _ = callControl(ctx, m.lease.Confirm, "") // The state says how that went.
+	}
+	_ = d.enforce(m)
+	return m.describe()
+}
+
+func (d *daemon) newRecord(c *call, options *tinev1.MountOptions) (*record.Mount, error) {
+	saved := &record.Mount{
+		RequestID: c.requestID, Creator: c.identity, Owner: caller.Identity{UID: c.identity.UID, GID: c.identity.GID},
+		MaxBytes: int64(options.GetMaxBytes()), Autosave: options.GetAutosave().AsDuration(), ControlSocket: options.GetControlSocket(),
+	}
+	if owner := options.GetOwner(); owner != nil {
+		saved.Owner = caller.Identity{UID: owner.GetUid(), GID: owner.GetGid()}
+	}
+	switch {
+	case d.getHost().IsDraining:
+		return nil, errcode.Unavailable.Errorf("host %s is draining and takes no new mounts: use another, or run `tine host resume`", d.identity.Name)
+	case !c.identity.IsRoot() && (saved.Owner.UID != c.identity.UID || !c.identity.IsMember(saved.Owner.GID)):
+		return nil, errcode.PermissionDenied.Errorf("only root may mount for another user or group, but uid %d asked for %d:%d", c.identity.UID, saved.Owner.UID, saved.Owner.GID)
+	case saved.Owner.UID == math.MaxUint32 || saved.Owner.GID == math.MaxUint32:
+		return nil, errcode.InvalidArgument.Errorf("%d is not a valid uid or gid", uint32(math.MaxUint32))
+	case options.GetMaxBytes() > uint64(d.config.MaxLayerBytes):
+		return nil, errcode.LimitExceeded.Errorf("max_bytes is %d; this host's limit is %d", options.GetMaxBytes(), d.config.MaxLayerBytes)
+	case saved.Autosave != 0 && saved.Autosave < minAutosaveInterval:
+		return nil, errcode.InvalidArgument.Errorf("the autosave interval is %s; the minimum is %s", saved.Autosave, minAutosaveInterval)
+	}
+	return saved, nil
+}
+
+func (d *daemon) runOpening(ctx context.Context, o *opening, path string, takeLease takeLeaseFunc) (*mount, error) {
+	if path != "" {
+		if err := d.claimTarget(o, path, o.record.Creator); err != nil {
+			return nil, err
+		}
+	}
+	if err := d.requests.Add(o.record.RequestID); err != nil {
+		return nil, err
+	}
+	failpoint.Reach("mount-before-lease")
+	held, isNewWorkspace, err := takeLease(ctx)
+	if err != nil {
+		return nil, err
+	}
+	failpoint.Reach("mount-after-lease")
+	// The lease is committed, so finishing is cheaper than undoing, whether or not the caller still waits.
+	ctx = context.WithoutCancel(ctx)
+	state := held.GetState()
+	o.undo = append(o.undo, func() error { return d.undoLease(ctx, held, isNewWorkspace) })
+	if state.Head == nil {
+		return nil, errcode.NotFound.Errorf("workspace %q has no checkpoint: import into it first", state.Name)
+	}
+	o.record.ID, o.record.Base.Checkpoint = held.GetMountID(), state.Head
+	o.record.IsReadOnly, o.record.ExcludePatterns = state.Phase == lease.Pinned, state.Options.GetExcludePatterns()
+	if path == "" {
+		if err := d.claimGeneratedTarget(o, state.Name); err != nil {
+			return nil, err
+		}
+	}
+	return d.attachNewMount(ctx, o, held)
+}
+
+func (d *daemon) undoLease(ctx context.Context, held *lease.Lease, isNewWorkspace bool) error {
+	state := held.GetState()
+	if held.Release(ctx); !isNewWorkspace {
+		return nil
+	}
+	if _, err := callControl(ctx, d.control.DeleteWorkspace, &controlv1.DeleteWorkspaceRequest{Name: state.Name, WorkspaceId: state.WorkspaceID}); err != nil {
+		return errcode.OutcomeUnknown.Errorf("delete workspace %q: %w", state.Name, err)
+	}
+	return nil
+}
+
+func (d *daemon) claimTarget(o *opening, path string, identity caller.Identity) error {
+	target, isCreated, err := localdir.OpenEmptyDirectory(path, identity)
+	if err != nil {
+		return fmt.Errorf("mount path: %w", err)
+	}
+	resolved, err := os.Readlink(localdir.GetDescriptorPath(target))
+	if err == nil {
+		err = d.mounts.reserve(resolved, d.config.MaxMountCount)
+	}
+	if err != nil {
+		if isCreated {
+			err = errors.Join(err, identity.Do(func() error { return os.Remove(path) }))
+		}
+		return errors.Join(err, target.Close())
+	}
+	o.target, o.record.Path, o.record.IsPathCreated = target, resolved, isCreated
+	o.undo = append(o.undo, func() error { return d.releaseTarget(o.record) })
+	return nil
+}
+
+// claimGeneratedTarget prefers the workspace's name, which an earlier mount of it may still have.
+func (d *daemon) claimGeneratedTarget(o *opening, name string) error {
+	path := filepath.Join(d.config.MountDirectory, strings.ReplaceAll(name, "/", "_"))
+	err := d.claimTarget(o, path, caller.Identity{})
+	if errors.Is(err, errcode.AlreadyExists) {
+		err = d.claimTarget(o, path+"-"+strings.ToLower(o.record.ID[:8]), caller.Identity{})
+	}
+	o.record.IsPathGenerated = true
+	return err
+}
+
+// getPathCreator returns the user with whose rights a mount's directory is opened, created and removed.
+func getPathCreator(saved *record.Mount) caller.Identity {
+	if saved.IsPathGenerated {
+		return caller.Identity{}
+	}
+	return saved.Creator
+}
+
+func (d *daemon) releaseTarget(saved *record.Mount) error {
+	defer d.mounts.remove(saved.Path)
+	if !cmp.Or(saved.IsPathCreated, saved.IsPathGenerated) {
+		return nil
+	}
+	return getPathCreator(saved).Do(func() error { return os.Remove(saved.Path) })
+}
+
+func (d *daemon) attachNewMount(ctx context.Context, o *opening, held *lease.Lease) (*mount, error) {
+	m, err := d.newMount(o.record, held)
+	if err != nil {
+		return nil, err
+	}
+	o.undo = append(o.undo, func() error {
+		m.cancel()
+		return d.lower.Detach(m.lowerPath)
+	})
+	created, err := d.createLayer(ctx, m)
+	if err != nil {
+		return nil, err
+	}
+	m.setLayer(created)
+	m.savedHead.Checkpoint = o.record.Base
+	o.undo = append(o.undo, created.Destroy, func() error { return d.records.DeleteMount(o.record.ID) })
+	failpoint.Reach("mount-after-layer")
+	if err := d.records.SaveMount(o.record); err != nil {
+		return nil, err
+	}
+	failpoint.Reach("mount-after-record")
+	mayWrite := d.mayWrite(m)
+	if err := created.Mount(ctx, m.lowerPath, o.target, !mayWrite); err != nil {
+		return nil, err
+	}
+	m.access.isWritable.Store(mayWrite)
+	m.access.isSettled.Store(true)
+	failpoint.Reach("mount-after-overlay")
+	if err := d.startServices(m); err != nil {
+		return nil, err
+	}
+	d.mounts.set(m)
+	return m, nil
+}

@@ -1,0 +1,92 @@
+// Package record stores what a host daemon must know after a restart, apart from the layers themselves.
+package record
+
+import (
+	"encoding/json"
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+
+	"github.com/nuvola-labs/tine/internal/errcode"
+)
+
+// formatVersion is the version of every file that this package writes.
+const formatVersion = 1
+
+const temporarySuffix = ".tmp"
+
+type envelope struct {
+	Version int             `json:"version"`
+	Value   json.RawMessage `json:"value"`
+}
+
+func encode(value any) ([]byte, error) {
+	encoded, err := json.Marshal(value)
+	if err != nil {
+		return nil, err
+	}
+	return json.Marshal(envelope{Version: formatVersion, Value: encoded})
+}
+
+func readFile(path string, value any) error {
+	data, err := os.ReadFile(path)
+	if err != nil {
+		return err
+	}
+	var outer envelope
+	if err = json.Unmarshal(data, &outer); err == nil {
+		if outer.Version != formatVersion {
+			return errcode.Unsupported.Errorf("%s has format version %d, and this release reads version %d: upgrade tine", path, outer.Version, formatVersion)
+		}
+		err = json.Unmarshal(outer.Value, value)
+	}
+	if err != nil {
+		return errcode.Corrupt.Errorf("%s: %w", path, err)
+	}
+	return nil
+}
+
+// writeDurably replaces the file at path atomically. A path has one writer at a time.
+func writeDurably(path string, value any) error {
+	data, err := encode(value)
+	if err != nil {
+		return err
+	}
+	file, err := os.OpenFile(path+temporarySuffix, os.O_WRONLY|os.O_CREATE|os.O_TRUNC, 0o600)
+	if err != nil {
+		return err
+	}
+	_, err = file.Write(data)
+	if err = errors.Join(err, file.Sync(), file.Close()); err == nil {
+		err = os.Rename(file.Name(), path)
+	}
+	if err != nil {
+		_ = os.Remove(file.Name()) // The next start removes it otherwise.
+		return fmt.Errorf("write %s: %w", path, err)
+	}
+	return syncDirectory(filepath.Dir(path))
+}
+
+// writeHint overwrites the file at path in place, with no flush. After a crash it may be old or unreadable.
+func writeHint(path string, value any) error {
+	data, err := encode(value)
+	if err != nil {
+		return err
+	}
+	file, err := os.OpenFile(path, os.O_WRONLY|os.O_CREATE, 0o600)
+	if err != nil {
+		return err
+	}
+	// Truncating to zero first would make ext4 flush the file when it is closed.
+	_, err = file.Write(data)
+	return errors.Join(err, file.Truncate(int64(len(data))), file.Close())
+}
+
+func syncDirectory(path string) error {
+	directory, err := os.Open(path)
+	if err != nil {
+		return err
+	}
+	return errors.Join(directory.Sync(), directory.Close())
+}

@@ -1,0 +1,65 @@
+package record
+
+import (
+	"crypto/rand"
+	"errors"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"strings"
+	"time"
+
+	"github.com/nuvola-labs/tine/internal/errcode"
+)
+
+// Host is a host's identity. An empty data directory is a new host.
+type Host struct {
+	ID         string `json:"id"`
+	ClusterID  string `json:"cluster_id"`
+	IsDraining bool   `json:"draining"`
+}
+
+// Store is the records in one data directory.
+type Store struct{ directory string }
+
+// Open prepares the data directory, and returns the host's identity, which it creates on first use.
+func Open(dataDirectory, clusterID string) (Store, Host, error) {
+	s := Store{directory: dataDirectory}
+	if err := os.MkdirAll(s.getMountDirectory(), 0o700); err != nil {
+		return s, Host{}, err
+	}
+	var host Host
+	err := readFile(s.getHostPath(), &host)
+	if errors.Is(err, fs.ErrNotExist) {
+		host = Host{ID: strings.ToLower(rand.Text()), ClusterID: clusterID}
+		err = errors.Join(s.SaveHost(host), syncDirectory(filepath.Dir(dataDirectory)))
+	}
+	if err == nil && host.ClusterID != clusterID {
+		err = errcode.FailedPrecondition.Errorf("data directory %s belongs to cluster %s, but the certificate to cluster %s: use another data directory",
+			dataDirectory, host.ClusterID, clusterID)
+	}
+	return s, host, err
+}
+
+func (s Store) getHostPath() string { return filepath.Join(s.directory, "host.json") }
+
+// SaveHost replaces the host's record durably.
+func (s Store) SaveHost(host Host) error { return writeDurably(s.getHostPath(), host) }
+
+// Deadline is the end of the grace window, for the next worker of the same supervisor.
+type Deadline struct {
+	SinceBoot time.Duration `json:"since_boot"`
+	Grace     time.Duration `json:"grace"`
+}
+
+// SaveDeadline writes the deadline to path, with no flush.
+func SaveDeadline(path string, deadline Deadline) error { return writeHint(path, deadline) }
+
+// LoadDeadline returns the deadline at path, or one that has passed if none can be read.
+func LoadDeadline(path string) Deadline {
+	var deadline Deadline
+	if readFile(path, &deadline) != nil {
+		return Deadline{}
+	}
+	return deadline
+}

@@ -1,0 +1,137 @@
+package host
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"slices"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/nuvola-labs/tine/internal/host/record"
+	"github.com/nuvola-labs/tine/internal/layer"
+	"github.com/nuvola-labs/tine/internal/lease"
+)
+
+const maxConcurrentRecoveries = 16
+
+// recoverMounts rebuilds the mounts of earlier workers from their records. It needs no control service.
+func (d *daemon) recoverMounts(ctx context.Context) error {
+	mountIDs, recordErr := d.records.ListMounts()
+	layerIDs, layerErr := d.layers.List()
+	if err := errors.Join(recordErr, layerErr); err != nil {
+		return err
+	}
+	sealedPath := d.config.getRuntimePath(sealedFileName)
+	_, err := os.Stat(sealedPath)
+	hasDeadOverlays := err != nil
+
+	var group errgroup.Group
+	group.SetLimit(maxConcurrentRecoveries)
+	for _, id := range mountIDs {
+		group.Go(func() error {
+			if err := d.recoverMount(ctx, id, slices.Contains(layerIDs, id), hasDeadOverlays); err != nil {
+				// Claiming the id keeps its pins, so its layer stays usable. Its lease is given up if it ever published.
+				d.keeper.Adopt(id, lease.State{}, 0)
+				d.metrics.unrecoveredMounts.Inc()
+				d.logger.Error("cannot recover a mount; its layer is kept, and the next start tries again", "mount_id", id, "error", err)
+			}
+			return nil
+		})
+	}
+	// A layer with no record was never acknowledged, or its removal was.
+	for _, id := range slices.DeleteFunc(slices.Clone(layerIDs), func(id string) bool { return slices.Contains(mountIDs, id) }) {
+		group.Go(func() error {
+			orphan, err := d.layers.Open(ctx, id)
+			if err == nil {
+				err = orphan.Destroy()
+			}
+			if err != nil {
+				d.logger.Warn("cannot delete the layer of a removed mount", "mount_id", id, "error", err)
+			}
+			return nil
+		})
+	}
+	_ = group.Wait() // The goroutines report their own errors.
+	if err := os.WriteFile(sealedPath, nil, 0o600); err != nil {
+		return err
+	}
+	for _, m := range d.mounts.list() {
+		group.Go(func() error {
+			_ = d.enforce(m) // The enforcer retries, and status shows the cause.
+			if err := d.startServices(m); err != nil {
+				d.logger.Error("cannot restart a mount's control socket", "workspace", m.getName(), "error", err)
+			}
+			return nil
+		})
+	}
+	return group.Wait()
+}
+
+func (d *daemon) recoverMount(ctx context.Context, id string, hasLayer, isOverlayDead bool) error {
+	saved, head, err := d.records.LoadMount(id)
+	if err != nil {
+		return err
+	}
+	m, err := d.newMount(saved, nil)
+	if err != nil {
+		return err
+	}
+	var opened *layer.Layer
+	if hasLayer {
+		opened, err = d.layers.Open(ctx, id)
+	} else {
+		// A power loss takes a new layer only if no write to it was durable.
+		opened, err = d.createLayer(ctx, m)
+	}
+	if err == nil && isOverlayDead {
+		err = sealAndDetach(ctx, opened)
+	}
+	if err != nil {
+		m.cancel()
+		return errors.Join(fmt.Errorf("workspace %q at %q: %w", m.getName(), saved.Path, err), d.lower.Detach(m.lowerPath))
+	}
+	m.setLayer(opened)
+	// The first capture must be a full one even on a new layer, whose head may be past its base.
+	opened.Reset()
+	isReadOnly, err := opened.IsReadOnly()
+	m.access.isWritable.Store(err == nil && !isReadOnly)
+	m.savedHead = head
+	m.lease = d.keeper.Adopt(id, getSavedState(saved, head), opened.SyncedAttempt())
+	d.mounts.set(m)
+	return nil
+}
+
+func getSavedState(saved *record.Mount, head record.Head) lease.State {
+	state := lease.State{WorkspaceID: saved.Base.GetWorkspaceId(), Name: saved.Base.GetWorkspace(), Head: head.Checkpoint.Checkpoint, Reason: head.LostReason}
+	if saved.IsReadOnly {
+		state.Phase = lease.Pinned
+	} else if head.LostReason != "" {
+		state.Phase = lease.Lost
+	}
+	return state
+}
+
+// sealAndDetach stops all writes to a layer, in containers too, and removes its mount from its path.
+func sealAndDetach(ctx context.Context, sealed *layer.Layer) error {
+	if err := sealed.SetReadOnly(ctx); err != nil || !sealed.IsMounted() {
+		return err
+	}
+	return sealed.Detach()
+}
+
+// detachAll runs when the daemon stops, after which nothing would enforce the grace window.
+func (d *daemon) detachAll(ctx context.Context) error {
+	var group errgroup.Group
+	group.SetLimit(maxConcurrentRecoveries)
+	for _, m := range d.mounts.list() {
+		group.Go(func() error {
+			m.access.isDetaching.Store(true)
+			m.access.mutex.Lock()
+			defer m.access.mutex.Unlock()
+			return sealAndDetach(ctx, m.layer)
+		})
+	}
+	return group.Wait()
+}

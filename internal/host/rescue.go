@@ -1,0 +1,72 @@
+package host
+
+import (
+	"cmp"
+	"context"
+	"errors"
+
+	"connectrpc.com/connect"
+
+	"github.com/nuvola-labs/tine/api/controlv1"
+	"github.com/nuvola-labs/tine/api/tinev1"
+	"github.com/nuvola-labs/tine/internal/errcode"
+	"github.com/nuvola-labs/tine/internal/failpoint"
+	"github.com/nuvola-labs/tine/internal/layer"
+	"github.com/nuvola-labs/tine/internal/lease"
+	"github.com/nuvola-labs/tine/internal/snapshot"
+)
+
+// Rescue implements the API. The mount stays fenced, with its changes, until it is discarded.
+func (d *daemon) Rescue(ctx context.Context, request *connect.Request[tinev1.RescueRequest]) (*connect.Response[tinev1.RescueResponse], error) {
+	result, err := d.runWithNewLease(ctx, request.Msg.GetName(), func(acquire acquireFunc) (result outcome, err error) {
+		m, err := d.findMount(ctx, request.Msg.GetMount(), lease.Lost)
+		if err != nil {
+			return outcome{}, err
+		}
+		err = m.runLocked(ctx, func(ctx context.Context) (err error) {
+			result, err = d.rescue(ctx, m, request.Msg, acquire)
+			return err
+		})
+		return result, err
+	})
+	if err != nil {
+		return nil, err
+	}
+	return connect.NewResponse(&tinev1.RescueResponse{Checkpoint: convertCheckpoint(result.checkpoint), UploadedBytes: result.uploadedBytes}), nil
+}
+
+func (d *daemon) rescue(ctx context.Context, m *mount, request *tinev1.RescueRequest, acquire acquireFunc) (outcome, error) {
+	if m.getState() != stateFenced && !m.record.IsReadOnly {
+		// The host may not have heard of a takeover yet.
+		if _, err := callControl(ctx, m.lease.Confirm, ""); err != nil && !errors.Is(err, errcode.Fenced) {
+			return outcome{}, err
+		}
+	}
+	if m.getState() != stateFenced {
+		return outcome{}, errcode.FailedPrecondition.Errorf("workspace %q is not fenced: save it with `tine checkpoint`, then fork it", m.getName())
+	}
+	held, err := acquire(&controlv1.AcquireRequest{MustCreate: true, Options: &controlv1.WorkspaceOptions{ExcludePatterns: m.record.ExcludePatterns}})
+	if err != nil {
+		return outcome{}, err
+	}
+	failpoint.Reach("rescue-after-lease")
+	// The new workspace has no head, so the capture must be relative to the base.
+	m.baselineMutex.Lock()
+	m.layer.Reset()
+	m.baselineMutex.Unlock()
+	return runAttempts(ctx, held, func(attempt lease.Attempt, earlierErrors error) (outcome, error) {
+		capture, err := m.layer.Capture(ctx, layer.CaptureOptions{CopyAll: errors.Is(earlierErrors, snapshot.ErrChanged)})
+		if err != nil {
+			return outcome{}, err
+		}
+		defer capture.Close()
+		p := &publication{
+			lease: held, attempt: attempt, requestID: request.GetRequestId(), message: cmp.Or(request.GetMessage(), "rescued from "+m.getName()),
+			changes: *capture.Change, base: m.record.Base.Checkpoint,
+		}
+		if !errors.Is(earlierErrors, errcode.SourceGone) {
+			p.references = []*controlv1.Checkpoint{m.lease.GetState().Head}
+		}
+		return d.publish(ctx, p)
+	})
+}

@@ -1,0 +1,127 @@
+package host
+
+import (
+	"cmp"
+	"context"
+	"errors"
+
+	"connectrpc.com/connect"
+
+	"github.com/nuvola-labs/tine/api/tinev1"
+	"github.com/nuvola-labs/tine/internal/errcode"
+	"github.com/nuvola-labs/tine/internal/failpoint"
+	"github.com/nuvola-labs/tine/internal/host/record"
+	"github.com/nuvola-labs/tine/internal/lease"
+	"github.com/nuvola-labs/tine/internal/localdir"
+)
+
+// Restore implements the API.
+func (d *daemon) Restore(ctx context.Context, request *connect.Request[tinev1.RestoreRequest]) (*connect.Response[tinev1.RestoreResponse], error) {
+	m, err := d.findMount(ctx, request.Msg.GetMount(), lease.Held)
+	if err != nil {
+		return nil, err
+	}
+	var result outcome
+	err = m.runLocked(ctx, func(ctx context.Context) (err error) {
+		result, err = d.restore(ctx, m, request.Msg)
+		if err != nil && m.record.Restore != nil {
+			d.background.Go(func() { d.resumeRestore(m.lifetime, m) })
+			return errcode.OutcomeUnknown.Errorf("the restore has begun, and the daemon finishes it when it can: %w", err)
+		}
+		return err
+	})
+	if err != nil {
+		return nil, err
+	}
+	return connect.NewResponse(&tinev1.RestoreResponse{Checkpoint: convertCheckpoint(result.checkpoint)}), nil
+}
+
+func (d *daemon) restore(ctx context.Context, m *mount, request *tinev1.RestoreRequest) (outcome, error) {
+	if m.record.IsReadOnly {
+		return outcome{}, m.lease.GetState().CheckHeld()
+	}
+	result, err := confirmHead(ctx, m.lease, request.GetRequestId())
+	if err != nil || result.isReplayed {
+		return result, err
+	}
+	if intent := m.record.Restore; intent != nil && intent.RequestID == request.GetRequestId() {
+		return d.finishRestore(ctx, m)
+	}
+	getCall(ctx).mayHaveCommitted = false
+	// The ref is resolved before the changes are saved, so restoring a workspace's own name undoes its unsaved changes.
+	target, err := callControl(ctx, m.lease.AddPin, request.GetRef())
+	if err != nil {
+		return outcome{}, err
+	}
+	before, err := d.saveMount(ctx, m, saveOptions{message: "before restore to " + formatRef(target)})
+	if err != nil {
+		return outcome{}, err
+	}
+	if err := d.requests.Add(request.GetRequestId()); err != nil {
+		return outcome{}, err
+	}
+	err = d.saveRestoreIntent(m, &record.Restore{
+		RequestID: request.GetRequestId(), Message: cmp.Or(request.GetMessage(), "restore to "+formatRef(target)),
+		From: record.Checkpoint{Checkpoint: before.checkpoint}, To: record.Checkpoint{Checkpoint: target},
+	})
+	if err != nil {
+		return outcome{}, err
+	}
+	failpoint.Reach("restore-after-intent")
+	return d.finishRestore(ctx, m)
+}
+
+func (d *daemon) saveRestoreIntent(m *mount, intent *record.Restore) error {
+	updated := *m.record
+	updated.Restore = intent
+	if err := d.records.SaveMount(&updated); err != nil {
+		return err
+	}
+	m.record.Restore = intent
+	return nil
+}
+
+// finishRestore carries out the mount's intent. The intent stays only after a failure that time may remove.
+func (d *daemon) finishRestore(ctx context.Context, m *mount) (outcome, error) {
+	result, err := d.applyRestore(ctx, m, m.record.Restore)
+	if code := errcode.Classify(err); code == errcode.Unavailable || code == errcode.OutcomeUnknown {
+		return outcome{}, err
+	}
+	return result, errors.Join(err, d.saveRestoreIntent(m, nil))
+}
+
+func (d *daemon) applyRestore(ctx context.Context, m *mount, intent *record.Restore) (outcome, error) {
+	// A head that has moved is the restore's own checkpoint: nothing else is published while the intent exists.
+	head, err := confirmHead(ctx, m.lease, intent.RequestID)
+	if err != nil || !isSameCheckpoint(head.checkpoint, intent.From.Checkpoint) {
+		return head, err
+	}
+	from, fromErr := decodeRoot(intent.From.Checkpoint)
+	to, toErr := decodeRoot(intent.To.Checkpoint)
+	if err := errors.Join(fromErr, toErr); err != nil {
+		return outcome{}, err
+	}
+	err = d.writeThroughMount(ctx, m, localdir.RestoreConfig{
+		From: *from, To: *to, Owner: m.record.Owner, IsExcluded: m.excluded.Match, ReportProgress: getCall(ctx).reportProgress,
+	})
+	if err != nil {
+		return outcome{}, err
+	}
+	failpoint.Reach("restore-before-checkpoint")
+	return d.saveLayer(ctx, m, saveOptions{requestID: intent.RequestID, message: intent.Message, reference: intent.To.Checkpoint})
+}
+
+func (d *daemon) writeThroughMount(ctx context.Context, m *mount, config localdir.RestoreConfig) error {
+	if err := d.enforce(m); err != nil {
+		return errcode.Unavailable.Errorf("%w", err)
+	}
+	root, err := m.layer.OpenRoot()
+	if err == nil {
+		defer root.Close()
+		err = localdir.Restore(ctx, d.reader, root, config)
+	}
+	if err != nil && !d.mayWrite(m) {
+		return errcode.Unavailable.Errorf("workspace %q is not writable: %s", m.getName(), d.explainState(m))
+	}
+	return err
+}

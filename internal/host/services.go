@@ -1,0 +1,85 @@
+package host
+
+import (
+	"context"
+	"errors"
+	"math/rand/v2"
+	"time"
+
+	"github.com/nuvola-labs/tine/internal/caller"
+	"github.com/nuvola-labs/tine/internal/errcode"
+)
+
+// restoreRetryDelay is the pause between tries to finish a restore that a crash or an outage interrupted.
+const restoreRetryDelay = 250 * time.Millisecond
+
+// startServices starts what runs beside a mount: its autosave, an interrupted restore, and its control socket.
+func (d *daemon) startServices(m *mount) error {
+	ctx, cancel := context.WithCancel(m.lifetime)
+	m.stopServices = cancel
+	if m.record.Autosave > 0 {
+		d.background.Go(func() { d.runAutosave(ctx, m) })
+	}
+	if m.record.Restore != nil {
+		d.background.Go(func() { d.resumeRestore(ctx, m) })
+	}
+	if m.record.ControlSocket == "" {
+		return nil
+	}
+	closeSocket, err := d.serveControlSocket(ctx, m)
+	if err == nil {
+		m.stopServices = func() {
+			cancel()
+			closeSocket()
+		}
+	}
+	return err
+}
+
+// endServices does not wait for the goroutines, which may be waiting for the operation lock that the caller holds.
+func (d *daemon) endServices(m *mount) {
+	if m.stopServices != nil {
+		m.stopServices()
+		m.stopServices = nil
+	}
+}
+
+// runOwnOperation runs an operation that no client asked for.
+func runOwnOperation(ctx context.Context, m *mount, operation func(ctx context.Context) error) error {
+	return m.runLocked(newCall(caller.Identity{}, "", nil).attachTo(ctx), operation)
+}
+
+// runAutosave spreads its checkpoints by 20%, so mounts that started together do not save together.
+func (d *daemon) runAutosave(ctx context.Context, m *mount) {
+	interval := m.record.Autosave
+	for sleep(ctx, interval-rand.N(interval/5)) {
+		err := runOwnOperation(ctx, m, func(ctx context.Context) error {
+			_, err := d.saveMount(ctx, m, saveOptions{message: "autosave"})
+			return err
+		})
+		if errors.Is(err, errcode.Fenced) {
+			return
+		} else if err != nil && ctx.Err() == nil {
+			d.metrics.autosaveFailures.Inc()
+			d.logger.Warn("autosave failed", "workspace", m.getName(), "error", err)
+		}
+	}
+}
+
+func (d *daemon) resumeRestore(ctx context.Context, m *mount) {
+	for isPending := true; isPending && m.getState() != stateFenced && sleep(ctx, restoreRetryDelay); {
+		if m.getState() != stateWritable {
+			continue
+		}
+		err := runOwnOperation(ctx, m, func(ctx context.Context) (err error) {
+			if m.record.Restore != nil {
+				_, err = d.finishRestore(ctx, m)
+			}
+			isPending = m.record.Restore != nil
+			return err
+		})
+		if err != nil && ctx.Err() == nil {
+			d.logger.Warn("cannot finish a restore", "workspace", m.getName(), "error", err)
+		}
+	}
+}

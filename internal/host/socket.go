@@ -1,0 +1,90 @@
+package host
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io/fs"
+	"net"
+	"os"
+	"path/filepath"
+	"syscall"
+
+	"golang.org/x/sys/unix"
+
+	"github.com/nuvola-labs/tine/internal/caller"
+	"github.com/nuvola-labs/tine/internal/errcode"
+	"github.com/nuvola-labs/tine/internal/localdir"
+)
+
+// socketAccess says with whose rights a socket file is created, and who may connect to it.
+type socketAccess struct {
+	creator        caller.Identity
+	uid, gid, mode uint32
+}
+
+// listenUnix creates a socket at path, and replaces one that nobody listens on. Closing the listener leaves the file.
+func listenUnix(ctx context.Context, path string, access socketAccess) (listener net.Listener, err error) {
+	if !filepath.IsAbs(path) {
+		return nil, errcode.InvalidArgument.Errorf("socket path %q is not absolute", path)
+	}
+	// A socket inherits the mode of its descriptor, so it is never more accessible than intended.
+	listenConfig := net.ListenConfig{Control: func(_, _ string, raw syscall.RawConn) (err error) {
+		controlErr := raw.Control(func(descriptor uintptr) { err = unix.Fchmod(int(descriptor), access.mode) })
+		return errors.Join(controlErr, err)
+	}}
+	err = access.creator.Do(func() error {
+		directory, err := os.OpenFile(filepath.Dir(path), unix.O_PATH|unix.O_DIRECTORY, 0)
+		if err != nil {
+			return err
+		}
+		defer directory.Close()
+		shortPath := filepath.Join(localdir.GetDescriptorPath(directory), filepath.Base(path))
+		if err := removeStaleSocket(ctx, shortPath); err != nil {
+			return err
+		}
+		if listener, err = listenConfig.Listen(ctx, "unix", shortPath); err != nil {
+			return err
+		}
+		listener.(*net.UnixListener).SetUnlinkOnClose(false) //nolint:forcetypeassert // The network is "unix".
+		if err := setSocketAccess(shortPath, access); err != nil {
+			return errors.Join(err, listener.Close())
+		}
+		return nil
+	})
+	if err != nil {
+		return nil, fmt.Errorf("create socket %q: %w", path, err)
+	}
+	return listener, nil
+}
+
+func removeStaleSocket(ctx context.Context, path string) error {
+	info, err := os.Lstat(path)
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil
+	} else if err != nil {
+		return err
+	}
+	if info.Mode().Type() != fs.ModeSocket {
+		return errcode.AlreadyExists.Errorf("a file that is not a socket is there: choose another path")
+	}
+	if connection, err := (&net.Dialer{}).DialContext(ctx, "unix", path); err == nil {
+		return errors.Join(errcode.AlreadyExists.Errorf("a process is listening there: choose another path"), connection.Close())
+	}
+	return os.Remove(path)
+}
+
+// setSocketAccess works on a descriptor, because a job may be able to replace the name.
+func setSocketAccess(path string, access socketAccess) error {
+	file, err := os.OpenFile(path, unix.O_PATH|unix.O_NOFOLLOW, 0)
+	if err != nil {
+		return err
+	}
+	defer file.Close()
+	var status unix.Stat_t
+	if err := unix.Fstat(int(file.Fd()), &status); err != nil || status.Mode&unix.S_IFMT != unix.S_IFSOCK || status.Nlink != 1 {
+		return errors.Join(errcode.AlreadyExists.Errorf("the socket was replaced while it was being created"), err)
+	}
+	pinnedPath := localdir.GetDescriptorPath(file)
+	return errors.Join(os.Chown(pinnedPath, int(access.uid), int(access.gid)), os.Chmod(pinnedPath, fs.FileMode(access.mode)))
+}

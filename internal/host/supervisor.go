@@ -1,0 +1,110 @@
+package host
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io/fs"
+	"net"
+	"os"
+	"os/user"
+	"path/filepath"
+	"strconv"
+
+	"github.com/nuvola-labs/tine/internal/errcode"
+	"github.com/nuvola-labs/tine/internal/layer"
+	"github.com/nuvola-labs/tine/internal/supervisor"
+)
+
+// The names of the listeners that the supervisor passes to each worker.
+const (
+	apiListenerName     = "api"
+	peerListenerName    = "peer"
+	metricsListenerName = "metrics"
+)
+
+// Files in Config.RuntimeDirectory. The supervisor removes them when it starts, so they describe its own workers.
+const (
+	deadlineFileName = "deadline"
+	// sealedFileName exists once no overlay of an earlier supervisor is mounted.
+	sealedFileName = "sealed"
+	// stoppingFileName tells a worker that no other will follow it.
+	stoppingFileName = "stopping"
+)
+
+func (c *Config) getRuntimePath(name string) string { return filepath.Join(c.RuntimeDirectory, name) }
+
+// RunSupervisor runs a host daemon until ctx ends. Its mounts are then detached, and come back at the next start.
+func RunSupervisor(ctx context.Context, config Config) error {
+	if os.Geteuid() != 0 {
+		return errcode.PermissionDenied.Errorf("the host daemon mounts filesystems, so it needs root, but runs as uid %d: start it with sudo", os.Geteuid())
+	}
+	if err := errors.Join(os.MkdirAll(filepath.Dir(config.SocketPath), 0o755), os.MkdirAll(config.MountDirectory, 0o755), os.MkdirAll(config.RuntimeDirectory, 0o755)); err != nil {
+		return err
+	}
+	if config.PeerListenAddress == "" {
+		return errcode.InvalidArgument.Errorf("the host needs an address on which to listen for peers")
+	}
+	runCtx, stop := context.WithCancel(context.WithoutCancel(ctx))
+	defer stop()
+	defer context.AfterFunc(ctx, func() {
+		if err := os.WriteFile(config.getRuntimePath(stoppingFileName), nil, 0o600); err != nil {
+			config.Logger.Error("the worker will leave its mounts attached", "error", err)
+		}
+		stop()
+	})()
+	return supervisor.Run(runCtx, supervisor.Config{
+		DataDirectory: config.DataDirectory,
+		MountPoint:    config.getRuntimePath("lower"),
+		WorkerCommand: config.WorkerCommand,
+		Listen:        func() (map[string]net.Listener, error) { return prepareRuntime(ctx, &config) },
+		Thaw:          layer.Thaw,
+		Logger:        config.Logger,
+	})
+}
+
+// prepareRuntime runs with the data directory locked.
+func prepareRuntime(ctx context.Context, config *Config) (map[string]net.Listener, error) {
+	for _, name := range []string{deadlineFileName, sealedFileName, stoppingFileName} {
+		if err := os.Remove(config.getRuntimePath(name)); err != nil && !errors.Is(err, fs.ErrNotExist) {
+			return nil, err
+		}
+	}
+	operatorGID, err := lookupOperatorGroup(config.OperatorGroup)
+	if err != nil {
+		return nil, err
+	}
+	listeners := map[string]net.Listener{}
+	if listeners[apiListenerName], err = listenUnix(ctx, config.SocketPath, socketAccess{gid: operatorGID, mode: 0o660}); err != nil {
+		return nil, err
+	}
+	for name, address := range map[string]string{peerListenerName: config.PeerListenAddress, metricsListenerName: config.MetricsListenAddress} {
+		if address == "" {
+			continue
+		}
+		listener, err := (&net.ListenConfig{}).Listen(ctx, "tcp", address)
+		if err != nil {
+			for _, opened := range listeners {
+				err = errors.Join(err, opened.Close())
+			}
+			return nil, fmt.Errorf("%s address: %w", name, err)
+		}
+		listeners[name] = listener
+	}
+	return listeners, nil
+}
+
+// lookupOperatorGroup returns root's group for an empty name.
+func lookupOperatorGroup(name string) (uint32, error) {
+	if name == "" {
+		return 0, nil
+	}
+	if group, err := user.LookupGroup(name); err == nil {
+		name = group.Gid
+	}
+	gid, err := strconv.ParseUint(name, 10, 32)
+	if err != nil {
+		return 0, errcode.InvalidArgument.Errorf("operator group %q does not exist: create it with groupadd, or give a numeric id", name)
+	}
+	return uint32(gid), nil
+}
