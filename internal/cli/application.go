@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -108,4 +109,10 @@ func (a *application) reportError(err error) int {
 		}
 	}
 	return description.Code.ExitStatus()
+}
+
+// withTimeout applies --timeout to work that does not go through the client.
+func (a *application) withTimeout(ctx context.Context) (context.Context, context.CancelFunc) {
+	timeout := cmp.Or(time.Duration(a.timeout), client.DefaultTimeout)
+	return context.WithTimeoutCause(ctx, timeout, fmt.Errorf("--timeout %s passed: %w", timeout, context.DeadlineExceeded))
 }

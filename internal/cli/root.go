@@ -77,7 +77,8 @@ workspace, 5 outcome unknown (repeat with --request-id), 6 unsaved changes or mo
 		newUnmountCommand(a), newDiscardCommand(a), newRescueCommand(a), newRestoreCommand(a), newRunCommand(a))
 	addGroup(root, "Workspaces", newImportCommand(a), newExportCommand(a), newLogCommand(a), newDiffCommand(a),
 		newListCommand(a), newSetCommand(a), newDeleteCommand(a))
-	addGroup(root, "Operations", newVerifyCommand(a), newGCCommand(a))
+	addGroup(root, "Operations", newDevCommand(a), newClusterCommand(a), newServerCommand(a),
+		newVerifyCommand(a), newGCCommand(a))
 	root.AddCommand(newVersionCommand(a))
 	return root
 }

@@ -15,6 +15,7 @@ import (
 	"github.com/nuvola-labs/tine/internal/errcode"
 	"github.com/nuvola-labs/tine/internal/host"
 	"github.com/nuvola-labs/tine/internal/pki"
+	"github.com/nuvola-labs/tine/internal/server"
 	"github.com/nuvola-labs/tine/internal/store/backend"
 )
 
@@ -40,9 +41,12 @@ type Node struct {
 	LogLevel       slog.Level
 	LogsJSON       bool
 	Store          backend.Config
-	// Only the one that matches Role is set.
-	Server Server
+
+	// These are for one role only, and lack the settings above.
 	Host   host.Config
+	Server server.Config
+	// PeerAddresses override the registered addresses of servers, as NAME=HOST:PORT.
+	PeerAddresses []string
 
 	// Flags defines the settings above.
 	Flags *pflag.FlagSet
@@ -59,7 +63,7 @@ func NewNode(role pki.Role) *Node {
 		port = HostPort
 		addHostFlags(flags, &n.Host)
 	} else {
-		n.Server.addFlags(flags)
+		n.addServerFlags(flags)
 	}
 	flags.Var(&n.DataDirectory, "data-dir", "directory of this node's state")
 	flags.Var(&n.BundlePath, "ca-file", "certificates of the CAs that this node trusts")

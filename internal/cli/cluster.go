@@ -1,0 +1,100 @@
+package cli
+
+import (
+	"context"
+
+	"github.com/spf13/cobra"
+
+	"github.com/nuvola-labs/tine/api/controlv1"
+	"github.com/nuvola-labs/tine/internal/cli/output"
+	"github.com/nuvola-labs/tine/internal/config"
+)
+
+func newClusterCommand(a *application) *cobra.Command {
+	command := &cobra.Command{Use: "cluster", Short: "Set up and operate a cluster"}
+	addGroup(command, "Setup", newClusterInitCommand(a), newClusterIssueCommand(a), newClusterBootstrapCommand(a), newClusterRotateCommand(a))
+	addGroup(command, "On a running cluster", newClusterStatusCommand(a), newRemoveHostCommand(a), newAddServerCommand(a),
+		newRemoveServerCommand(a), newBackupCommand(a),
+		newSetCollectionCommand(a, &cobra.Command{Use: "suspend-gc", Short: "Stop deleting packs and expiring workspaces"}, true),
+		newSetCollectionCommand(a, &cobra.Command{Use: "resume-gc", Short: "Resume collection after suspend-gc, recover or restore"}, false))
+	addGroup(command, "On a stopped server", newClusterRecoverCommand(a), newClusterRestoreCommand(a))
+	return command
+}
+
+func newRemoveHostCommand(a *application) *cobra.Command {
+	command, call := &cobra.Command{
+		Use:   "remove-host {NAME | ID}",
+		Short: "Drop a lost host's leases and pins, and refuse it from now on",
+		Long: `Drops a host's leases and pins, and refuses its id and certificate from now on.
+Unsaved changes on that host can no longer be rescued. To retire a live host, run tine host drain --unmount first.`,
+		Example: "  tine cluster remove-host host17",
+		Args:    expectArguments(1, 1),
+	}, &controlCall{}
+	addRequestIDFlag(command, &call.requestID)
+	return bindControlAction(a, command, call, func(ctx context.Context) (*controlv1.RemoveHostResponse, error) {
+		return call.service.RemoveHost(ctx, &controlv1.RemoveHostRequest{RequestId: call.requestID, Host: call.arguments[0]})
+	}, func(response *controlv1.RemoveHostResponse) {
+		a.printLine("Removed %s and released %d mounts", call.arguments[0], response.GetReleasedMountCount())
+	})
+}
+
+func newAddServerCommand(a *application) *cobra.Command {
+	call := &controlCall{}
+	return bindControlAction(a, &cobra.Command{
+		Use:   "add-server NAME=HOST:PORT",
+		Short: "Add a server, which votes once it has caught up",
+		Long:  "Adds a server. Issue its certificate and start it on an empty data directory first.\nThen add it to `servers` in every node's configuration.",
+		Example: `  tine cluster issue --dir prod --role server server6
+  tine cluster add-server server6=10.0.0.6:7400`,
+		Args: expectArguments(1, 1),
+	}, call, func(ctx context.Context) (*controlv1.AddServerResponse, error) {
+		members, err := config.ParseMembers(call.arguments)
+		if err != nil {
+			return nil, err
+		}
+		return call.service.AddServer(ctx, &controlv1.AddServerRequest{Name: members[0].Name, Address: members[0].Address})
+	}, func(*controlv1.AddServerResponse) { a.printLine("Added %s", call.arguments[0]) })
+}
+
+func newRemoveServerCommand(a *application) *cobra.Command {
+	call := &controlCall{}
+	return bindControlAction(a, &cobra.Command{
+		Use:     "remove-server NAME",
+		Short:   "Remove a server from the control service",
+		Example: "  tine cluster remove-server server2",
+		Args:    expectArguments(1, 1),
+	}, call, func(ctx context.Context) (*controlv1.RemoveServerResponse, error) {
+		return call.service.RemoveServer(ctx, &controlv1.RemoveServerRequest{Name: call.arguments[0]})
+	}, func(*controlv1.RemoveServerResponse) { a.printLine("Removed %s", call.arguments[0]) })
+}
+
+func newBackupCommand(a *application) *cobra.Command {
+	call := &controlCall{}
+	return bindControlAction(a, &cobra.Command{
+		Use:     "backup",
+		Short:   "Write the catalog to the object store now",
+		Long:    "Writes the catalog to the object store, as the service also does on a schedule. --timeout limits the whole backup.",
+		Example: "  tine cluster backup --timeout 30m",
+	}, call, func(ctx context.Context) (*controlv1.BackupResponse, error) {
+		return call.service.Backup(ctx, &controlv1.BackupRequest{})
+	}, func(response *controlv1.BackupResponse) {
+		a.printLine("Wrote backup %s (%s)", response.GetName(), output.FormatBytes(response.GetSize()))
+	})
+}
+
+func newSetCollectionCommand(a *application, command *cobra.Command, isSuspended bool) *cobra.Command {
+	call := &controlCall{}
+	addRequestIDFlag(command, &call.requestID)
+	return bindControlAction(a, command, call, func(ctx context.Context) (*controlv1.SetCollectionResponse, error) {
+		return call.service.SetCollection(ctx, &controlv1.SetCollectionRequest{RequestId: call.requestID, Suspended: isSuspended})
+	}, func(*controlv1.SetCollectionResponse) {
+		a.printLine("Garbage collection is %s", formatCollectionState(isSuspended))
+	})
+}
+
+func formatCollectionState(isSuspended bool) string {
+	if isSuspended {
+		return "suspended"
+	}
+	return "active"
+}

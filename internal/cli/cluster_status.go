@@ -1,0 +1,51 @@
+package cli
+
+import (
+	"context"
+	"fmt"
+
+	"github.com/spf13/cobra"
+
+	"github.com/nuvola-labs/tine/api/controlv1"
+	"github.com/nuvola-labs/tine/internal/cli/output"
+)
+
+func newClusterStatusCommand(a *application) *cobra.Command {
+	call := &controlCall{}
+	return bindControlAction(a, &cobra.Command{
+		Use:     "status",
+		Short:   "Show the servers, the hosts and the size of the catalog",
+		Example: "  tine cluster status\n  tine cluster status --dir prod --json",
+	}, call, func(ctx context.Context) (*controlv1.GetClusterStatusResponse, error) {
+		return call.service.GetClusterStatus(ctx, &controlv1.GetClusterStatusRequest{})
+	}, a.printClusterStatus)
+}
+
+func (a *application) printClusterStatus(status *controlv1.GetClusterStatusResponse) {
+	summary := output.NewTable(a.stdout)
+	summary.AddRow("Cluster", status.GetClusterId())
+	summary.AddRow("Leader", fmt.Sprintf("%s, term %d", status.GetLeaderName(), status.GetTerm()))
+	summary.AddRow("Grace window", formatSeconds(status.GetGraceSeconds()))
+	summary.AddRow("Catalog", fmt.Sprintf("%d workspaces, %d checkpoints", status.GetWorkspaceCount(), status.GetCheckpointCount()))
+	summary.AddRow("Store", fmt.Sprintf("%d packs, %s", status.GetPackCount(), output.FormatBytes(status.GetPackBytes())))
+	summary.AddRow("Collection", formatCollectionState(status.GetCollectionSuspended()))
+	summary.Flush()
+
+	a.printLine("")
+	servers := output.NewTable(a.stdout, "SERVER", "ADDRESS", "STATE", "LOG INDEX")
+	for _, server := range status.GetServers() {
+		servers.AddRow(server.GetName(), server.GetAddress(), server.GetState(), server.GetMatchIndex())
+	}
+	servers.Flush()
+
+	a.printLine("")
+	hosts := output.NewTable(a.stdout, "HOST", "ID", "ADDRESS", "LEASE", "MOUNTS", "LAST HEARD")
+	for _, host := range status.GetHosts() {
+		lease := "held"
+		if host.GetLapsed() {
+			lease = "lapsed"
+		}
+		hosts.AddRow(host.GetName(), host.GetId(), host.GetPeerAddress(), lease, host.GetMountCount(), formatSeconds(host.GetIdleSeconds())+" ago")
+	}
+	hosts.Flush()
+}
