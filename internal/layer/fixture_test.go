@@ -83,6 +83,13 @@ func (f *fixture) startManager() {
 	})
 }
 
+func (f *fixture) disableNotification() {
+	if f.manager.group != nil {
+		require.NoError(f, f.manager.group.Close())
+		f.manager.group = nil
+	}
+}
+
 func (f *fixture) stopManager() {
 	if f.manager != nil {
 		require.NoError(f, f.manager.Close())
@@ -207,9 +214,11 @@ func (f *fixture) readSnapshot(root tree.Entry) snapshottest.Files {
 func (f *fixture) readHead() snapshottest.Files { return f.readSnapshot(f.head) }
 
 func (f *fixture) requireHeadEqualsMount() {
-	changes, _, err := f.reader.SummarizeChanges(context.Background(), f.head, f.importDirectory(f.root), 20)
-	require.NoError(f, err)
-	require.Empty(f, changes, "differences from the head to the mount")
+	mounted := f.importDirectory(f.root)
+	if !mounted.IsEquivalent(&f.head) {
+		require.Equal(f, f.readSnapshot(mounted), f.readHead(), "expected the mount's files in the head")
+		require.Fail(f, "the head and the mount have equal files but different digests")
+	}
 }
 
 // verifyCheckpoint saves a checkpoint, compares it with the mount, and checks that nothing is left unsaved.

@@ -142,7 +142,13 @@ func (l *Layer) ChangedSince(ctx context.Context, token string) (paths []string,
 	return l.tracker.ChangedSince(ctx, token)
 }
 
-// Sync makes every completed write durable, together with attempt.
+// ListPaths serves the hook when ChangedSince has no answer; see capture.Tracker.ListPaths.
+func (l *Layer) ListPaths(ctx context.Context) (paths, mergedDirectories []string, nextToken string, err error) {
+	return l.tracker.ListPaths(ctx)
+}
+
+// Sync makes every completed write durable, together with attempt. Once a write to the image has failed, Sync fails
+// until the layer is unmounted, closed and opened again, which is then as after a power loss.
 func (l *Layer) Sync(attempt uint64) error {
 	l.manager.guard.reserveSpace(0)
 	return l.useVolume(func() error {

@@ -110,11 +110,12 @@ func NewManager(ctx context.Context, config Config) (*Manager, error) {
 	if err := m.probeKernel(ctx); err != nil {
 		return nil, err
 	}
-	m.guard.reserveSpace(0)
+	m.guard.updateLimits()
 	backgroundContext, cancel := context.WithCancel(context.WithoutCancel(ctx))
 	m.cancel = cancel
 	m.background.Go(func() { m.fillPool(backgroundContext) })
-	m.background.Go(func() { m.guard.run(backgroundContext) })
+	m.background.Go(func() { runPeriodically(backgroundContext, guardInterval, m.guard.updateLimits) })
+	m.background.Go(func() { runPeriodically(backgroundContext, reliefInterval, m.guard.relievePressure) })
 	return m, nil
 }
 

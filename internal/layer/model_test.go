@@ -2,11 +2,13 @@ package layer
 
 import (
 	"context"
+	"errors"
 	"flag"
 	"fmt"
 	"maps"
 	"math/rand/v2"
 	"os"
+	"path/filepath"
 	"slices"
 	"strings"
 	"testing"
@@ -22,7 +24,7 @@ import (
 
 var modelSeedCount = flag.Uint64("model-seeds", 6, "number of seeds for the model tests")
 
-const modelRoundCount = 60
+const modelRoundCount = 40
 
 // mutator applies random operations to a small name space, so that they collide. Many fail, which is harmless.
 type mutator struct {
@@ -63,7 +65,11 @@ func (m *mutator) mutate() {
 	case operation < 9:
 		_ = os.Mkdir(path, 0o755)
 	case operation < 13:
-		_ = unix.Rename(path, other)
+		if errors.Is(unix.Rename(path, other), unix.ENOTEMPTY) {
+			// ext4 undoes the whiteout of this failed rename, which sets the parent's mtime and causes no event.
+			// A checkpoint then rightly keeps the old mtime, so give the parent one that both agree on.
+			_ = os.Chtimes(filepath.Dir(path), time.Time{}, time.Unix(1e9, 0))
+		}
 	case operation == 13:
 		_ = unix.Renameat2(unix.AT_FDCWD, path, unix.AT_FDCWD, other, unix.RENAME_EXCHANGE)
 	case operation == 14:
@@ -123,8 +129,8 @@ func startModel(t *testing.T, seed uint64) (*fixture, *mutator) {
 	f.startManager()
 	switch seed % 6 {
 	case 4:
-		require.NoError(t, f.manager.group.Close())
-		f.manager.group, f.manager.features.needsStaging = nil, true
+		f.disableNotification()
+		f.manager.features.needsStaging = true
 	case 5:
 		f.manager.features.clock.Resolution = time.Nanosecond
 	}

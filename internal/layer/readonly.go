@@ -6,8 +6,6 @@ import (
 	"fmt"
 	"time"
 
-	"golang.org/x/sys/unix"
-
 	"github.com/nuvola-labs/tine/internal/failpoint"
 	"github.com/nuvola-labs/tine/internal/layer/fd"
 	"github.com/nuvola-labs/tine/internal/layer/immutable"
@@ -84,10 +82,10 @@ func (l *Layer) IsReadOnly() (isReadOnly bool, err error) {
 func (l *Layer) EstimateReadOnlyDuration() time.Duration {
 	estimate := switchBaseCost
 	_ = l.useVolume(func() error { // A layer that cannot be examined has only the base cost.
-		var stat unix.Statfs_t
+		usage, usageErr := l.volume.GetUsage()
 		delayedBytes, err := l.volume.GetDelayedBytes()
-		if err = errors.Join(err, unix.Fstatfs(l.volume.Root(), &stat)); err == nil {
-			estimate += time.Duration(stat.Files-stat.Ffree)*switchCostPerInode +
+		if err = errors.Join(err, usageErr); err == nil {
+			estimate += time.Duration(usage.InodeCount)*switchCostPerInode +
 				time.Duration(float64(delayedBytes)/writebackBytesPerSecond*float64(time.Second))
 		}
 		return err

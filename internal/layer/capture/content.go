@@ -25,9 +25,11 @@ func (c *fileContent) ReadAt(buffer []byte, offset int64) (int, error) {
 		length, err := unix.Pread(c.descriptor, buffer[readCount:end], c.start+offset+int64(readCount))
 		if errors.Is(err, unix.EINTR) {
 			continue
-		} else if err != nil {
+		}
+		if err != nil {
 			return readCount, fmt.Errorf("read a file of the layer: %w", err)
-		} else if length == 0 {
+		}
+		if length == 0 {
 			break
 		}
 		readCount += length

@@ -61,10 +61,10 @@ func (h *history) recordScan(index *index, root *node, hints *watch.Hints) {
 	}
 	index.setRoot(root)
 	listDifferences("", previous, root, true, h.addPath)
-	// A directory that is gone is covered by the event on its own name.
+	// A directory that is gone or new is covered by the event on its own name.
 	for inode, names := range hints.Entries {
 		directory, isFound := index.findDirectory(inode)
-		if !isFound {
+		if !isFound || hints.NewDirectories[inode] {
 			continue
 		}
 		for name, events := range names {
@@ -104,9 +104,7 @@ func listDifferences(directory string, before, after *node, isMerged bool, addPa
 
 // ChangedSince returns every path that may have changed since token was issued, and the token for the next call.
 // A path that ends in "/" stands for everything below it. The empty token means since the layer was created.
-//
-// If isKnown is false, paths instead has everything in which the layer differs from the base now, which leaves out
-// what was created and deleted again. nextToken is valid all the same.
+// If isKnown is false, anything may have changed, and ListPaths is the next best answer. nextToken is valid anyway.
 func (t *Tracker) ChangedSince(ctx context.Context, token string) (paths []string, nextToken string, isKnown bool, err error) {
 	if err := t.acquireLock(ctx); err != nil {
 		return nil, "", false, err
@@ -115,21 +113,49 @@ func (t *Tracker) ChangedSince(ctx context.Context, token string) (paths []strin
 	if err := t.scan(ctx, false); err != nil {
 		return nil, "", false, err
 	}
-	nextToken = t.history.tokenPrefix + strconv.FormatUint(t.history.scanNumber, 10)
+	nextToken = t.history.getToken()
 	since, isKnown := t.history.parseToken(token)
+	if !isKnown {
+		return nil, nextToken, false, nil
+	}
 	paths = t.index.listPaths(t.index.excluded)
-	if isKnown {
-		for path, scanNumber := range t.history.lastScans {
-			if scanNumber > since {
-				paths = append(paths, path)
-			}
+	for path, scanNumber := range t.history.lastScans {
+		if scanNumber > since {
+			paths = append(paths, path)
 		}
-	} else {
-		listDifferences("", nil, t.index.root, true, func(path string) { paths = append(paths, path) })
 	}
 	slices.Sort(paths)
-	return slices.Compact(paths), nextToken, isKnown, nil
+	return slices.Compact(paths), nextToken, true, nil
 }
+
+// ListPaths returns everything in which the layer differs from the base now, in the form of ChangedSince.
+// An entry that was created and deleted again is not in paths, but it was in one of mergedDirectories:
+// the base's directories that have been copied up, with "" for the root.
+func (t *Tracker) ListPaths(ctx context.Context) (paths, mergedDirectories []string, nextToken string, err error) {
+	if err := t.acquireLock(ctx); err != nil {
+		return nil, nil, "", err
+	}
+	defer t.releaseLock()
+	if err := t.scan(ctx, false); err != nil {
+		return nil, nil, "", err
+	}
+	paths = t.index.listPaths(t.index.excluded)
+	listDifferences("", nil, t.index.root, true, func(path string) { paths = append(paths, path) })
+	slices.Sort(paths)
+	return slices.Compact(paths), appendMergedDirectories(nil, "", t.index.root), t.history.getToken(), nil
+}
+
+func appendMergedDirectories(paths []string, path string, directory *node) []string {
+	paths = append(paths, path)
+	for _, child := range directory.children {
+		if isCopiedUp(child) {
+			paths = appendMergedDirectories(paths, snapshot.JoinPath(path, child.name), child)
+		}
+	}
+	return paths
+}
+
+func (h *history) getToken() string { return h.tokenPrefix + strconv.FormatUint(h.scanNumber, 10) }
 
 func (h *history) parseToken(token string) (scanNumber uint64, isKnown bool) {
 	if token == "" {

@@ -113,7 +113,7 @@ func (m *Mount) Unmount() error {
 	if err := unix.Unmount(fd.GetPath(parent)+"/"+name, unix.UMOUNT_NOFOLLOW); err != nil {
 		var openErr error
 		m.root, openErr = openMountPoint(parent, name)
-		return errors.Join(fmt.Errorf("unmount %s: %w; stop the processes that use it and remove the mounts below it", path, err), openErr)
+		return errors.Join(errcode.Classify(err).Errorf("unmount %s: %w; stop the processes that use it and remove the mounts below it", path, err), openErr)
 	}
 	// Only now do propagated copies, which went with the mount, differ from those that hold the superblock.
 	others, err := findMounts(m.source)

@@ -1,7 +1,6 @@
 package volume
 
 import (
-	"errors"
 	"fmt"
 	"math"
 	"os"
@@ -20,6 +19,7 @@ type Usage struct {
 	// UsedBytes includes data that is not yet written back.
 	UsedBytes  int64
 	TotalBytes int64
+	InodeCount int64
 }
 
 // GetUsage returns the current usage.
@@ -28,55 +28,63 @@ func (v *Volume) GetUsage() (Usage, error) {
 	if err := unix.Fstatfs(v.root, &stat); err != nil {
 		return Usage{}, os.NewSyscallError("fstatfs", err)
 	}
-	return Usage{UsedBytes: int64(stat.Blocks-stat.Bfree) * blockSize, TotalBytes: int64(stat.Blocks) * blockSize}, nil
+	return Usage{
+		UsedBytes: int64(stat.Blocks-stat.Bfree) * blockSize, TotalBytes: int64(stat.Blocks) * blockSize,
+		InodeCount: int64(stat.Files - stat.Ffree),
+	}, nil
 }
 
 // SetLimit makes every allocation that would take the used bytes over limitBytes fail with ENOSPC, for root too.
 // Data that was accepted earlier is still written back. The limit lasts until the filesystem is unmounted.
 func (v *Volume) SetLimit(usage Usage, limitBytes int64) error {
-	reservedBlocks := max((usage.TotalBytes-limitBytes)/blockSize, minReservedBlocks)
-	if err := os.WriteFile(v.getSysfsPath("reserved_clusters"), strconv.AppendInt(nil, reservedBlocks, 10), 0); err != nil {
-		return fmt.Errorf("limit the volume's size, which needs /sys mounted read-write: %w", err)
-	}
-	return nil
+	return v.writeSetting("reserved_clusters", max((usage.TotalBytes-limitBytes)/blockSize, minReservedBlocks))
 }
 
 // GetDelayedBytes returns the size of the accepted data that has no blocks yet.
 func (v *Volume) GetDelayedBytes() (int64, error) {
-	text, err := os.ReadFile(v.getSysfsPath("delayed_allocation_blocks"))
-	if err != nil {
-		return 0, err
-	}
-	blockCount, err := strconv.ParseInt(strings.TrimSpace(string(text)), 10, 64)
+	blockCount, err := v.readSetting("delayed_allocation_blocks")
 	return blockCount * blockSize, err
 }
 
-func (v *Volume) getSysfsPath(name string) string { return "/sys/fs/ext4/" + v.deviceName + "/" + name }
+// GetWrittenBytes returns the size of the completed writes to the image since the volume was mounted.
+func (v *Volume) GetWrittenBytes() (int64, error) {
+	kibibytes, err := v.readSetting("session_write_kbytes")
+	return kibibytes << 10, err
+}
 
-// Trim returns the volume's free blocks to the host's filesystem.
-func (v *Volume) Trim() error {
-	trimRange := struct{ start, length, minLength uint64 }{length: math.MaxUint64}
+func (v *Volume) readSetting(name string) (int64, error) {
+	text, err := os.ReadFile("/sys/fs/ext4/" + v.deviceName + "/" + name)
+	if err != nil {
+		return 0, err
+	}
+	return strconv.ParseInt(strings.TrimSpace(string(text)), 10, 64)
+}
+
+func (v *Volume) writeSetting(name string, value int64) error {
+	if err := os.WriteFile("/sys/fs/ext4/"+v.deviceName+"/"+name, strconv.AppendInt(nil, value, 10), 0); err != nil {
+		return fmt.Errorf("configure the volume, which needs /sys mounted read-write: %w", err)
+	}
+	return nil
+}
+
+// Trim returns the volume's free blocks beyond the reserve to the host's filesystem.
+func (v *Volume) Trim(path string, reserve Reserve) error {
+	regions, err := readRegions(path)
+	if err != nil {
+		return err
+	}
+	trimRange := struct{ start, length, minLength uint64 }{start: uint64(regions.data + reserve.DataBytes), length: math.MaxInt64}
 	if _, _, errno := unix.Syscall(unix.SYS_IOCTL, uintptr(v.root), ioctlTrim, uintptr(unsafe.Pointer(&trimRange))); errno != 0 {
 		return os.NewSyscallError("FITRIM", errno)
 	}
 	return nil
 }
 
-// AllocateJournal gives the whole journal of the image at path blocks on the host, so that a full host disk
-// cannot fail a commit.
-func AllocateJournal(path string) error {
-	image, err := os.OpenFile(path, os.O_RDWR, 0)
-	if err != nil {
-		return err
-	}
-	return errors.Join(allocateJournal(image, journalBytes), image.Close())
-}
-
-// GetAllocatedBytes returns the host space that the image at path occupies, less its journal.
+// GetAllocatedBytes returns the host space that the image at path occupies.
 func GetAllocatedBytes(path string) (int64, error) {
 	var stat unix.Stat_t
 	if err := unix.Stat(path, &stat); err != nil {
 		return 0, fmt.Errorf("stat %s: %w", path, err)
 	}
-	return max(stat.Blocks*512-journalBytes, 0), nil
+	return stat.Blocks * 512, nil
 }

@@ -21,15 +21,12 @@ import (
 const (
 	blockSize    = 4096
 	journalBytes = 16 << 20
-	// initialJournalBytes of the journal are allocated with the image, and the rest by AllocateJournal.
-	initialJournalBytes = 256 << 10
 
 	// Offsets in struct ext4_super_block.
-	superblockOffset   = 1024
-	superblockSize     = 1024
-	uuidOffset         = 0x68
-	journalStartOffset = 0x10C + 20 // ee_start_lo of the first extent in s_jnl_blocks.
-	checksumOffset     = 0x3FC
+	superblockOffset = 1024
+	superblockSize   = 1024
+	uuidOffset       = 0x68
+	checksumOffset   = 0x3FC
 
 	// metadata_csum_seed makes the superblock's checksum the only one that depends on the UUID.
 	features = "none,has_journal,extent,huge_file,flex_bg,metadata_csum,metadata_csum_seed,dir_nlink,extra_isize," +
@@ -73,7 +70,7 @@ func NewTemplate(ctx context.Context, scratchDirectory string, capacityBytes int
 	}
 	output, err := exec.CommandContext(ctx, program, "-q", "-F", "-b", fmt.Sprint(blockSize), "-I", "256", "-i", "16384",
 		"-m", "0", "-G", "1024", "-J", fmt.Sprint("size=", journalBytes>>20), "-O", features,
-		"-E", "lazy_itable_init=1,lazy_journal_init=1,nodiscard,num_backup_sb=0,no_copy_xattrs",
+		"-E", "lazy_itable_init=1,lazy_journal_init=1,nodiscard,num_backup_sb=0,packed_meta_blocks=1,no_copy_xattrs",
 		"-d", filepath.Join(scratch, "seed"), image.Name()).CombinedOutput()
 	if err != nil {
 		return nil, fmt.Errorf("%s failed; it needs e2fsprogs 1.45 or later and 2 MiB in %s: %w: %s", program, scratchDirectory, err, output)
@@ -140,18 +137,5 @@ func (t *Template) WriteImage(path string) (err error) {
 	if _, err := image.WriteAt(superblock, superblockOffset); err != nil {
 		return err
 	}
-	return allocateJournal(image, initialJournalBytes)
-}
-
-// allocateJournal allocates host blocks for the first length bytes of the journal, which is one extent.
-func allocateJournal(image *os.File, length int64) error {
-	var field [4]byte
-	if _, err := image.ReadAt(field[:], superblockOffset+journalStartOffset); err != nil {
-		return err
-	}
-	start := int64(binary.LittleEndian.Uint32(field[:])) * blockSize
-	if err := unix.Fallocate(int(image.Fd()), unix.FALLOC_FL_KEEP_SIZE, start, length); err != nil && !errors.Is(err, unix.EOPNOTSUPP) {
-		return fmt.Errorf("allocate the journal of %s: %w", image.Name(), err)
-	}
-	return nil
+	return preallocateImage(image, initialReserve)
 }

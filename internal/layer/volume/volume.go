@@ -49,6 +49,10 @@ func Open(ctx context.Context, path string) (*Volume, error) {
 		return nil, fmt.Errorf("mount %s: %w", path, err)
 	}
 	defer fd.Close(mount)
+	// With mb_optimize_scan=0, this makes allocation first-fit, which Preallocate relies on.
+	if err := volume.writeSetting("mb_group_prealloc", 0); err != nil {
+		return nil, err
+	}
 	if volume.root, err = fd.OpenDirectory(mount, "."); err != nil {
 		return nil, fmt.Errorf("open the root of %s: %w", path, err)
 	}
@@ -58,8 +62,9 @@ func Open(ctx context.Context, path string) (*Volume, error) {
 // CreateMount returns the descriptor of a new detached mount of the volume.
 func (v *Volume) CreateMount() (int, error) {
 	// Holes read as zeros, so inode tables need no initialization. Prefetched bitmaps would cost 8 KiB per group.
+	// After a failed write the volume stops at its last commit, instead of going on with zeros in place of the data.
 	return fd.CreateMount("ext4", unix.MOUNT_ATTR_NOATIME, "source=/dev/"+v.deviceName,
-		"errors=remount-ro", "noinit_itable", "no_prefetch_block_bitmaps")
+		"errors=remount-ro", "data_err=abort", "mb_optimize_scan=0", "noinit_itable", "no_prefetch_block_bitmaps")
 }
 
 // Root returns the descriptor of the root directory, which is valid until Close.

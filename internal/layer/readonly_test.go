@@ -1,0 +1,161 @@
+package layer
+
+import (
+	"context"
+	"errors"
+	"os"
+	"sync/atomic"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+	"golang.org/x/sys/unix"
+)
+
+// writeScripts each change the layer of startReadOnlyFixture in another way, and can be run once in this order.
+var writeScripts = []string{
+	`echo x >> upper/file`, `echo x >> base/file`, `touch new`, `touch upper/new`, `mkdir base/new`, `ln -s x link`,
+	`chmod 600 upper/file`, `touch -d 2001-01-01 upper`, `ln upper/file base/link`, `mv upper/file upper/renamed`,
+	`rm base/other`, `mv base moved`, `rm -r upper`,
+}
+
+func startReadOnlyFixture(t *testing.T) *fixture {
+	f := startFixture(t, map[string]string{"base/file": "data", "base/other": "data"})
+	f.writeFile("upper/file", "data")
+	return f
+}
+
+func (f *fixture) requireReadOnly(expected bool) {
+	actual, err := f.layer.IsReadOnly()
+	require.NoError(f, err)
+	require.Equal(f, expected, actual)
+}
+
+func runWriteScripts(t *testing.T, shell *process, expectSuccess bool) {
+	for _, script := range writeScripts {
+		require.Equal(t, expectSuccess, shell.runScript(script), script)
+	}
+}
+
+func TestReadOnlySwitchReachesContainer(t *testing.T) {
+	for name, hasOpenWriter := range map[string]bool{"superblock": false, "flags": true} {
+		t.Run(name, func(t *testing.T) {
+			f := startReadOnlyFixture(t)
+			container := f.startContainer("")
+			if hasOpenWriter {
+				require.True(t, container.runScript(`exec 3>>log`))
+			}
+			f.verifyCheckpoint()
+			require.NoError(t, f.layer.SetReadOnly(context.Background()))
+			require.Equal(t, hasOpenWriter, f.layer.getRecord().HasFlags)
+			// The overlay must load its inodes again while they are flagged.
+			require.NoError(t, f.layer.useMount(func() error { return f.layer.mount.SetReadOnly(!hasOpenWriter) }))
+			runWriteScripts(t, container, false)
+			require.False(t, container.runScript(`echo x >&3`))
+			f.requireHeadEqualsMount()
+
+			f.reopenLayer()
+			f.requireReadOnly(true)
+			runWriteScripts(t, container, false)
+			require.NoError(t, f.layer.SetWritable(context.Background()))
+			f.requireReadOnly(false)
+			require.Equal(t, hasOpenWriter, container.runScript(`echo x >&3`))
+			runWriteScripts(t, container, true)
+			f.verifyCheckpoint()
+		})
+	}
+}
+
+func TestFlagsDoNotMakeFilesUnsaved(t *testing.T) {
+	f := startReadOnlyFixture(t)
+	file := f.openFile("unlinked", os.O_RDONLY|os.O_CREATE) // It keeps the superblock from becoming read-only.
+	require.NoError(t, os.Remove(file.Name()))
+	f.verifyCheckpoint()
+	for _, setState := range []func(context.Context) error{f.layer.SetReadOnly, f.layer.SetWritable, f.layer.SetReadOnly} {
+		require.NoError(t, setState(context.Background()))
+		isPreserved := f.takeCapture(CaptureOptions{FullScan: true}).Change == nil
+		require.Equal(t, f.manager.features.clock.Resolution == 0, isPreserved)
+	}
+	require.True(t, f.layer.getRecord().HasFlags)
+}
+
+func TestMappedFileStaysWritable(t *testing.T) {
+	f := startFixture(t, map[string]string{"copied-up": "0"})
+	f.writeFile("created", "0")
+	mappings := [][]byte{f.mapFile("copied-up", 1), f.mapFile("created", 1)}
+	unmapped := f.openFile("unmapped", os.O_WRONLY|os.O_CREATE)
+	require.NoError(t, f.layer.SetReadOnly(context.Background()))
+	for _, memory := range mappings {
+		memory[0] = '1' // SIGBUS would end the test binary.
+	}
+	_, err := unmapped.WriteString("refused")
+	require.ErrorIs(t, err, unix.EPERM)
+	f.verifyCheckpoint()
+	require.Equal(t, "1", f.readHead()["copied-up"].Data)
+}
+
+func TestReadOnlyMountBecomesWritable(t *testing.T) {
+	f := startReadOnlyFixture(t)
+	file := f.openFile("log", os.O_WRONLY|os.O_CREATE)
+	require.NoError(t, errors.Join(f.layer.SetReadOnly(context.Background()), file.Close(), f.layer.Unmount(context.Background())))
+	require.NoError(t, f.mount(true))
+	shell := f.startContainer("")
+	runWriteScripts(t, shell, false)
+	require.NoError(t, f.layer.SetWritable(context.Background()))
+	runWriteScripts(t, shell, true)
+}
+
+func TestInterruptedSwitchCanBeFinishedEitherWay(t *testing.T) {
+	f := startReadOnlyFixture(t)
+	f.createFiles("many", 50)
+	f.openFile("log", os.O_WRONLY|os.O_CREATE)
+	shell := f.startContainer("")
+	interrupt := func(setState func(context.Context) error) {
+		ctx, cancel := context.WithCancel(context.Background())
+		defer cancel()
+		require.ErrorIs(t, setState(&expiringContext{Context: ctx, cancel: cancel}), context.Canceled)
+		f.reopenLayer()
+		f.requireReadOnly(true)
+	}
+	interrupt(f.layer.SetReadOnly)
+	require.NoError(t, f.layer.SetReadOnly(context.Background()))
+	runWriteScripts(t, shell, false)
+	interrupt(f.layer.SetWritable)
+	require.NoError(t, f.layer.SetWritable(context.Background()))
+	runWriteScripts(t, shell, true)
+	f.runShell(`rm -r many`)
+}
+
+// expiringContext is canceled by its 20th check.
+type expiringContext struct {
+	context.Context
+	cancel     context.CancelFunc
+	checkCount atomic.Int32
+}
+
+func (c *expiringContext) Err() error {
+	if c.checkCount.Add(1) == 20 {
+		c.cancel()
+	}
+	return c.Context.Err()
+}
+
+func TestSwitchStopsBusyWriterCompletely(t *testing.T) {
+	f, mutator := startModel(t, 0)
+	f.openFile("log", os.O_WRONLY|os.O_CREATE)
+	lastValue := startWriter(t, func(int64) error {
+		for range 50 {
+			mutator.mutate()
+			mutator.closeFiles() // A mapping is allowed to stay writable.
+		}
+		return nil
+	})
+	for range 10 {
+		waitForProgress(t, lastValue)
+		require.NoError(t, f.layer.SetReadOnly(context.Background()))
+		waitForProgress(t, lastValue) // An operation that passed its permission check before the switch may finish.
+		f.saveCheckpoint()
+		waitForProgress(t, lastValue)
+		f.requireHeadEqualsMount()
+		require.NoError(t, f.layer.SetWritable(context.Background()))
+	}
+}

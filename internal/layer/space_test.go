@@ -1,0 +1,199 @@
+package layer
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+	"golang.org/x/sys/unix"
+
+	"github.com/nuvola-labs/tine/internal/errcode"
+)
+
+var fillBlock = bytes.Repeat([]byte("0123456789abcdef"), 4096)
+
+// fillFile appends to path until ENOSPC, and returns the file's size. All that was accepted must reach the disk.
+func fillFile(t testing.TB, path string) int64 {
+	file, err := os.OpenFile(path, os.O_WRONLY|os.O_CREATE|os.O_APPEND, 0o644)
+	require.NoError(t, err)
+	for err == nil {
+		_, err = file.Write(fillBlock)
+	}
+	require.ErrorIs(t, err, unix.ENOSPC)
+	info, err := file.Stat()
+	require.NoError(t, errors.Join(err, file.Sync(), file.Close()))
+	return info.Size()
+}
+
+func (f *fixture) waitUntilWritable(byteCount uint64) {
+	require.Eventually(f, func() bool {
+		var stat unix.Statfs_t
+		return unix.Statfs(f.root, &stat) == nil && stat.Bavail*uint64(stat.Bsize) >= byteCount
+	}, conditionTimeout, 10*time.Millisecond)
+}
+
+func TestMaxBytesGivesENOSPC(t *testing.T) {
+	const maxBytes = 8 << 20
+	f := newFixture(t, map[string]string{"directory/file": "data"})
+	f.start(CreateOptions{MaxBytes: maxBytes})
+	require.InDelta(t, maxBytes, fillFile(t, f.getPath("large")), 128<<10)
+	usedBytes, err := f.layer.UsedBytes()
+	require.NoError(t, err)
+	require.InDelta(t, maxBytes, usedBytes, 128<<10)
+	require.NoError(t, f.layer.Sync(1))
+	f.verifyCheckpoint()
+
+	// A full layer mounts with all of its features, and with its limit.
+	require.NoError(t, f.layer.Unmount(context.Background()))
+	f.reopenLayer()
+	require.NoError(t, f.mount(false))
+	require.InDelta(t, maxBytes, fillFile(t, f.getPath("large")), 128<<10)
+	require.NoError(t, os.Remove(f.getPath("large")))
+	f.waitUntilWritable(maxBytes / 2)
+	require.NoError(t, unix.Rename(f.getPath("directory"), f.getPath("renamed")))
+	f.verifyCheckpoint()
+}
+
+func TestFullHostDiskGivesENOSPCAfterCacheIsReclaimed(t *testing.T) {
+	const cacheBytes = 100 << 20
+	disk := createHostDisk(t, "256M")
+	cache, err := os.Create(filepath.Join(disk.path, "cache"))
+	require.NoError(t, err)
+	require.NoError(t, errors.Join(unix.Fallocate(int(cache.Fd()), 0, 0, cacheBytes), cache.Close()))
+	f := newFixture(t, nil)
+	f.config.Directory = filepath.Join(disk.path, "layers")
+	var isReclaimed atomic.Bool
+	f.config.ReclaimSpace = func(int64) {
+		if os.Remove(cache.Name()) == nil {
+			isReclaimed.Store(true)
+		}
+	}
+	f.start(CreateOptions{})
+	require.False(t, isReclaimed.Load())
+	var size int64
+	for deadline := time.Now().Add(conditionTimeout); size < 160<<20; size = fillFile(t, f.getPath("large")) {
+		require.True(t, time.Now().Before(deadline), "only %d bytes fit", size)
+	}
+	require.True(t, isReclaimed.Load())
+	require.NoError(t, f.layer.Sync(1))
+
+	f.cutPower(disk)
+	require.Equal(t, int(size)/len(fillBlock), bytes.Count([]byte(f.readFile("large")), fillBlock))
+	require.NoError(t, os.Remove(f.getPath("large")))
+	f.waitUntilWritable(96 << 20) // The image must shrink for that.
+	f.requireConsistentImage()
+}
+
+// startBusyFixture returns a layer on a small disk, whose job edits and fsyncs files all the time.
+// The job fails the test with any error but ENOSPC.
+func startBusyFixture(t *testing.T) (*fixture, *hostDisk, *atomic.Int64) {
+	disk := createHostDisk(t, "256M")
+	f := newFixture(t, nil)
+	f.config.Directory = filepath.Join(disk.path, "layers")
+	f.start(CreateOptions{})
+	return f, disk, startWriter(t, func(value int64) error {
+		file, err := os.Create(f.getPath(fmt.Sprint("file", value%64)))
+		if err == nil {
+			_, err = file.Write(fillBlock[:value*997%int64(len(fillBlock))])
+			return errors.Join(file.Sync(), file.Close(), ignoreENOSPC(err))
+		}
+		return ignoreENOSPC(err)
+	})
+}
+
+func ignoreENOSPC(err error) error {
+	if errors.Is(err, unix.ENOSPC) {
+		return nil
+	}
+	return err
+}
+
+func (f *fixture) waitUntilFull() {
+	require.Eventually(f, func() bool {
+		var stat unix.Statfs_t
+		return unix.Statfs(f.root, &stat) == nil && stat.Bavail == 0
+	}, conditionTimeout, time.Millisecond)
+}
+
+func TestBusyLayerSurvivesDiskFilledByAnotherProgram(t *testing.T) {
+	f, disk, lastValue := startBusyFixture(t)
+	require.Eventually(t, func() bool { return lastValue.Load() > 200 }, conditionTimeout, time.Millisecond)
+	require.Eventually(t, func() bool {
+		f.layer.space.mutex.Lock()
+		defer f.layer.space.mutex.Unlock()
+		return f.layer.space.reserve.JournalBytes >= 16<<20
+	}, conditionTimeout, time.Millisecond)
+	filler := filepath.Join(disk.path, "filler")
+	for attempt := range uint64(3) {
+		fillFile(t, filler)
+		f.waitUntilFull()
+		for range 3 {
+			waitForProgress(t, lastValue)
+			f.saveCheckpoint()
+			require.NoError(t, f.layer.Sync(attempt))
+			fillFile(t, filler) // It takes the ballast too.
+		}
+		require.NoError(t, os.Remove(filler))
+		f.waitUntilWritable(64 << 20)
+	}
+}
+
+func TestWorkerRestartsOnFullDisk(t *testing.T) {
+	disk := createHostDisk(t, "256M")
+	f := newFixture(t, nil)
+	f.config.Directory = filepath.Join(disk.path, "layers")
+	f.start(CreateOptions{})
+	f.createFiles("dirty", 20)
+	filler := filepath.Join(disk.path, "filler")
+	fillFile(t, filler)
+	f.waitUntilFull()
+	require.ErrorIs(t, os.WriteFile(f.getPath("refused"), fillBlock, 0o644), unix.ENOSPC)
+	f.reopenLayer()
+	f.verifyCheckpoint()
+	require.NoError(t, f.layer.Sync(1))
+	_, err := f.manager.Create(context.Background(), "second", CreateOptions{})
+	require.ErrorIs(t, err, errcode.NoSpace)
+
+	require.NoError(t, os.Remove(filler))
+	f.waitUntilWritable(64 << 20)
+	f.writeFile("accepted", "data")
+	f.verifyCheckpoint()
+	f.requireConsistentImage()
+}
+
+// With no manager running, nothing protects the volume. The result must be that of a power loss.
+func TestFailedWritebackStopsAtLastCommit(t *testing.T) {
+	disk := createHostDisk(t, "256M")
+	f := newFixture(t, nil)
+	f.config.Directory = filepath.Join(disk.path, "layers")
+	f.start(CreateOptions{})
+	f.writeFile("synced", "data")
+	require.NoError(t, f.layer.Sync(1))
+	f.stopManager()
+	filler := filepath.Join(disk.path, "filler")
+	fillFile(t, filler)
+	file := f.openFile("lost", os.O_WRONLY|os.O_CREATE)
+	_, err := file.Write(bytes.Repeat(fillBlock, 512))
+	require.NoError(t, err)
+	require.Error(t, file.Sync())
+	require.NoError(t, errors.Join(file.Close(), os.Remove(filler)))
+
+	f.reopenLayer()
+	for range 2 {
+		require.Error(t, f.layer.Sync(2))
+	}
+	require.NoError(t, f.layer.Unmount(context.Background()))
+	f.reopenLayer()
+	require.NoError(t, f.mount(false))
+	require.Equal(t, "data", f.readFile("synced"))
+	require.EqualValues(t, 1, f.layer.SyncedAttempt())
+	require.NoError(t, f.layer.Sync(2))
+	f.requireConsistentImage()
+}
