@@ -21,7 +21,8 @@ type Store interface {
 	// A reader sees the whole object or none. Put does not use data after it returns.
 	//
 	// A request may be sent twice, and may take effect after Put has returned, with or without an error, even after
-	// a later Delete. So a key must never be written with two different values.
+	// a later Delete. So a key must never be written with two different values. Nor may two Puts of one key overlap,
+	// or one follow a Put that succeeded: on some stores a failed Put destroys the object that it replaces.
 	Put(ctx context.Context, key string, data []byte) error
 
 	// Get returns length bytes of the object from offset on. The result is shorter only where the object ends,
@@ -36,7 +37,7 @@ type Store interface {
 	List(ctx context.Context, prefix, startAfter string) iter.Seq2[Object, error]
 
 	// ListUploads yields the incomplete uploads whose key starts with prefix: S3 multipart uploads, or a directory's
-	// temporary files. Some may still be in progress. An error is the last item.
+	// temporary files. Some may be in progress, or already aborted. An error is the last item.
 	ListUploads(ctx context.Context, prefix string) iter.Seq2[Upload, error]
 
 	// AbortUpload frees the space of upload, and makes it fail if it is in progress. It is idempotent,

@@ -14,7 +14,7 @@ import (
 )
 
 const (
-	probeInterval = 250 * time.Millisecond
+	probeInterval = 100 * time.Millisecond
 	probeTimeout  = time.Second
 	// probeKey names no object. A "no such key" shows that the endpoint knows the credentials and reaches a quorum.
 	probeKey = "health-probe"
@@ -26,11 +26,17 @@ type endpoint struct {
 	healthGauge prometheus.Gauge
 
 	inFlightCount atomic.Int64
-	// answerCount lets an attempt tell whether the endpoint has answered anyone since it began.
-	answerCount atomic.Int64
-	isAvoided   atomic.Bool
-	probing     sync.Mutex
-	nextProbeAt time.Time // Guarded by probing.
+	answeredAt    atomic.Pointer[time.Time]
+	isAvoided     atomic.Bool
+	probing       sync.Mutex
+	nextProbeAt   time.Time // Guarded by probing.
+}
+
+// recordOutcome notes the result of a request. An S3 error is an answer too.
+func (e *endpoint) recordOutcome(err error) {
+	if err == nil || getResponse(err).StatusCode != 0 {
+		e.answeredAt.Store(new(time.Now()))
+	}
 }
 
 // pickEndpoint returns the endpoint that a call has tried least, among the healthy ones that it has not tried if there
@@ -76,7 +82,7 @@ func (s *Store) markUnhealthy(e *endpoint, cause error) {
 	}
 }
 
-// startProbe tests an avoided endpoint off the path of any call. Only calls start probes, one at a time for each
+// startProbe tests an endpoint off the path of any call. Only calls start probes, one at a time for each
 // endpoint, and a probe ends within probeTimeout, so an unused Store has no goroutine.
 func (s *Store) startProbe(e *endpoint) {
 	if !e.probing.TryLock() {
@@ -90,7 +96,9 @@ func (s *Store) startProbe(e *endpoint) {
 		defer e.probing.Unlock()
 		ctx, cancel := context.WithTimeout(context.Background(), probeTimeout)
 		defer cancel()
-		if _, err := s.getRange(ctx, e.client, probeKey, 0, 1); err == nil || classifyError(err) == errcode.NotFound {
+		_, err := s.getRange(ctx, e.client, probeKey, 0, 1)
+		e.recordOutcome(err)
+		if err == nil || classifyError(err) == errcode.NotFound {
 			s.markHealthy(e)
 		}
 		e.nextProbeAt = time.Now().Add(probeInterval)

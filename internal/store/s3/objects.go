@@ -28,6 +28,9 @@ const (
 )
 
 // Put implements store.Store with a single PUT, whose signature covers the SHA-256 of data.
+//
+// Its attempts never overlap. On Garage, a PUT that is interrupted in its last step destroys the object that an earlier
+// PUT stored, so cancelling the loser of a hedge loses acknowledged data. See journal/s3-client.md.
 func (s *Store) Put(ctx context.Context, key string, data []byte) error {
 	if err := store.CheckKey(key); err != nil {
 		return err
@@ -37,7 +40,7 @@ func (s *Store) Put(ctx context.Context, key string, data []byte) error {
 	body := &revocableBytes{data: data}
 	defer body.revoke()
 	_, err := execute(ctx, s, request[minio.UploadInfo]{
-		operation: "put", key: key, size: size, latency: s.putLatency.getEstimator(size),
+		operation: "put", key: key, size: size, isExclusive: true,
 		send: func(ctx context.Context, client *minio.Core) (minio.UploadInfo, error) {
 			// DisableContentSha256 turns off only the signing of each chunk, which some stores lack.
 			return client.PutObject(ctx, s.bucket, key, io.NewSectionReader(body, 0, size), size, "",
@@ -47,7 +50,7 @@ func (s *Store) Put(ctx context.Context, key string, data []byte) error {
 	return err
 }
 
-// revocableBytes keeps an attempt that lost from reading the caller's buffer after Put has returned.
+// revocableBytes keeps a cancelled attempt from reading the caller's buffer after Put has returned.
 type revocableBytes struct {
 	mutex sync.RWMutex
 	data  []byte

@@ -1,7 +1,7 @@
 // Package s3 stores objects in an S3-compatible bucket that one or more endpoints serve.
 //
-// Each call goes to the healthy endpoint with the fewest requests in flight. A call that is slower than usual is
-// hedged, a failed one is retried, and an endpoint that fails or stays silent is avoided until a probe succeeds.
+// Each call goes to the healthy endpoint with the fewest requests in flight. A GET that is slower than usual is
+// hedged, a failed call is retried, and an endpoint that fails or stays silent is avoided until a probe succeeds.
 package s3
 
 import (
@@ -45,9 +45,9 @@ type Store struct {
 	transport *http.Transport
 	logger    *slog.Logger
 
-	getLatency, putLatency latencyBySize
-	hedgeBudget            *hedge.Budget
-	hedges, retries        prometheus.Counter
+	getLatency      latencyBySize
+	hedgeBudget     *hedge.Budget
+	hedges, retries prometheus.Counter
 }
 
 // Open checks config and returns its store. It sends no request.

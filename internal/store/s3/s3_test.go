@@ -1,0 +1,273 @@
+package s3
+
+import (
+	"context"
+	"fmt"
+	"io"
+	"net"
+	"net/http"
+	"os"
+	"path/filepath"
+	"strings"
+	"sync"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/nuvola-labs/tine/internal/errcode"
+)
+
+// All durations in these tests are on a virtual clock, and no test opens a socket.
+const usualLatency = 20 * time.Millisecond
+
+type respondFunc func(*http.Request) (*http.Response, error)
+
+// fakeEndpoints is the transport of endpoints named node0, node1 and so on.
+type fakeEndpoints struct {
+	mutex      sync.Mutex
+	responders map[string]respondFunc
+	// requests has every request but the probes.
+	requests                []*http.Request
+	putCount, maxPutOverlap int
+}
+
+func (f *fakeEndpoints) RoundTrip(request *http.Request) (*http.Response, error) {
+	f.mutex.Lock()
+	respond := f.responders[request.URL.Hostname()]
+	if !strings.HasSuffix(request.URL.Path, probeKey) {
+		f.requests = append(f.requests, request)
+	}
+	if request.Method == http.MethodPut {
+		f.putCount++
+		f.maxPutOverlap = max(f.maxPutOverlap, f.putCount)
+		defer func() {
+			f.mutex.Lock()
+			defer f.mutex.Unlock()
+			f.putCount--
+		}()
+	}
+	f.mutex.Unlock()
+	return respond(request)
+}
+
+func (f *fakeEndpoints) setResponder(respond respondFunc, indexes ...int) {
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	for _, index := range indexes {
+		f.responders[fmt.Sprint("node", index)] = respond
+	}
+}
+
+func (f *fakeEndpoints) takeRequests() (requests []*http.Request) {
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	requests, f.requests = f.requests, nil
+	return requests
+}
+
+func respondAfter(delay time.Duration, status int, body string) respondFunc {
+	return func(request *http.Request) (*http.Response, error) {
+		select {
+		case <-time.After(delay):
+		case <-request.Context().Done():
+			return nil, request.Context().Err()
+		}
+		return &http.Response{
+			StatusCode: status, Request: request, Body: io.NopCloser(strings.NewReader(body)),
+			Header: http.Header{"Content-Length": {fmt.Sprint(len(body))}, "Last-Modified": {time.Now().UTC().Format(http.TimeFormat)}},
+		}, nil
+	}
+}
+
+func respondWithError(status int, code string) respondFunc {
+	return respondAfter(usualLatency, status, fmt.Sprintf("<Error><Code>%s</Code><Message>refused</Message></Error>", code))
+}
+
+var (
+	respondNormally = respondAfter(usualLatency, http.StatusOK, "x")
+	neverRespond    = respondAfter(time.Hour, http.StatusOK, "x")
+)
+
+func refuseConnection(*http.Request) (*http.Response, error) { return nil, net.ErrClosed }
+
+func writeCredentials(t *testing.T, contents string) string {
+	file := filepath.Join(t.TempDir(), "credentials")
+	require.NoError(t, os.WriteFile(file, []byte(contents), 0o600))
+	return file
+}
+
+const validCredentials = "[default]\naws_access_key_id = FILEKEY\naws_secret_access_key = SECRET\n"
+
+func openFakeStore(t *testing.T, endpointCount int, credentialsFile string) (*Store, *fakeEndpoints) {
+	fake := &fakeEndpoints{responders: map[string]respondFunc{}}
+	config := Config{Bucket: "bucket", CredentialsFile: credentialsFile}
+	for index := range endpointCount {
+		config.Endpoints = append(config.Endpoints, fmt.Sprint("http://node", index))
+		fake.setResponder(respondNormally, index)
+	}
+	s, err := Open(config)
+	require.NoError(t, err)
+	s.transport.Proxy = nil
+	s.transport.RegisterProtocol("http", fake)
+	t.Cleanup(func() { time.Sleep(probeTimeout) })
+	return s, fake
+}
+
+func runWithFakeStore(t *testing.T, endpointCount int, test func(*testing.T, *Store, *fakeEndpoints)) {
+	synctest.Test(t, func(t *testing.T) {
+		s, fake := openFakeStore(t, endpointCount, writeCredentials(t, validCredentials))
+		test(t, s, fake)
+	})
+}
+
+func getObject(ctx context.Context, s *Store) error {
+	_, err := s.Get(ctx, "key", 0, 1)
+	return err
+}
+
+func putObject(ctx context.Context, s *Store) error { return s.Put(ctx, "key", []byte("x")) }
+
+// repeatCall returns how much longer than usual count calls took.
+func repeatCall(t *testing.T, s *Store, count int, call func(context.Context, *Store) error) time.Duration {
+	start := time.Now()
+	for range count {
+		require.NoError(t, call(t.Context(), s))
+	}
+	return time.Since(start) - time.Duration(count)*usualLatency
+}
+
+func TestFaultyEndpointIsAvoidedUntilItRecovers(t *testing.T) {
+	for faultName, fault := range map[string]respondFunc{
+		"dead": refuseConnection, "paused": neverRespond, "failing": respondWithError(http.StatusInternalServerError, "InternalError"),
+		"wiped": respondWithError(http.StatusForbidden, "AccessDenied"),
+	} {
+		for callName, call := range map[string]func(context.Context, *Store) error{"get": getObject, "put": putObject} {
+			t.Run(faultName+"/"+callName, func(t *testing.T) {
+				runWithFakeStore(t, 3, func(t *testing.T, s *Store, fake *fakeEndpoints) {
+					repeatCall(t, s, 20, call)
+					fake.setResponder(fault, 0)
+					require.Less(t, repeatCall(t, s, 200, call), silenceTimeout+2*probeInterval)
+					require.Len(t, fake.takeRequests(), 221, "only one request was lost")
+					require.LessOrEqual(t, fake.maxPutOverlap, 1)
+
+					fake.setResponder(respondNormally, 0)
+					repeatCall(t, s, 100, call)
+					require.Equal(t, 3, s.countHealthyEndpoints())
+				})
+			})
+		}
+	}
+}
+
+func TestSlowPutOnALiveEndpointIsSentOnce(t *testing.T) {
+	runWithFakeStore(t, 3, func(t *testing.T, s *Store, fake *fakeEndpoints) {
+		repeatCall(t, s, 20, putObject)
+		fake.takeRequests()
+		fake.setResponder(func(request *http.Request) (*http.Response, error) {
+			if request.Method == http.MethodPut {
+				return respondAfter(3*time.Second, http.StatusOK, "")(request)
+			}
+			return respondNormally(request)
+		}, 0, 1, 2)
+		require.NoError(t, putObject(t.Context(), s))
+		require.Len(t, fake.takeRequests(), 1)
+	})
+}
+
+func TestStuckRequestToTheOnlyEndpointIsSentAgain(t *testing.T) {
+	for _, call := range []func(context.Context, *Store) error{getObject, putObject} {
+		runWithFakeStore(t, 1, func(t *testing.T, s *Store, fake *fakeEndpoints) {
+			fake.setResponder(neverRespond, 0)
+			time.AfterFunc(time.Millisecond, func() { fake.setResponder(respondNormally, 0) })
+			require.NoError(t, call(t.Context(), s))
+			require.LessOrEqual(t, fake.maxPutOverlap, 1)
+		})
+	}
+}
+
+func TestHedgesAreLimitedWhenTheWholeStoreSlowsDown(t *testing.T) {
+	runWithFakeStore(t, 1, func(t *testing.T, s *Store, fake *fakeEndpoints) {
+		repeatCall(t, s, 20, getObject)
+		fake.takeRequests()
+		fake.setResponder(respondAfter(10*usualLatency, http.StatusOK, "x"), 0)
+		var callers sync.WaitGroup
+		for range 200 {
+			callers.Go(func() { repeatCall(t, s, 1, getObject) })
+		}
+		callers.Wait()
+		require.Len(t, fake.takeRequests(), 200+hedgeBurst)
+	})
+}
+
+func TestThrottledCallBacksOff(t *testing.T) {
+	runWithFakeStore(t, 1, func(t *testing.T, s *Store, fake *fakeEndpoints) {
+		fake.setResponder(respondWithError(http.StatusServiceUnavailable, "SlowDown"), 0)
+		time.AfterFunc(5*time.Second, func() { fake.setResponder(respondNormally, 0) })
+		require.NoError(t, putObject(t.Context(), s))
+		require.Less(t, len(fake.takeRequests()), 14)
+	})
+}
+
+func TestErrorsAreClassifiedAndBoundedInTime(t *testing.T) {
+	for _, test := range []struct {
+		respond  respondFunc
+		expected errcode.Code
+	}{
+		{respondWithError(http.StatusNotFound, "NoSuchKey"), errcode.NotFound},
+		{respondWithError(http.StatusNotFound, "NoSuchBucket"), errcode.FailedPrecondition},
+		{respondWithError(http.StatusForbidden, "SignatureDoesNotMatch"), errcode.PermissionDenied},
+		{respondAfter(usualLatency, http.StatusOK, "ignores the range"), errcode.Unavailable},
+		{refuseConnection, errcode.Unavailable},
+		{neverRespond, errcode.Unavailable},
+	} {
+		runWithFakeStore(t, 3, func(t *testing.T, s *Store, fake *fakeEndpoints) {
+			fake.setResponder(test.respond, 0, 1, 2)
+			start := time.Now()
+			err := getObject(t.Context(), s)
+			require.Equal(t, test.expected, errcode.Classify(err), err)
+			require.NotContains(t, err.Error(), "SECRET")
+			require.Less(t, time.Since(start), defaultTimeout+time.Second)
+		})
+	}
+}
+
+func TestCredentialChain(t *testing.T) {
+	for _, name := range []string{
+		"AWS_ACCESS_KEY_ID", "AWS_ACCESS_KEY", "AWS_SECRET_ACCESS_KEY", "AWS_SECRET_KEY", "AWS_PROFILE",
+		"AWS_WEB_IDENTITY_TOKEN_FILE", "AWS_CONTAINER_CREDENTIALS_RELATIVE_URI", "AWS_CONTAINER_CREDENTIALS_FULL_URI",
+	} {
+		t.Setenv(name, "")
+	}
+	t.Setenv("AWS_EC2_METADATA_DISABLED", "true")
+	t.Setenv("AWS_CONFIG_FILE", writeCredentials(t, ""))
+	t.Setenv("AWS_SHARED_CREDENTIALS_FILE", writeCredentials(t, validCredentials))
+	require.True(t, isRoleDisabled())
+	checkAccessKey := func(expected string) {
+		synctest.Test(t, func(t *testing.T) {
+			s, fake := openFakeStore(t, 1, "")
+			require.NoError(t, getObject(t.Context(), s))
+			require.Contains(t, fake.takeRequests()[0].Header.Get("Authorization"), "Credential="+expected+"/")
+		})
+	}
+	checkAccessKey("FILEKEY")
+	t.Setenv("AWS_ACCESS_KEY_ID", "ENVIRONMENTKEY")
+	t.Setenv("AWS_SECRET_ACCESS_KEY", "SECRET")
+	checkAccessKey("ENVIRONMENTKEY")
+}
+
+func TestBadConfigIsRefusedWithoutQuotingSecrets(t *testing.T) {
+	valid := writeCredentials(t, validCredentials)
+	for _, config := range []Config{
+		{Bucket: "Bad Name", CredentialsFile: valid},
+		{Bucket: "bucket", CredentialsFile: valid, Endpoints: []string{"node0:9000"}},
+		{Bucket: "bucket", CredentialsFile: valid, Endpoints: []string{"https://key:SECRET@node0"}},
+		{Bucket: "bucket", CredentialsFile: writeCredentials(t, "SECRET\n")},
+		{Bucket: "bucket", CredentialsFile: valid + ".missing"},
+	} {
+		_, err := Open(config)
+		require.ErrorIs(t, err, errcode.InvalidArgument)
+		require.NotContains(t, err.Error(), "SECRET")
+	}
+}
