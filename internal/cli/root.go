@@ -77,7 +77,7 @@ workspace, 5 outcome unknown (repeat with --request-id), 6 unsaved changes or mo
 		newUnmountCommand(a), newDiscardCommand(a), newRescueCommand(a), newRestoreCommand(a), newRunCommand(a))
 	addGroup(root, "Workspaces", newImportCommand(a), newExportCommand(a), newLogCommand(a), newDiffCommand(a),
 		newListCommand(a), newSetCommand(a), newDeleteCommand(a))
-	addGroup(root, "Operations", newDevCommand(a), newClusterCommand(a), newServerCommand(a),
+	addGroup(root, "Operations", newDevCommand(a), newClusterCommand(a), newServerCommand(a), newHostCommand(a),
 		newVerifyCommand(a), newGCCommand(a))
 	root.AddCommand(newVersionCommand(a))
 	return root
