@@ -110,7 +110,7 @@ func (d *daemon) reattach(m *mount, mayWrite bool) error {
 	if err != nil {
 		return err
 	}
-	defer target.Close()
+	defer func() { _ = target.Close() }()
 	return m.layer.Mount(d.lifetime, m.lowerPath, target, !mayWrite)
 }
 

@@ -81,7 +81,7 @@ func (i *interceptor) WrapUnary(next connect.UnaryFunc) connect.UnaryFunc {
 }
 
 func (i *interceptor) runUnary(ctx context.Context, request connect.AnyRequest, next connect.UnaryFunc) (connect.AnyResponse, error) {
-	message := request.Any().(proto.Message).ProtoReflect() //nolint:forcetypeassert // Every request is a protobuf message.
+	message := request.Any().(proto.Message).ProtoReflect()
 	field := message.Descriptor().Fields().ByName("request_id")
 	isTracked := field != nil && request.Spec().Procedure != tinev1connect.HostServiceGetProgressProcedure
 	if isTracked {

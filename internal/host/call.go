@@ -50,7 +50,7 @@ func (c *call) attachTo(ctx context.Context) context.Context {
 }
 
 func getCall(ctx context.Context) *call {
-	return ctx.Value(callKey{}).(*call) //nolint:forcetypeassert // Every entry point attaches one.
+	return ctx.Value(callKey{}).(*call)
 }
 
 func (c *call) reportProgress(itemCount, byteCount int64) {
@@ -81,7 +81,7 @@ func (t *callTable) enter(ctx context.Context, c *call) error {
 			return nil
 		}
 		select {
-		case <-running.(*call).isDone: //nolint:forcetypeassert // The table holds one type.
+		case <-running.(*call).isDone:
 		case <-ctx.Done():
 			return errcode.OutcomeUnknown.Errorf("an earlier call with request id %q is still running", c.requestID)
 		}

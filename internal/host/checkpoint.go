@@ -89,11 +89,12 @@ func (d *daemon) saveLayer(ctx context.Context, m *mount, options saveOptions) (
 			// A layer that a power loss left older than its head would make the next checkpoint revert this one.
 			syncLocalState: func() error { return m.layer.Sync(attempt.Number) },
 		}
-		if errors.Is(earlierErrors, errcode.SourceGone) {
+		switch {
+		case errors.Is(earlierErrors, errcode.SourceGone):
 			d.recentUploads.clear()
-		} else if options.reference != nil {
+		case options.reference != nil:
 			p.references = []*controlv1.Checkpoint{options.reference}
-		} else {
+		default:
 			p.references = d.recentUploads.listReferences(m, capture.ContentBytes)
 		}
 		result, err := d.publish(ctx, p)

@@ -42,7 +42,7 @@ type daemon struct {
 	grace         graceWindow
 
 	// lifetime ends when the worker stops, which then waits for background.
-	lifetime   context.Context //nolint:containedctx // It scopes the goroutines that outlive the call that starts them.
+	lifetime   context.Context // It scopes the goroutines that outlive the call that starts them.
 	background sync.WaitGroup
 
 	hostMutex sync.Mutex

@@ -23,7 +23,7 @@ func (d *daemon) importCommit(ctx context.Context, p *publication, request *tine
 	if err != nil {
 		return outcome{}, err
 	}
-	defer prepared.Close()
+	defer func() { _ = prepared.Close() }()
 	if prepared.IsNoOp {
 		return outcome{checkpoint: p.attempt.Head}, nil
 	}

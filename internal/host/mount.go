@@ -37,7 +37,7 @@ type mount struct {
 	// operationLock serializes checkpoint, restore, rescue, unmount and discard. Status and the grace deadline never wait for it.
 	operationLock chan struct{}
 	// lifetime ends when the mount is being removed, which cancels the operation that holds the lock.
-	lifetime context.Context //nolint:containedctx // It scopes the calls that use the mount.
+	lifetime context.Context // It scopes the calls that use the mount.
 	cancel   context.CancelFunc
 	// stopServices ends autosave and the control socket, and is nil while they are stopped. operationLock guards it.
 	stopServices func()

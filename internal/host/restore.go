@@ -117,7 +117,7 @@ func (d *daemon) writeThroughMount(ctx context.Context, m *mount, config localdi
 	}
 	root, err := m.layer.OpenRoot()
 	if err == nil {
-		defer root.Close()
+		defer func() { _ = root.Close() }()
 		err = localdir.Restore(ctx, d.reader, root, config)
 	}
 	if err != nil && !d.mayWrite(m) {

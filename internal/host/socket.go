@@ -38,7 +38,7 @@ func listenUnix(ctx context.Context, path string, access socketAccess) (listener
 		if err != nil {
 			return err
 		}
-		defer directory.Close()
+		defer func() { _ = directory.Close() }()
 		shortPath := filepath.Join(localdir.GetDescriptorPath(directory), filepath.Base(path))
 		if err := removeStaleSocket(ctx, shortPath); err != nil {
 			return err
@@ -46,7 +46,7 @@ func listenUnix(ctx context.Context, path string, access socketAccess) (listener
 		if listener, err = listenConfig.Listen(ctx, "unix", shortPath); err != nil {
 			return err
 		}
-		listener.(*net.UnixListener).SetUnlinkOnClose(false) //nolint:forcetypeassert // The network is "unix".
+		listener.(*net.UnixListener).SetUnlinkOnClose(false)
 		if err := setSocketAccess(shortPath, access); err != nil {
 			return errors.Join(err, listener.Close())
 		}
@@ -80,7 +80,7 @@ func setSocketAccess(path string, access socketAccess) error {
 	if err != nil {
 		return err
 	}
-	defer file.Close()
+	defer func() { _ = file.Close() }()
 	var status unix.Stat_t
 	if err := unix.Fstat(int(file.Fd()), &status); err != nil || status.Mode&unix.S_IFMT != unix.S_IFSOCK || status.Nlink != 1 {
 		return errors.Join(errcode.AlreadyExists.Errorf("the socket was replaced while it was being created"), err)

@@ -25,7 +25,7 @@ func Export(ctx context.Context, reader *snapshot.Reader, root tree.Entry, path 
 	if err != nil {
 		return err
 	}
-	defer target.Close()
+	defer func() { _ = target.Close() }()
 	w := &writer{
 		reader: reader, identity: identity, fileModeMask: exportedFileModeMask,
 		reportProgress: reportProgress, slots: make(chan struct{}, maxConcurrentDirectories),
@@ -55,7 +55,7 @@ func (w *writer) exportDirectory(ctx context.Context, directory *os.File, parent
 			return err
 		})
 		if err == nil {
-			defer created.Close()
+			defer func() { _ = created.Close() }()
 			err = w.exportDirectory(ctx, created, child)
 		}
 		return addPath(err, child.Path)

@@ -83,7 +83,7 @@ func (f *fixture) export(root tree.Entry) string {
 func (f *fixture) restore(ctx context.Context, path string, config RestoreConfig) error {
 	directory, err := os.Open(path)
 	require.NoError(f, err)
-	defer directory.Close()
+	defer func() { _ = directory.Close() }()
 	config.IsExcluded = excludeNothing
 	if config.ReportProgress == nil {
 		config.ReportProgress = ignoreProgress

@@ -98,7 +98,7 @@ func (r *restorer) restoreSubdirectory(ctx context.Context, parent *os.File, nam
 	} else if err != nil {
 		return err
 	}
-	defer directory.Close()
+	defer func() { _ = directory.Close() }()
 	return r.restoreChildren(ctx, directory, d)
 }
 

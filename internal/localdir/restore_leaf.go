@@ -68,7 +68,7 @@ func (l *leafReplacement) isEqual(ctx context.Context, name string, entry *tree.
 	}
 	local, err := describeEntry(caller.Identity{}, int(l.directory.Fd()), name, &status)
 	if err != nil || local.Type != entry.Type || local.ModTime != entry.ModTime || (local.Type == tree.File && local.Mode != entry.Mode) {
-		return false, nil //nolint:nilerr // What cannot be described is not the entry.
+		return false, nil // What cannot be described is not the entry.
 	}
 	if local.Type == tree.File && l.hasWriter(name) {
 		return false, nil
@@ -86,7 +86,7 @@ func (l *leafReplacement) hasWriter(name string) bool {
 	if err != nil {
 		return true
 	}
-	defer file.Close()
+	defer func() { _ = file.Close() }()
 	_, err = unix.FcntlInt(file.Fd(), unix.F_SETLEASE, unix.F_RDLCK)
 	return errors.Is(err, unix.EAGAIN)
 }

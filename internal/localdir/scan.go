@@ -53,7 +53,7 @@ func NewScan(path string, identity caller.Identity, isExcluded func(path string,
 // Close closes the directories that a failed build left open.
 func (s *Scan) Close() {
 	for directory := range s.openDirectories.Range {
-		_ = directory.(*os.File).Close() //nolint:forcetypeassert // The set holds one type, opened read-only.
+		_ = directory.(*os.File).Close()
 	}
 }
 
@@ -104,4 +104,3 @@ func (s *Scan) listDirectory(directory *os.File, path string) ([]snapshot.Change
 	}
 	return changes, nil
 }
-

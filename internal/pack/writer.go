@@ -51,7 +51,7 @@ type WriterConfig struct {
 // Writer appends frames to new packs and uploads each pack when it is full. It is safe for concurrent use.
 type Writer struct {
 	config  WriterConfig
-	ctx     context.Context //nolint:containedctx // It scopes the uploads, which outlive the Append that starts them.
+	ctx     context.Context // It scopes the uploads, which outlive the Append that starts them.
 	uploads *errgroup.Group
 
 	mutex       sync.Mutex

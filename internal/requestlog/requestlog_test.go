@@ -22,7 +22,7 @@ func TestNewestIDsSurviveReopening(t *testing.T) {
 
 	log, err = Open(path)
 	require.NoError(t, err)
-	defer log.Close()
+	defer func() { _ = log.Close() }()
 	require.NoError(t, log.Add("newest"))
 	for id, expected := range map[string]bool{"id1": false, "id2": false, "id3": true, "id7": false, ids[Capacity+1]: true, "newest": true} {
 		require.Equal(t, expected, log.Contains(id), id)

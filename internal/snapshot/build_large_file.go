@@ -22,7 +22,7 @@ func (b *builder) buildLargeFile(ctx context.Context, change *Change, candidates
 	if err != nil {
 		return tree.Ref{}, err
 	}
-	window := windowPool.Get().(*[windowSize]byte) //nolint:forcetypeassert // The pool holds one type.
+	window := windowPool.Get().(*[windowSize]byte)
 	defer windowPool.Put(window)
 	var parts []tree.Child
 	err = readContent(change, func(content Content) error {

@@ -23,10 +23,14 @@ type Files map[string]File
 func NewFile(data string) File { return File{Type: tree.File, Mode: 0o644, Data: data} }
 
 // GetChange returns the change that turns any snapshot into f.
-func (f Files) GetChange() snapshot.Change { return f.convert("", f.groupByParent(), snapshot.FromNothing) }
+func (f Files) GetChange() snapshot.Change {
+	return f.convert("", f.groupByParent(), snapshot.FromNothing)
+}
 
 // GetEdits returns the change that sets the paths of f and leaves the others. The zero File deletes its path.
-func (f Files) GetEdits() snapshot.Change { return f.convert("", f.groupByParent(), snapshot.FromParent) }
+func (f Files) GetEdits() snapshot.Change {
+	return f.convert("", f.groupByParent(), snapshot.FromParent)
+}
 
 func (f Files) groupByParent() map[string]map[string]bool {
 	children := map[string]map[string]bool{}

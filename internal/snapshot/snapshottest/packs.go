@@ -49,7 +49,9 @@ func (p *Packs) Read(_ context.Context, extent pack.Extent) ([]byte, error) {
 }
 
 // Reread implements pack.Source.
-func (p *Packs) Reread(ctx context.Context, extent pack.Extent) ([]byte, error) { return p.Read(ctx, extent) }
+func (p *Packs) Reread(ctx context.Context, extent pack.Extent) ([]byte, error) {
+	return p.Read(ctx, extent)
+}
 
 // Prefetch implements pack.Source.
 func (p *Packs) Prefetch(...pack.Extent) {}

@@ -1,0 +1,184 @@
+package lease_test
+
+import (
+	"context"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/nuvola-labs/tine/api/controlv1"
+	"github.com/nuvola-labs/tine/internal/errcode"
+	"github.com/nuvola-labs/tine/internal/lease"
+	"github.com/nuvola-labs/tine/internal/server/servertest"
+	"github.com/nuvola-labs/tine/internal/tree"
+)
+
+const (
+	waitTimeout  = 30 * time.Second
+	pollInterval = 5 * time.Millisecond
+)
+
+// faultyService loses renewals, and the replies of committed calls, on demand.
+type faultyService struct {
+	lease.Service
+	isRenewalLost, isReplyLost atomic.Bool
+}
+
+func (s *faultyService) Renew(ctx context.Context, request *controlv1.RenewRequest) (*controlv1.RenewResponse, error) {
+	if s.isRenewalLost.Load() {
+		return nil, errcode.Unavailable
+	}
+	return s.Service.Renew(ctx, request)
+}
+
+func loseReply[T any](s *faultyService, response *T, err error) (*T, error) {
+	if s.isReplyLost.Swap(false) {
+		return nil, errcode.OutcomeUnknown
+	}
+	return response, err
+}
+
+func (s *faultyService) Publish(ctx context.Context, request *controlv1.PublishRequest) (*controlv1.PublishResponse, error) {
+	response, err := s.Service.Publish(ctx, request)
+	return loseReply(s, response, err)
+}
+
+func (s *faultyService) Fork(ctx context.Context, request *controlv1.ForkRequest) (*controlv1.ForkResponse, error) {
+	response, err := s.Service.Fork(ctx, request)
+	return loseReply(s, response, err)
+}
+
+type host struct {
+	*lease.Keeper
+	service *faultyService
+	stop    func()
+}
+
+func startHost(t *testing.T, cluster *servertest.Cluster, name string, adopt func(*lease.Keeper)) *host {
+	t.Helper()
+	h := &host{service: &faultyService{Service: cluster.NewClient(t, name)}}
+	h.Keeper = lease.NewKeeper(lease.Config{Service: h.service, HostID: name, CallTimeout: waitTimeout})
+	if adopt != nil {
+		adopt(h.Keeper)
+	}
+	ctx, cancel := context.WithCancel(t.Context())
+	var group sync.WaitGroup
+	group.Go(func() { h.Run(ctx) })
+	h.stop = func() {
+		cancel()
+		group.Wait()
+	}
+	t.Cleanup(h.stop)
+	require.NoError(t, h.WaitForSession(t.Context()))
+	return h
+}
+
+func publishAttempt(t *testing.T, held *lease.Lease, attempt lease.Attempt, requestID string) (*controlv1.PublishResponse, bool, error) {
+	t.Helper()
+	root := tree.Entry{Type: tree.Directory, ModTime: tree.Timestamp{Seconds: int64(attempt.Number)}, Ref: tree.EmptyDirectory}
+	digest := tree.HashRoot(root)
+	return held.Publish(t.Context(), attempt, &controlv1.PublishRequest{RequestId: requestID, Root: tree.EncodeRoot(root), Digest: digest[:]})
+}
+
+func beginAttempt(t *testing.T, held *lease.Lease) lease.Attempt {
+	t.Helper()
+	attempt, err := held.BeginAttempt(t.Context())
+	require.NoError(t, err)
+	return attempt
+}
+
+// createMain returns the lease of a workspace "main" with one checkpoint, and the attempt that published it.
+func (h *host) createMain(t *testing.T) (*lease.Lease, uint64) {
+	t.Helper()
+	held, err := h.Acquire(t.Context(), &controlv1.AcquireRequest{Name: "main", CreateIfMissing: true, Purpose: controlv1.Purpose_PURPOSE_IMPORT})
+	require.NoError(t, err)
+	attempt := beginAttempt(t, held)
+	_, isPublished, err := publishAttempt(t, held, attempt, "")
+	require.NoError(t, err)
+	require.True(t, isPublished)
+	return held, attempt.Number
+}
+
+func TestLostPublishReplyIsResolvedBeforeTheNextAttempt(t *testing.T) {
+	t.Parallel()
+	h := startHost(t, servertest.Start(t, servertest.Options{Size: 1}), "a", nil)
+	held, _ := h.createMain(t)
+	h.service.isReplyLost.Store(true)
+	_, _, err := publishAttempt(t, held, beginAttempt(t, held), "lost")
+	require.ErrorIs(t, err, errcode.OutcomeUnknown)
+
+	attempt := beginAttempt(t, held)
+	require.EqualValues(t, 2, attempt.Head.GetSequence())
+	response, isPublished, err := publishAttempt(t, held, attempt, "lost")
+	require.NoError(t, err)
+	require.False(t, isPublished)
+	require.EqualValues(t, 2, response.GetCheckpoint().GetSequence())
+}
+
+func TestRepeatedForkTakesTheAbandonedLease(t *testing.T) {
+	t.Parallel()
+	h := startHost(t, servertest.Start(t, servertest.Options{Size: 1}), "a", nil)
+	h.createMain(t)
+	h.service.isReplyLost.Store(true)
+	_, _, err := h.Fork(t.Context(), &controlv1.ForkRequest{RequestId: "fork", Ref: "main", Name: "child"})
+	require.ErrorIs(t, err, errcode.OutcomeUnknown)
+
+	held, isReplayed, err := h.Fork(t.Context(), &controlv1.ForkRequest{RequestId: "fork", Ref: "main", Name: "child"})
+	require.NoError(t, err)
+	require.True(t, isReplayed)
+	_, isPublished, err := publishAttempt(t, held, beginAttempt(t, held), "")
+	require.NoError(t, err)
+	require.True(t, isPublished)
+}
+
+func TestTakeoverFencesTheHolder(t *testing.T) {
+	t.Parallel()
+	cluster := servertest.Start(t, servertest.Options{Size: 1})
+	held, _ := startHost(t, cluster, "a", nil).createMain(t)
+	attempt := beginAttempt(t, held)
+	_, err := startHost(t, cluster, "b", nil).Acquire(t.Context(), &controlv1.AcquireRequest{Name: "main", Force: true, Purpose: controlv1.Purpose_PURPOSE_MOUNT})
+	require.NoError(t, err)
+
+	require.Eventually(t, func() bool { return held.GetState().Phase == lease.Lost }, waitTimeout, pollInterval)
+	_, _, err = publishAttempt(t, held, attempt, "")
+	require.ErrorIs(t, err, errcode.Fenced)
+}
+
+func TestLapsedLeaseResumesUnderANewEpoch(t *testing.T) {
+	t.Parallel()
+	cluster := servertest.Start(t, servertest.Options{Size: 1, Grace: time.Second})
+	h, observer := startHost(t, cluster, "a", nil), cluster.NewClient(t, "observer")
+	held, _ := h.createMain(t)
+	before := beginAttempt(t, held)
+
+	h.service.isRenewalLost.Store(true)
+	require.Eventually(t, func() bool {
+		resolved, err := observer.Resolve(t.Context(), &controlv1.ResolveRequest{Ref: "main"})
+		return err == nil && resolved.GetWorkspace().GetHolder() == nil
+	}, waitTimeout, pollInterval)
+	require.Zero(t, h.GetStatus().Deadline.GetRemaining(), "the host's deadline must pass before the service lets others in")
+
+	h.service.isRenewalLost.Store(false)
+	_, _, err := publishAttempt(t, held, before, "")
+	require.ErrorIs(t, err, lease.ErrAttemptOutdated)
+	require.Greater(t, beginAttempt(t, held).Epoch, before.Epoch)
+}
+
+func TestRestartKeepsOnlyLeasesWithCurrentLocalState(t *testing.T) {
+	t.Parallel()
+	cluster := servertest.Start(t, servertest.Options{Size: 1})
+	h := startHost(t, cluster, "a", nil)
+	held, publishedAttempt := h.createMain(t)
+	for _, step := range []struct {
+		syncedAttempt uint64
+		expected      lease.Phase
+	}{{publishedAttempt, lease.Held}, {publishedAttempt - 1, lease.Lost}} {
+		h.stop()
+		h = startHost(t, cluster, "a", func(keeper *lease.Keeper) { held = keeper.Adopt(held.GetMountID(), lease.State{}, step.syncedAttempt) })
+		require.Equal(t, step.expected, held.GetState().Phase)
+		require.EqualValues(t, 1, held.GetState().Head.GetSequence())
+	}
+}

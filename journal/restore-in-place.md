@@ -1,0 +1,29 @@
+# Restoring under running jobs
+
+## Problem
+
+`restore` rewrites a mount while jobs may write to it, and must never remove a change that no checkpoint holds. It must also finish after a crash.
+
+## Options
+
+| Option | Why it lost |
+|---|---|
+| Swap in a new overlay | Bind mounts and working directories would stay on the old one |
+| Stop writes during the restore | The read-only switch and the freeze stop the daemon's own writes too |
+| Compare size and mtime, then overwrite | Misses an edit that keeps both, and any write between the check and the rename |
+| Ask the layer's change log | It is a hint, it contains the restore's own writes, and the window remains |
+| Exchange, then verify (chosen) | Costs a copy-up and a hash of each replaced file |
+
+The new file is written under a draft name and exchanged with the old by `RENAME_EXCHANGE`. The old one, now under a name that no job uses, is hashed and checked
+for open writers with a read lease. It is deleted only if it equals the checkpoint; otherwise it is exchanged back. A test writes to the file between the
+first check and the exchange.
+
+One temporary name was not enough: after a crash, a half-written draft cannot be told from a job's version. With two names, the draft is always safe to
+delete, and the swap name always holds a whole file, which is kept if neither snapshot has it.
+
+A directory that still holds excluded or new files stays, rather than stop the restore: stopping on every `__pycache__` would protect nothing more.
+
+## Export drops setuid
+
+Snapshots have no owners, so an exported file belongs to whoever exports it, often root. Keeping setuid would let a job plant a program that runs as root.
+`cp` makes the same choice when it cannot keep the owner. Mounts are `nosuid`, so forks and restores keep the bits.
