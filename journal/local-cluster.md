@@ -22,9 +22,26 @@ containers often have none that is writable.
 
 Killing repeats until the session is empty, because a supervisor may be starting a worker at that moment. A process counts
 until its last thread is gone: a zombie leader's other threads still hold the port and the file locks. A killed worker may
-also have a thread inside its own FUSE mount or a frozen layer, so the kill aborts that connection and thaws the layers.
+also have a thread inside its own FUSE mount or a frozen layer, so a kill that has not finished after 0.5 s aborts that
+connection and thaws the layers. Doing so at once would spare the restarted daemon a case that a real crash gives it.
 
 ## Mounts
 
-A host's mounts may be anywhere, and the host may be dead, so `dev down` does not ask it. It takes from `mountinfo` whatever is
-below the node's directory, every overlay with a layer there, and every bind mount of those.
+A host's mounts may be anywhere, and the host may be dead, so `dev down` does not ask it.
+
+My first version looked in `mountinfo` for overlays whose `upperdir` is below the node's directory. The test with a killed host
+failed: layers are mounted by descriptor, so the options read `/proc/self/fd/41/upper`, and the ext4 volumes are in no mount
+namespace at all. The chain that works starts from the kernel's list of loop devices: the backing file gives the node and the
+layer id, even after the data directory is deleted, and the overlay's source is `tine:` and that id. Each layer is thawed first,
+through its device, because a frozen filesystem outlives its unmount and would hold the device until a reboot.
+
+## Timings
+
+Wall time of the command on a shared 32-core machine with a load average of 33; three runs for 2 hosts, one for 50.
+
+| Cluster | First `dev up` | Later `dev up` | `dev down` |
+|---|---|---|---|
+| 3 servers, 2 hosts | 0.59–0.64 s | 0.32–0.35 s | 0.21–0.33 s |
+| 3 servers, 50 hosts | 4.6 s | 2.1 s | 1.0 s |
+
+All nodes start at once, and readiness is polled from 2 ms up.

@@ -8,16 +8,22 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
+	"time"
 
 	"github.com/moby/sys/mountinfo"
 	"golang.org/x/sys/unix"
 
 	"github.com/nuvola-labs/tine/internal/errcode"
+	"github.com/nuvola-labs/tine/internal/layer/fd"
 	"github.com/nuvola-labs/tine/internal/lowerfs/fusedev"
 )
 
-// ioctlThaw is FITHAW, which package unix lacks.
-const ioctlThaw = 0xc0045878
+const (
+	// ioctlThaw is FITHAW, which package unix lacks.
+	ioctlThaw = 0xc0045878
+	// loopReleaseTimeout bounds the wait for loop devices, which last as long as any process uses their mounts.
+	loopReleaseTimeout = 2 * time.Second
+)
 
 // DetachMounts removes the mounts and loop devices that a killed host left, as a reboot would, except that its
 // layers are written out first. It deletes nothing.
@@ -29,98 +35,95 @@ func (c *Cluster) DetachMounts(ctx context.Context, name string) error {
 	if len(processes) > 0 {
 		return errcode.Busy.Errorf("%s still runs; kill it before detaching its mounts", name)
 	}
-	return detachMounts(ctx, node.Directory+"/")
+	return detachMounts(ctx, node)
 }
 
-// detachMounts removes everything that depends on a path that starts with prefix.
-func detachMounts(ctx context.Context, prefix string) error {
+// detachMounts removes the mounts below the node's directory, and the overlays of its layers wherever they are.
+// It asks only the kernel, because the data directory may be gone.
+func detachMounts(ctx context.Context, node *Node) error {
+	if err := releaseBlockedThreads(node); err != nil {
+		return err
+	}
+	isOwnSource := map[string]bool{}
+	for _, device := range findLoopDevices(node) {
+		isOwnSource["tine:"+device.layerID] = true // Package layer names an overlay after its image.
+	}
 	var unmountErr error
 	err := waitUntil(ctx, func() (bool, error) {
-		mounts, err := findMounts(prefix)
-		if err != nil {
-			return false, err
-		}
-		for _, mount := range mounts {
-			thawLayer(mount)
-		}
+		mounts, err := mountinfo.GetMounts(func(mount *mountinfo.Info) (skip, stop bool) {
+			return !isOwnSource[mount.Source] && !strings.HasPrefix(mount.Mountpoint, node.Directory+"/"), false
+		})
 		unmountErr = nil
 		for _, mount := range slices.Backward(mounts) {
-			// A process that still uses the mount keeps it alive, out of sight, until that process ends.
 			if err := unix.Unmount(mount.Mountpoint, unix.MNT_DETACH|unix.UMOUNT_NOFOLLOW); err != nil {
 				unmountErr = fmt.Errorf("unmount %q: %w", mount.Mountpoint, err)
 			}
 		}
-		return len(mounts) == 0, nil
+		return len(mounts) == 0, err
 	})
-	return errors.Join(err, unmountErr, detachLoopDevices(prefix))
-}
-
-// findMounts returns the mounts below prefix, the overlays whose layers are there, and bind mounts of those.
-func findMounts(prefix string) ([]*mountinfo.Info, error) {
-	mounts, err := mountinfo.GetMounts(nil)
 	if err != nil {
-		return nil, fmt.Errorf("list mounts: %w", err)
+		return errors.Join(err, unmountErr)
 	}
-	type device struct{ major, minor int }
-	ownDevices := map[device]bool{}
-	escapedPrefix := strings.NewReplacer(`\`, `\134`, " ", `\040`, "\t", `\011`, "\n", `\012`, ",", `\054`, "=", `\075`).Replace(prefix)
-	for _, mount := range mounts {
-		isOwnOverlay := mount.FSType == "overlay" && strings.Contains(mount.VFSOptions, "="+escapedPrefix)
-		isOwnFUSE := strings.HasPrefix(mount.FSType, "fuse") && strings.HasPrefix(mount.Mountpoint, prefix)
-		if isOwnOverlay || isOwnFUSE {
-			ownDevices[device{mount.Major, mount.Minor}] = true
-		}
-	}
-	return slices.DeleteFunc(mounts, func(mount *mountinfo.Info) bool {
-		return !strings.HasPrefix(mount.Mountpoint, prefix) && !ownDevices[device{mount.Major, mount.Minor}]
-	}), nil
+	ctx, cancel := context.WithTimeout(ctx, loopReleaseTimeout)
+	defer cancel()
+	// The kernel detaches a device when its last user ends, so a timeout leaks nothing.
+	_ = waitUntil(ctx, func() (bool, error) { return len(findLoopDevices(node)) == 0, nil })
+	return nil
 }
 
-// releaseBlockedThreads lets a killed host exit, although a thread of it waits for its own FUSE mount or a frozen layer.
-func releaseBlockedThreads(prefix string) error {
-	mounts, err := mountinfo.GetMounts(mountinfo.PrefixFilter(filepath.Clean(prefix)))
+// releaseBlockedThreads ends the waits on a dead host's FUSE mount and frozen layers, which not even SIGKILL ends.
+func releaseBlockedThreads(node *Node) error {
+	mounts, err := mountinfo.GetMounts(mountinfo.PrefixFilter(node.Directory))
 	for _, mount := range mounts {
-		thawLayer(mount)
-		if strings.HasPrefix(mount.FSType, "fuse") && mount.Root == "/" {
+		if strings.HasPrefix(mount.FSType, "fuse") {
 			err = errors.Join(err, fusedev.Abort(mount.Mountpoint))
 		}
 	}
+	for _, device := range findLoopDevices(node) {
+		device.thaw(node)
+	}
 	return err
 }
 
-// thawLayer ends a freeze that a kill interrupted. A frozen filesystem would outlive its unmount.
-func thawLayer(mount *mountinfo.Info) {
-	if !strings.HasPrefix(mount.Source, "/dev/loop") {
+type loopDevice struct {
+	name, layerID string
+}
+
+func findLoopDevices(node *Node) []loopDevice {
+	var devices []loopDevice
+	paths, _ := filepath.Glob("/sys/block/loop*") // The pattern is valid.
+	for _, path := range paths {
+		if device, isOwn := readLoopDevice(node, filepath.Base(path)); isOwn {
+			devices = append(devices, device)
+		}
+	}
+	return devices
+}
+
+func readLoopDevice(node *Node, name string) (device loopDevice, isOwn bool) {
+	image, _ := os.ReadFile("/sys/block/" + name + "/loop/backing_file") // A free device has none.
+	layerID, _, _ := strings.Cut(filepath.Base(string(image)), ".")
+	return loopDevice{name: name, layerID: layerID}, strings.HasPrefix(string(image), node.Directory+"/")
+}
+
+// thaw ends a freeze that a kill interrupted. Each step fails only if there is none: the device is gone or not frozen.
+func (d loopDevice) thaw(node *Node) {
+	device, err := unix.Open("/dev/"+d.name, unix.O_RDONLY|unix.O_CLOEXEC, 0)
+	if err != nil {
 		return
 	}
-	if descriptor, err := unix.Open(mount.Mountpoint, unix.O_RDONLY|unix.O_DIRECTORY|unix.O_CLOEXEC, 0); err == nil {
-		_ = unix.IoctlSetInt(descriptor, ioctlThaw, 0) // EINVAL means that it was not frozen.
-		_ = unix.Close(descriptor)
+	defer fd.Close(device)
+	// While it is open, the device cannot pass to another image.
+	if _, isOwn := readLoopDevice(node, d.name); !isOwn {
+		return
 	}
-}
-
-func detachLoopDevices(prefix string) error {
-	attributePaths, err := filepath.Glob("/sys/block/loop*/loop/backing_file")
-	for _, attributePath := range attributePaths {
-		isOwn := func() bool {
-			backingFile, _ := os.ReadFile(attributePath) // A device that was just detached has none.
-			return strings.HasPrefix(string(backingFile), prefix)
-		}
-		if !isOwn() {
-			continue
-		}
-		devicePath := "/dev/" + filepath.Base(filepath.Dir(filepath.Dir(attributePath)))
-		descriptor, openErr := unix.Open(devicePath, unix.O_RDONLY|unix.O_CLOEXEC, 0)
-		if openErr != nil {
-			continue // It is being detached.
-		}
-		// While it is open, the device cannot pass to another file.
-		if isOwn() {
-			if clearErr := unix.IoctlSetInt(descriptor, unix.LOOP_CLR_FD, 0); clearErr != nil && !errors.Is(clearErr, unix.ENXIO) {
-				err = errors.Join(err, fmt.Errorf("detach %s: %w", devicePath, clearErr))
-			}
-		}
-		_ = unix.Close(descriptor)
+	mount, err := fd.CreateMount("ext4", 0, "source=/dev/"+d.name, "noinit_itable")
+	if err != nil {
+		return
 	}
-	return err
+	defer fd.Close(mount)
+	if root, err := fd.OpenDirectory(mount, "."); err == nil {
+		_ = unix.IoctlSetInt(root, ioctlThaw, 0)
+		fd.Close(root)
+	}
 }

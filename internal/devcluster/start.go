@@ -45,7 +45,7 @@ func (c *Cluster) launchNode(ctx context.Context, node *Node) error {
 	}
 	if entries, _ := os.ReadDir(node.DataDirectory); len(entries) == 0 && node.Role == RoleHost { // Missing is empty too.
 		// These belong to a host that no longer exists.
-		if err := detachMounts(ctx, node.Directory+"/"); err != nil {
+		if err := detachMounts(ctx, node); err != nil {
 			return err
 		}
 	}

@@ -16,6 +16,8 @@ import (
 const (
 	// terminationTimeout is the time from SIGTERM to SIGKILL.
 	terminationTimeout = 15 * time.Second
+	// blockedExitTimeout is how long a killed host may take to exit before it is taken to wait for itself.
+	blockedExitTimeout = 500 * time.Millisecond
 	stopTimeout        = 2 * time.Minute
 )
 
@@ -105,7 +107,7 @@ func stopNode(ctx context.Context, node *Node, processes []procfs.ProcStat) erro
 	}
 	if node.Role == RoleHost {
 		_ = os.Remove(node.Socket) // Only a killed host leaves it.
-		err = errors.Join(err, detachMounts(ctx, node.Directory+"/"))
+		err = errors.Join(err, detachMounts(ctx, node))
 	}
 	return err
 }
@@ -115,16 +117,17 @@ func killProcesses(ctx context.Context, node *Node, processes []procfs.ProcStat)
 	if len(processes) == 0 {
 		return nil
 	}
+	start := time.Now()
 	err := waitUntil(ctx, func() (bool, error) {
 		table, err := readProcessTable()
 		remaining := table[processes[0].Session]
 		if err != nil || len(remaining) == 0 {
 			return true, err
 		}
-		if err := signalProcesses(remaining, syscall.SIGKILL); err != nil || node.Role != RoleHost {
+		if err := signalProcesses(remaining, syscall.SIGKILL); err != nil || node.Role != RoleHost || time.Since(start) < blockedExitTimeout {
 			return false, err
 		}
-		return false, releaseBlockedThreads(node.Directory + "/")
+		return false, releaseBlockedThreads(node)
 	})
 	if err != nil {
 		return fmt.Errorf("kill %s: %w", node.Name, err)
