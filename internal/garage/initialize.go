@@ -25,6 +25,7 @@ type object = map[string]any
 
 // Initialize waits for all nodes, creates whichever of the layout, the key and the bucket is missing, and returns when
 // every node serves the bucket. Call it after starting the nodes, with a deadline in ctx. It is idempotent.
+// A wiped node may need over a minute to learn the bucket again; clients use the others meanwhile.
 func (c *Cluster) Initialize(ctx context.Context) error {
 	for _, step := range []func(context.Context) error{c.connectNodes, c.applyLayout, c.createBucket, c.checkEndpoints} {
 		for err := step(ctx); err != nil; err = step(ctx) {
@@ -117,9 +118,7 @@ func (c *Cluster) checkEndpoints(ctx context.Context) error {
 		_, err = client.Get(ctx, "readiness-probe", 0, 1)
 		client.CloseIdleConnections()
 		if err != nil && !errors.Is(err, errcode.NotFound) {
-			// By itself, a wiped node learns the key and the bucket only after 30 s or more.
-			repair := object{"node": "*", "body": object{"repairType": "tables"}}
-			return errors.Join(err, c.callAPI(ctx, 0, "LaunchRepairOperation", repair, nil))
+			return err
 		}
 	}
 	return nil

@@ -80,7 +80,7 @@ func findFreeAddresses(count int) ([]string, error) {
 		if err != nil {
 			continue
 		}
-		defer listener.Close() // Held until the end, so that the addresses differ.
+		defer func() { _ = listener.Close() }() // Held until the end, so that the addresses differ.
 		if addresses = append(addresses, listener.Addr().String()); len(addresses) == count {
 			return addresses, nil
 		}

@@ -33,7 +33,7 @@ func TestOpenRemovesOnlyAbandonedUploads(t *testing.T) {
 	require.NoError(t, abandoned.Close())
 	active, err := s.createUpload("a/active")
 	require.NoError(t, err)
-	defer active.Close()
+	defer func() { _ = active.Close() }()
 
 	_, err = Open(s.root)
 	require.NoError(t, err)

@@ -30,7 +30,7 @@ func (s *Store) writeObject(key string, data []byte) error {
 	if err != nil {
 		return err
 	}
-	defer file.Close() // Releases the lock. Sync has reported any write error.
+	defer func() { _ = file.Close() }() // Releases the lock. Sync has reported any write error.
 	if _, err = file.Write(data); err == nil {
 		err = file.Sync()
 	}
@@ -86,6 +86,6 @@ func syncDirectory(directory string) error {
 	if err != nil {
 		return err
 	}
-	defer file.Close()
+	defer func() { _ = file.Close() }()
 	return file.Sync()
 }

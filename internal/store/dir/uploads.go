@@ -30,7 +30,7 @@ func (s *Store) createUpload(key string) (*os.File, error) {
 	if err != nil {
 		return nil, err
 	}
-	defer directory.Close()
+	defer func() { _ = directory.Close() }()
 	if len(key) > maxNamedKeyLength {
 		key = ""
 	}
@@ -46,7 +46,7 @@ func (s *Store) removeAbandonedUploads() error {
 	} else if err != nil {
 		return err
 	}
-	defer directory.Close()
+	defer func() { _ = directory.Close() }()
 	names, err := directory.Readdirnames(0)
 	for _, name := range names {
 		if file, lockErr := openLocked(filepath.Join(directory.Name(), name), os.O_RDONLY, syscall.LOCK_EX|syscall.LOCK_NB); lockErr == nil {

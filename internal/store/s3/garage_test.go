@@ -41,29 +41,35 @@ func TestConformanceWithGarage(t *testing.T) {
 
 func TestGarageNodeFaultsCauseNoError(t *testing.T) {
 	t.Parallel()
-	cluster, s := startGarage(t)
-	objectCount := 0
-	writeAndReadAll := func() {
-		for range 3 {
-			require.NoError(t, s.Put(t.Context(), fmt.Sprint("object", objectCount), storetest.GenerateData(uint64(objectCount), 8000)))
-			objectCount++
-		}
-		for index := range objectCount {
-			data, err := s.Get(t.Context(), fmt.Sprint("object", index), 0, store.ToEnd)
-			require.NoError(t, err)
-			require.Equal(t, storetest.GenerateData(uint64(index), 8000), data)
-		}
+	type step func(*garagetest.Cluster)
+	for name, steps := range map[string][]step{
+		"paused": {func(c *garagetest.Cluster) { c.SignalNode(0, syscall.SIGSTOP) }, func(c *garagetest.Cluster) { c.SignalNode(0, syscall.SIGCONT) }},
+		"wiped":  {func(c *garagetest.Cluster) { c.WipeNode(0) }, func(c *garagetest.Cluster) { c.StartNode(0) }},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			cluster, s := startGarage(t)
+			objectCount := writeAndReadAll(t, s, 0)
+			for _, apply := range steps {
+				apply(cluster)
+				objectCount = writeAndReadAll(t, s, objectCount)
+			}
+		})
 	}
-	writeAndReadAll()
+}
 
-	cluster.WipeNode(0)
-	writeAndReadAll()
-	cluster.StartNode(0)
-	writeAndReadAll()
-	cluster.WaitUntilReady()
-
-	cluster.SignalNode(1, syscall.SIGSTOP)
-	writeAndReadAll()
+// writeAndReadAll adds to objectCount earlier objects, checks all of them, and returns their number.
+func writeAndReadAll(t *testing.T, s store.Store, objectCount uint64) uint64 {
+	for range 8 {
+		require.NoError(t, s.Put(t.Context(), fmt.Sprint("object", objectCount), storetest.GenerateData(objectCount, 8000)))
+		objectCount++
+	}
+	for index := range objectCount {
+		data, err := s.Get(t.Context(), fmt.Sprint("object", index), 0, store.ToEnd)
+		require.NoError(t, err)
+		require.Equal(t, storetest.GenerateData(index, 8000), data)
+	}
+	return objectCount
 }
 
 // BenchmarkGarage reports the latency of serial requests to three local nodes, with one of them paused in the last runs.
@@ -96,7 +102,7 @@ func BenchmarkGarage(b *testing.B) {
 				return err
 			})
 		}
-		for _, size := range []int{2 << 10, 16 << 10} {
+		for _, size := range []int{2 << 10, 16 << 10, 8 << 20} {
 			run(fmt.Sprintf("%s/put-%dKiB", state, size>>10), func(index uint64) error {
 				return s.Put(b.Context(), fmt.Sprint("object", index), storetest.GenerateData(index, size))
 			})
