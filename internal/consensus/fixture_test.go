@@ -38,7 +38,9 @@ func readRegister(reader pebble.Reader, key string) (string, error) {
 	} else if err != nil {
 		return "", err
 	}
-	return string(value), closer.Close()
+	// In one return statement, Go may convert value after Close has freed it.
+	copied := string(value)
+	return copied, closer.Close()
 }
 
 type testCluster struct {
