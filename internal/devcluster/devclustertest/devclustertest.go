@@ -23,7 +23,7 @@ const startTimeout = 2 * time.Minute
 var binary string
 
 // RunTests builds tine with the failpoint tag, runs the package's tests and exits. Call it from TestMain.
-func RunTests(m *testing.M) {
+func RunTests(m interface{ Run() int }) {
 	directory, err := os.MkdirTemp("", "tine-binary")
 	if err == nil {
 		binary = filepath.Join(directory, "tine")
