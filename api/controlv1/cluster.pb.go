@@ -77,7 +77,7 @@ func (x *CollectRequest) GetFullScan() bool {
 
 type CollectResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// With dry_run, what one pass would delete. The counts include orphans.
+	// With dry_run, what would be deleted. The counts include orphans.
 	DeletedPackCount       uint64 `protobuf:"varint,1,opt,name=deleted_pack_count,json=deletedPackCount,proto3" json:"deleted_pack_count,omitempty"`
 	DeletedBytes           uint64 `protobuf:"varint,2,opt,name=deleted_bytes,json=deletedBytes,proto3" json:"deleted_bytes,omitempty"`
 	OrphanPackCount        uint64 `protobuf:"varint,3,opt,name=orphan_pack_count,json=orphanPackCount,proto3" json:"orphan_pack_count,omitempty"`

@@ -19,7 +19,7 @@ const FormatVersion = 1
 // Result is the outcome of a command. A command with a Refusal has had no effect.
 type Result struct {
 	// Response has the type that answers the command's request in package controlv1. It is a uint64 count for
-	// ExpireRequests and ExpireWorkspaces, and nil for the other commands of a server.
+	// ExpireRequests and ExpireWorkspaces, the []uint64 of the workspaces that it queued for Collect, and otherwise nil.
 	Response any
 	Refusal  error
 }
@@ -39,7 +39,11 @@ func EncodeCommand(command *catalogv1.Command) ([]byte, error) {
 
 // Apply executes the command with the given index, and returns a Result. An error means that the replica must stop.
 func (StateMachine) Apply(batch *pebble.Batch, index uint64, encoded []byte) (any, error) {
-	t := &transaction{Reader: NewReader(batch), batch: batch, index: index, command: &catalogv1.Command{}}
+	return applyCommand(NewReader(batch), batch, index, encoded)
+}
+
+func applyCommand(reader *Reader, batch rowWriter, index uint64, encoded []byte) (Result, error) {
+	t := &transaction{Reader: reader, batch: batch, index: index, command: &catalogv1.Command{}}
 	t.decode(encoded, t.command)
 	if version := t.command.GetFormatVersion(); version > FormatVersion {
 		t.fail(errcode.Unsupported.Errorf("it has format version %d, and this release reads up to %d; upgrade this server", version, FormatVersion))
@@ -53,7 +57,7 @@ func (StateMachine) Apply(batch *pebble.Batch, index uint64, encoded []byte) (an
 		t.put(newKey(clusterTable), t.cluster)
 	}
 	if t.err != nil {
-		return nil, fmt.Errorf("apply command %d: %w", index, t.err)
+		return Result{}, fmt.Errorf("apply command %d: %w", index, t.err)
 	}
 	return result, nil
 }
@@ -62,10 +66,18 @@ func (StateMachine) Apply(batch *pebble.Batch, index uint64, encoded []byte) (an
 // before its first write.
 type transaction struct {
 	*Reader
-	batch     *pebble.Batch
+	batch     rowWriter
 	index     uint64
 	command   *catalogv1.Command
 	hasWrites bool
+	// queuedIDs are the workspaces that the command has queued for the collector.
+	queuedIDs []uint64
+}
+
+// rowWriter is the part of pebble.Batch that a transaction uses.
+type rowWriter interface {
+	Set(key, value []byte, options *pebble.WriteOptions) error
+	Delete(key []byte, options *pebble.WriteOptions) error
 }
 
 func (t *transaction) execute() (any, error) {
@@ -107,7 +119,8 @@ func (t *transaction) execute() (any, error) {
 	case *catalogv1.Command_ExpireWorkspaces:
 		return t.expireWorkspaces(operation.ExpireWorkspaces)
 	case *catalogv1.Command_Collect:
-		return nil, t.recordCollection(operation.Collect)
+		err := t.recordCollection(operation.Collect)
+		return t.queuedIDs, err
 	default:
 		t.fail(errcode.Unsupported.Errorf("its operation is unknown to this release; upgrade this server"))
 	}

@@ -8,11 +8,14 @@ import (
 	"github.com/nuvola-labs/tine/internal/errcode"
 )
 
-// CheckCollectionEnabled returns a FailedPrecondition error while collection is suspended.
+// ErrCollectionSuspended refuses collection and expiry.
+var ErrCollectionSuspended = errcode.FailedPrecondition.Errorf(
+	"collection is suspended, by an operator or a restore of the catalog; rescue the fenced mounts, run `tine verify --all`, then `tine gc --resume`")
+
+// CheckCollectionEnabled returns ErrCollectionSuspended while collection is suspended.
 func (r *Reader) CheckCollectionEnabled() error {
 	if r.cluster.GetCollectionSuspended() {
-		return r.finish(errcode.FailedPrecondition.Errorf(
-			"collection is suspended, by an operator or a restore of the catalog; rescue the fenced mounts, run `tine verify --all`, then resume it"))
+		return r.finish(ErrCollectionSuspended)
 	}
 	return r.err
 }
@@ -37,6 +40,11 @@ func (t *transaction) recordCollection(command *catalogv1.Collect) error {
 		t.cluster.OrphanCursor, t.hasWrites = command.GetOrphanCursor(), true
 	}
 	for _, collection := range command.GetWorkspaces() {
+		for _, dependantID := range collection.GetDependantsToNarrow() {
+			if dependant := t.getWorkspace(dependantID); dependant != nil {
+				t.queueTask(dependant, 1)
+			}
+		}
 		if workspace := t.getWorkspace(collection.GetWorkspaceId()); workspace != nil {
 			t.deleteDeadRows(workspace, collection)
 			if collection.GetIsComplete() {
@@ -80,11 +88,6 @@ func (t *transaction) completeCollection(workspace *catalogv1.Workspace, collect
 		t.replaceReferences(id, viewIndex, collection.GetFrontiers())
 		workspace.NarrowIndex = t.index
 	}
-	for _, dependantID := range collection.GetDependantsToNarrow() {
-		if dependant := t.getWorkspace(dependantID); dependant != nil {
-			t.queueTask(dependant, 1)
-		}
-	}
 	for _, packID := range collection.GetSparsePacks() {
 		packKey := newPackKey(DecodePackID(packID))
 		if row := getRow[catalogv1.Pack](t.Reader, packKey); row != nil {
@@ -92,18 +95,20 @@ func (t *transaction) completeCollection(workspace *catalogv1.Workspace, collect
 			t.put(packKey, row)
 		}
 	}
-	t.takeRewriteHint(workspace)
+	if collection.GetTraceCost() > 0 {
+		workspace.TraceCost = collection.GetTraceCost()
+		t.takeRewriteHint(workspace)
+	}
 	if hint := collection.GetRewriteHint(); hint != nil && !workspace.GetIsDeleted() {
 		workspace.HasRewriteHint = true
 		t.put(newKey(rewriteHintTable, id), hint)
 	}
-	workspace.TraceCost = collection.GetTraceCost()
 	t.putWorkspace(workspace)
 	if task := getRow[catalogv1.Task](t.Reader, taskKey); task == nil || task.GetIndex() <= viewIndex {
 		t.deleteRow(taskKey)
 	} else {
 		// Releases since the view remain. A busy workspace would otherwise keep its count, and never be deferred.
 		task.QueuedAt, task.ReleaseCount, task.TraceCost = t.command.GetTime(), 1, workspace.GetTraceCost()
-		t.putTask(task)
+		t.put(taskKey, task)
 	}
 }

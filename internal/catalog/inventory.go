@@ -6,6 +6,9 @@ import (
 	"github.com/nuvola-labs/tine/internal/pack"
 )
 
+// maxReferenceCount is the number of references above which a workspace is narrowed, to keep its rows from growing.
+const maxReferenceCount = 16
+
 // maxNarrowedDependantCount is the number of dependants up to which a released checkpoint is worth narrowing.
 // More of them share the cost of keeping it whole, and tracing each would cost more than the garbage.
 const maxNarrowedDependantCount = 8
@@ -25,9 +28,10 @@ type Inventory struct {
 	DeadSequences []uint64
 	// DependantsToNarrow hold a checkpoint of this workspace that nothing else holds.
 	DependantsToNarrow []uint64
-	// HasReferences is set if the workspace holds a whole checkpoint of another. NeedsNarrowing is set if that keeps a
-	// released checkpoint alive for few dependants.
-	HasReferences, NeedsNarrowing bool
+	// NeedsNarrowing is set if the workspace's references should give way to frontiers.
+	NeedsNarrowing bool
+	// WriterCount is the number of workspaces in Inbound that are not deleted.
+	WriterCount int
 }
 
 // IsUnreachable reports whether all of the workspace is garbage, which needs no trace.
@@ -79,7 +83,10 @@ func (r *Reader) GetInventory(id uint64) (*Inventory, error) {
 		r.decode(value, row)
 		inventory.Packs[pack.ID{Workspace: id, Epoch: suffix.getNumber(0), Attempt: suffix.getNumber(1), Nonce: suffix.getNumber(2)}] = row
 	}
-	for _, value := range r.scan(newKey(frontierTable, id)) {
+	for suffix, value := range r.scan(newKey(frontierTable, id)) {
+		if !r.getWorkspace(suffix.getNumber(0)).GetIsDeleted() {
+			inventory.WriterCount++
+		}
 		frontier := &catalogv1.Frontier{}
 		r.decode(value, frontier)
 		inventory.Inbound = append(inventory.Inbound, frontier)
@@ -94,10 +101,13 @@ func (r *Reader) addDependencies(inventory *Inventory, id uint64) {
 	for suffix := range r.scan(newKey(frontierByDependants, id)) {
 		inventory.Outbound = append(inventory.Outbound, getRow[catalogv1.Frontier](r, newKey(frontierTable, suffix.getNumber(0), id)))
 	}
+	referenceCount := 0
 	for suffix := range r.scan(newKey(referenceTable, id)) {
-		inventory.HasReferences = true
+		referenceCount++
 		sourceID, sequence := suffix.getNumber(0), suffix.getNumber(1)
-		if !isRetained(r.getWorkspace(sourceID), sequence) && len(r.listDependants(sourceID, sequence)) <= maxNarrowedDependantCount {
+		// References among deleted workspaces can form a cycle, which frontiers cannot: objects form no cycle.
+		if inventory.Workspace.GetIsDeleted() || referenceCount > maxReferenceCount ||
+			(!isRetained(r.getWorkspace(sourceID), sequence) && len(r.listDependants(sourceID, sequence)) <= maxNarrowedDependantCount) {
 			inventory.NeedsNarrowing = true
 			return
 		}
@@ -114,24 +124,36 @@ func (r *Reader) listDependants(id, sequence uint64) (dependants []uint64) {
 	return dependants
 }
 
-// IsOrphan reports whether a pack is not registered in the view with the given index, and can never be.
-func (r *Reader) IsOrphan(id pack.ID, viewIndex uint64) (bool, error) {
-	if id.Workspace > viewIndex || r.hasRow(newPackKey(id)) {
-		return false, r.err
-	}
-	workspace := r.getWorkspace(id.Workspace)
-	var isOrphan bool
-	switch {
+// IsAttemptClosed reports whether the attempt that names a pack can no longer publish.
+// The Reader's view is at viewIndex, and says nothing of a workspace or an epoch that is newer.
+func (r *Reader) IsAttemptClosed(id pack.ID, viewIndex uint64) (bool, error) {
+	var isClosed bool
+	switch workspace := r.getWorkspace(id.Workspace); {
+	case id.Workspace > viewIndex:
 	case workspace == nil || workspace.GetIsDeleted():
-		isOrphan = true
+		isClosed = true
 	case id.Epoch != workspace.GetEpoch():
-		isOrphan = id.Epoch < max(workspace.GetEpoch(), r.cluster.GetFenceIndex())
+		isClosed = id.Epoch < max(workspace.GetEpoch(), r.cluster.GetFenceIndex())
 	default:
 		// Once a lease has ended or lapsed, the next one has a new epoch.
 		lease := workspace.GetLease()
-		isOrphan = r.getHolder(workspace) == nil || id.Attempt <= r.getMount(lease.GetHostId(), lease.GetMountId()).GetClosedAttempt()
+		isClosed = r.getHolder(workspace) == nil || id.Attempt <= r.getMount(lease.GetHostId(), lease.GetMountId()).GetClosedAttempt()
 	}
-	return isOrphan && r.err == nil, r.err
+	return isClosed && r.err == nil, r.err
+}
+
+// IsOrphan reports whether a pack is not registered in the view at viewIndex, and never can be.
+func (r *Reader) IsOrphan(id pack.ID, viewIndex uint64) (bool, error) {
+	if r.hasRow(newPackKey(id)) {
+		return false, r.err
+	}
+	return r.IsAttemptClosed(id, viewIndex)
+}
+
+// GetTask returns the task of a workspace, or nil if it is not queued.
+func (r *Reader) GetTask(id uint64) (*catalogv1.Task, error) {
+	task := getRow[catalogv1.Task](r, newKey(taskTable, id))
+	return task, r.err
 }
 
 // DescribePack reports whether the workspace that owns a pack is deleted, and whether the pack is known to be mostly dead.

@@ -1,6 +1,7 @@
 package catalog
 
 import (
+	"bytes"
 	"cmp"
 	"errors"
 	"iter"
@@ -18,14 +19,18 @@ import (
 // A row that cannot be read or decoded looks absent to the code inside this package, and sets an error that stays.
 // Every exported method returns that error in preference to its own outcome, and so does Apply.
 type Reader struct {
-	rows    pebble.Reader
+	rows pebble.Reader
+	// overlay holds the writes of a Simulation, or is nil.
+	overlay pebble.Reader
 	cluster *catalogv1.Cluster
 	err     error
 }
 
 // NewReader returns a Reader of rows, which the caller keeps open while it uses the Reader.
-func NewReader(rows pebble.Reader) *Reader {
-	r := &Reader{rows: rows, cluster: &catalogv1.Cluster{}}
+func NewReader(rows pebble.Reader) *Reader { return newReader(rows, nil) }
+
+func newReader(rows, overlay pebble.Reader) *Reader {
+	r := &Reader{rows: rows, overlay: overlay, cluster: &catalogv1.Cluster{}}
 	r.load(newKey(clusterTable), r.cluster)
 	if version := r.cluster.GetFormatVersion(); version > FormatVersion {
 		r.fail(errcode.Unsupported.Errorf("the catalog has format version %d, and this release reads up to %d; upgrade this server", version, FormatVersion))
@@ -49,7 +54,14 @@ func (r *Reader) decode(value []byte, message proto.Message) {
 
 // visit calls use with the value of a row, and reports whether the row exists.
 func (r *Reader) visit(k key, use func(value []byte)) bool {
-	value, closer, err := r.rows.Get(k)
+	if r.overlay != nil {
+		return r.visitOverlaid(k, use)
+	}
+	return r.visitIn(r.rows, k, use)
+}
+
+func (r *Reader) visitIn(rows pebble.Reader, k key, use func(value []byte)) bool {
+	value, closer, err := rows.Get(k)
 	if err != nil {
 		if !errors.Is(err, pebble.ErrNotFound) {
 			r.fail(err)
@@ -86,8 +98,18 @@ func (r *Reader) scan(prefix key) iter.Seq2[key, []byte] {
 
 // scanRange is scan for the keys in [lower, upper), which share their first prefixLength bytes.
 func (r *Reader) scanRange(prefixLength int, lower, upper key) iter.Seq2[key, []byte] {
+	if r.overlay != nil {
+		return r.scanOverlaid(prefixLength, lower, upper)
+	}
+	return r.scanIn(r.rows, prefixLength, lower, upper)
+}
+
+func (r *Reader) scanIn(rows pebble.Reader, prefixLength int, lower, upper key) iter.Seq2[key, []byte] {
 	return func(yield func(key, []byte) bool) {
-		iterator, err := r.rows.NewIter(&pebble.IterOptions{LowerBound: lower, UpperBound: upper})
+		if bytes.Compare(lower, upper) >= 0 {
+			return
+		}
+		iterator, err := rows.NewIter(&pebble.IterOptions{LowerBound: lower, UpperBound: upper})
 		if err != nil {
 			r.fail(err)
 			return

@@ -26,6 +26,7 @@ func (t *transaction) buildTask(workspace *catalogv1.Workspace, releaseCount uin
 
 func (t *transaction) putTask(task *catalogv1.Task) {
 	t.put(newKey(taskTable, task.GetWorkspaceId()), task)
+	t.queuedIDs = append(t.queuedIDs, task.GetWorkspaceId())
 }
 
 func (t *transaction) queueTask(workspace *catalogv1.Workspace, releaseCount uint64) {

@@ -156,18 +156,14 @@ func hasOutlivedTTL(workspace *catalogv1.Workspace, now int64) bool {
 	return ttl > 0 && now-workspace.GetUpdatedAt() >= int64(ttl)
 }
 
-// ListExpiryChecks returns up to limit workspaces that are due for ExpireWorkspaces, and how many it would delete.
-func (r *Reader) ListExpiryChecks(now time.Time, limit int) (ids []uint64, expiredCount uint64, err error) {
+// ListExpiryChecks returns up to limit workspaces that are due for ExpireWorkspaces at the time now.
+func (r *Reader) ListExpiryChecks(now time.Time, limit int) (ids []uint64, err error) {
 	for suffix := range r.scanRange(1, newKey(expiryTable), newKey(expiryTable, uint64(now.UnixNano())+1)) {
-		if len(ids) == limit {
+		if ids = append(ids, suffix.getNumber(1)); len(ids) == limit {
 			break
 		}
-		ids = append(ids, suffix.getNumber(1))
-		if workspace := r.getWorkspace(suffix.getNumber(1)); hasOutlivedTTL(workspace, now.UnixNano()) && !r.isInUse(workspace) {
-			expiredCount++
-		}
 	}
-	return ids, expiredCount, r.err
+	return ids, r.err
 }
 
 func (t *transaction) expireWorkspaces(command *catalogv1.ExpireWorkspaces) (count uint64, err error) {

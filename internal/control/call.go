@@ -155,6 +155,9 @@ func (c *call) prepareRetry(ctx context.Context, r *route, wasSent bool, err err
 	if ctx.Err() != nil {
 		return false
 	}
+	if c.isLongRunning && wasSent && answer == nil {
+		c.outageDeadline = time.Now().Add(c.config.OutageTimeout) // The leader was at work until now.
+	}
 	if retryAfter := getRetryAfter(err); retryAfter > 0 {
 		// The budget never keeps a renewal from being sent, or an unknown outcome from being resolved.
 		if !c.isPriority && !c.isInDoubt && !c.retryBudget.Withdraw() {

@@ -25,6 +25,7 @@ func (s *server) runLeaderTasks(ctx context.Context) {
 		if leadership.IsLeader {
 			tasks.Go(func() { s.runLeaseClocks(termCtx, leadership.Term) })
 			tasks.Go(func() { s.runRequestExpiry(termCtx) })
+			tasks.Go(func() { s.runCollection(termCtx) })
 			tasks.Go(func() { s.runBackups(termCtx) })
 		}
 		// The tasks must not restart within a term: the lease clocks would forget a lapse that may still commit.

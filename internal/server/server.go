@@ -18,6 +18,7 @@ import (
 	"github.com/nuvola-labs/tine/internal/consensus"
 	"github.com/nuvola-labs/tine/internal/control"
 	"github.com/nuvola-labs/tine/internal/errcode"
+	"github.com/nuvola-labs/tine/internal/gc"
 	"github.com/nuvola-labs/tine/internal/pki"
 )
 
@@ -30,10 +31,10 @@ const (
 
 // server implements controlv1connect.ControlServiceHandler.
 type server struct {
-	controlv1connect.UnimplementedControlServiceHandler
 	config    Config
 	node      *consensus.Node
 	metrics   *metrics
+	collector *gc.Collector
 	admission *admission
 	leases    leaseClocks
 	peerList  atomic.Pointer[peerList]
@@ -63,6 +64,13 @@ func Run(ctx context.Context, config Config) (err error) {
 	}
 	defer func() { err = errors.Join(err, s.node.Close()) }()
 	if s.metrics, err = registerMetrics(s); err != nil {
+		return err
+	}
+	s.collector, err = gc.New(gc.Config{
+		ClusterID: config.Credentials.Identity().ClusterID, Catalog: collectedCatalog{s}, Store: config.Store,
+		Rate: config.CollectionRate, Logger: config.Logger, Registerer: config.Registerer,
+	})
+	if err != nil {
 		return err
 	}
 	if config.Health != nil {

@@ -622,20 +622,21 @@ type WorkspaceCollection struct {
 	DeadSequences []uint64               `protobuf:"varint,2,rep,packed,name=dead_sequences,json=deadSequences,proto3" json:"dead_sequences,omitempty"`
 	// Already deleted from the store.
 	DeadPacks []*controlv1.PackID `protobuf:"bytes,3,rep,name=dead_packs,json=deadPacks,proto3" json:"dead_packs,omitempty"`
+	// Dependants that hold a checkpoint which is no longer retained.
+	DependantsToNarrow []uint64 `protobuf:"varint,8,rep,packed,name=dependants_to_narrow,json=dependantsToNarrow,proto3" json:"dependants_to_narrow,omitempty"`
 	// The remaining fields are set in a workspace's last part only.
 	IsComplete bool `protobuf:"varint,4,opt,name=is_complete,json=isComplete,proto3" json:"is_complete,omitempty"`
 	// The workspace is deleted and nothing holds any part of it.
 	IsUnreachable bool `protobuf:"varint,5,opt,name=is_unreachable,json=isUnreachable,proto3" json:"is_unreachable,omitempty"`
 	// frontiers replace all references and frontiers that the workspace had in the view.
-	IsNarrowed bool        `protobuf:"varint,6,opt,name=is_narrowed,json=isNarrowed,proto3" json:"is_narrowed,omitempty"`
-	Frontiers  []*Frontier `protobuf:"bytes,7,rep,name=frontiers,proto3" json:"frontiers,omitempty"`
-	// Dependants that hold a checkpoint which is no longer retained.
-	DependantsToNarrow []uint64               `protobuf:"varint,8,rep,packed,name=dependants_to_narrow,json=dependantsToNarrow,proto3" json:"dependants_to_narrow,omitempty"`
-	SparsePacks        []*controlv1.PackID    `protobuf:"bytes,9,rep,name=sparse_packs,json=sparsePacks,proto3" json:"sparse_packs,omitempty"`
-	RewriteHint        *controlv1.RewriteHint `protobuf:"bytes,10,opt,name=rewrite_hint,json=rewriteHint,proto3" json:"rewrite_hint,omitempty"`
-	TraceCost          uint64                 `protobuf:"varint,11,opt,name=trace_cost,json=traceCost,proto3" json:"trace_cost,omitempty"`
-	unknownFields      protoimpl.UnknownFields
-	sizeCache          protoimpl.SizeCache
+	IsNarrowed  bool                   `protobuf:"varint,6,opt,name=is_narrowed,json=isNarrowed,proto3" json:"is_narrowed,omitempty"`
+	Frontiers   []*Frontier            `protobuf:"bytes,7,rep,name=frontiers,proto3" json:"frontiers,omitempty"`
+	SparsePacks []*controlv1.PackID    `protobuf:"bytes,9,rep,name=sparse_packs,json=sparsePacks,proto3" json:"sparse_packs,omitempty"`
+	RewriteHint *controlv1.RewriteHint `protobuf:"bytes,10,opt,name=rewrite_hint,json=rewriteHint,proto3" json:"rewrite_hint,omitempty"`
+	// 0 if there was no trace.
+	TraceCost     uint64 `protobuf:"varint,11,opt,name=trace_cost,json=traceCost,proto3" json:"trace_cost,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *WorkspaceCollection) Reset() {
@@ -689,6 +690,13 @@ func (x *WorkspaceCollection) GetDeadPacks() []*controlv1.PackID {
 	return nil
 }
 
+func (x *WorkspaceCollection) GetDependantsToNarrow() []uint64 {
+	if x != nil {
+		return x.DependantsToNarrow
+	}
+	return nil
+}
+
 func (x *WorkspaceCollection) GetIsComplete() bool {
 	if x != nil {
 		return x.IsComplete
@@ -713,13 +721,6 @@ func (x *WorkspaceCollection) GetIsNarrowed() bool {
 func (x *WorkspaceCollection) GetFrontiers() []*Frontier {
 	if x != nil {
 		return x.Frontiers
-	}
-	return nil
-}
-
-func (x *WorkspaceCollection) GetDependantsToNarrow() []uint64 {
-	if x != nil {
-		return x.DependantsToNarrow
 	}
 	return nil
 }
@@ -796,14 +797,14 @@ const file_tine_catalog_v1_command_proto_rawDesc = "" +
 	"\fworkspace_id\x18\x01 \x01(\x04R\vworkspaceId\x12%\n" +
 	"\x0edead_sequences\x18\x02 \x03(\x04R\rdeadSequences\x126\n" +
 	"\n" +
-	"dead_packs\x18\x03 \x03(\v2\x17.tine.control.v1.PackIDR\tdeadPacks\x12\x1f\n" +
+	"dead_packs\x18\x03 \x03(\v2\x17.tine.control.v1.PackIDR\tdeadPacks\x120\n" +
+	"\x14dependants_to_narrow\x18\b \x03(\x04R\x12dependantsToNarrow\x12\x1f\n" +
 	"\vis_complete\x18\x04 \x01(\bR\n" +
 	"isComplete\x12%\n" +
 	"\x0eis_unreachable\x18\x05 \x01(\bR\risUnreachable\x12\x1f\n" +
 	"\vis_narrowed\x18\x06 \x01(\bR\n" +
 	"isNarrowed\x127\n" +
-	"\tfrontiers\x18\a \x03(\v2\x19.tine.catalog.v1.FrontierR\tfrontiers\x120\n" +
-	"\x14dependants_to_narrow\x18\b \x03(\x04R\x12dependantsToNarrow\x12:\n" +
+	"\tfrontiers\x18\a \x03(\v2\x19.tine.catalog.v1.FrontierR\tfrontiers\x12:\n" +
 	"\fsparse_packs\x18\t \x03(\v2\x17.tine.control.v1.PackIDR\vsparsePacks\x12?\n" +
 	"\frewrite_hint\x18\n" +
 	" \x01(\v2\x1c.tine.control.v1.RewriteHintR\vrewriteHint\x12\x1d\n" +

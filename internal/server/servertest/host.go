@@ -4,13 +4,17 @@ import (
 	"context"
 	"crypto/rand"
 	"crypto/sha256"
+	"sync"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/nuvola-labs/tine/api/controlv1"
 	"github.com/nuvola-labs/tine/internal/control"
 )
+
+const renewalInterval = 20 * time.Millisecond
 
 // Host speaks a host's side of the control protocol. It renews only when the test does.
 type Host struct {
@@ -56,6 +60,21 @@ func (h *Host) StartSession(ctx context.Context, mounts ...*Mount) ([]*controlv1
 		}
 	}
 	return response.GetResults(), nil
+}
+
+// KeepRenewing renews the host's leases in the background, until stop is called or the test ends.
+func (h *Host) KeepRenewing(t testing.TB) (stop func()) {
+	ctx, cancel := context.WithCancel(t.Context())
+	var renewer sync.WaitGroup
+	renewer.Go(func() {
+		for ctx.Err() == nil {
+			_, _ = h.Renew(ctx, &controlv1.RenewRequest{HostId: h.ID}) // A lapse fails the test's next call.
+			time.Sleep(renewalInterval)
+		}
+	})
+	stop = func() { cancel(); renewer.Wait() }
+	t.Cleanup(stop)
+	return stop
 }
 
 // NewMount returns a mount that the catalog does not know yet.

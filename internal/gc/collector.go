@@ -1,0 +1,173 @@
+// Package gc deletes the packs and catalog rows that nothing can reach, while the cluster runs.
+//
+// Every decision comes from one committed view of the catalog, and what is dead in a view stays dead. So the collector
+// takes no lock, waits out no period, and may be paused, repeated or killed at any step. Its work is a queue of
+// workspaces in the catalog, and so follows the garbage. docs/garbage-collection.md gives the argument.
+package gc
+
+import (
+	"cmp"
+	"context"
+	"crypto/rand"
+	"errors"
+	"log/slog"
+	"sync"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"golang.org/x/time/rate"
+
+	"github.com/nuvola-labs/tine/api/controlv1"
+	"github.com/nuvola-labs/tine/internal/catalog"
+	"github.com/nuvola-labs/tine/internal/catalog/catalogv1"
+	"github.com/nuvola-labs/tine/internal/consensus"
+	"github.com/nuvola-labs/tine/internal/pack"
+	"github.com/nuvola-labs/tine/internal/snapshot"
+	"github.com/nuvola-labs/tine/internal/store"
+)
+
+const (
+	rateBurst = 500
+	// A scheduled cycle traces a workspace once it has a release per nodesPerRelease nodes of its last trace,
+	// or has waited for maxDeferredCycleCount cycles.
+	nodesPerRelease       = 20
+	maxDeferredCycleCount = 60
+	// damageRetryCycleCount is the number of scheduled cycles between two traces of a damaged workspace.
+	damageRetryCycleCount = 10
+	nodeCacheBytes        = 256 << 20
+)
+
+// Catalog is the replicated catalog, as its leader sees it.
+type Catalog interface {
+	// OpenView returns a view with every acknowledged command. It fails on a server that is not the leader.
+	OpenView(ctx context.Context) (*consensus.View, error)
+	// Execute sets the time of command and commits it, and returns its response or refusal.
+	Execute(ctx context.Context, command *catalogv1.Command) (any, error)
+}
+
+// Config configures a Collector. Only Logger and Registerer are optional.
+type Config struct {
+	ClusterID string
+	Catalog   Catalog
+	Store     store.Store
+	// Rate is the number of store reads, deleted objects and deleted catalog rows per second.
+	Rate       int
+	Logger     *slog.Logger
+	Registerer prometheus.Registerer
+}
+
+// Collector runs one cycle at a time. It is safe for concurrent use.
+type Collector struct {
+	config    Config
+	limiter   *rate.Limiter
+	trees     *snapshot.Reader
+	metrics   *metrics
+	cycleSlot chan struct{}
+
+	mutex sync.Mutex
+	// damagedAt holds the workspaces whose last trace met an unreadable tree.
+	damagedAt map[uint64]time.Time
+}
+
+// New returns a Collector, which does nothing until it is called.
+func New(config Config) (*Collector, error) {
+	config.Logger = cmp.Or(config.Logger, slog.New(slog.DiscardHandler))
+	c := &Collector{
+		config: config, limiter: rate.NewLimiter(rate.Limit(config.Rate), rateBurst),
+		cycleSlot: make(chan struct{}, 1), damagedAt: map[uint64]time.Time{},
+	}
+	source, err := newBlockSource(c)
+	if err != nil {
+		return nil, err
+	}
+	c.trees = snapshot.NewReader(source, snapshot.ReaderConfig{NodeCacheBytes: nodeCacheBytes})
+	c.metrics, err = registerMetrics(c)
+	return c, err
+}
+
+// Collect deletes all garbage that the catalog records at the time of the call, and some or all orphans.
+func (c *Collector) Collect(ctx context.Context, request *controlv1.CollectRequest) (*controlv1.CollectResponse, error) {
+	if request.GetDryRun() {
+		return c.simulateCycle(ctx, request.GetFullScan())
+	}
+	return c.runCycle(ctx, &cycle{target: liveTarget{c}, isFullScan: request.GetFullScan()})
+}
+
+// CollectDue is Collect for a schedule with the given interval. It defers traces that would cost much and free little.
+func (c *Collector) CollectDue(ctx context.Context, interval time.Duration) error {
+	_, err := c.runCycle(ctx, &cycle{target: liveTarget{c}, interval: interval})
+	return err
+}
+
+func (c *Collector) simulateCycle(ctx context.Context, isFullScan bool) (response *controlv1.CollectResponse, err error) {
+	view, err := c.config.Catalog.OpenView(ctx)
+	if err != nil {
+		return nil, err
+	}
+	defer func() { err = errors.Join(err, view.Close()) }()
+	simulation, err := catalog.NewSimulation(view, view.Index)
+	if err != nil {
+		return nil, err
+	}
+	defer func() { err = errors.Join(err, simulation.Close()) }()
+	target := &simulatedTarget{simulation: simulation, startIndex: view.Index}
+	// A dry run is how an operator decides whether to resume collection.
+	resume := &controlv1.SetCollectionRequest{RequestId: rand.Text()}
+	if _, err := target.executeCommand(ctx, &catalogv1.Command{Operation: &catalogv1.Command_SetCollection{SetCollection: resume}}, 0); err != nil {
+		return nil, err
+	}
+	return c.runCycle(ctx, &cycle{target: target, isFullScan: isFullScan, isDryRun: true, deletedPacks: map[pack.ID]bool{}})
+}
+
+func (c *Collector) runCycle(ctx context.Context, run *cycle) (*controlv1.CollectResponse, error) {
+	select {
+	case c.cycleSlot <- struct{}{}:
+		defer func() { <-c.cycleSlot }()
+	case <-ctx.Done():
+		return nil, ctx.Err()
+	}
+	run.Collector, run.totals, run.startedAt = c, &controlv1.CollectResponse{}, time.Now()
+	run.postponed, run.damaged, run.traceCounts = map[uint64]bool{}, map[uint64]bool{}, map[uint64]int{}
+	err := run.collectAll(ctx)
+	run.totals.DamagedWorkspaceCount = uint64(len(run.damaged))
+	if !run.isDryRun {
+		c.metrics.recordCycle(run.totals, time.Since(run.startedAt), err)
+	}
+	return run.totals, err
+}
+
+// waitForQuota blocks until count more operations fit the rate.
+func (c *Collector) waitForQuota(ctx context.Context, count int) error {
+	for ; count > 0; count -= rateBurst {
+		select {
+		case <-time.After(c.limiter.ReserveN(time.Now(), min(count, rateBurst)).Delay()):
+		case <-ctx.Done():
+			return ctx.Err()
+		}
+	}
+	return nil
+}
+
+// recordTrace notes whether a workspace is damaged.
+func (c *Collector) recordTrace(workspaceID uint64, damage error) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if damage == nil {
+		delete(c.damagedAt, workspaceID)
+		return
+	}
+	c.damagedAt[workspaceID] = time.Now()
+}
+
+func (c *Collector) getDamageTime(workspaceID uint64) time.Time {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	return c.damagedAt[workspaceID]
+}
+
+// ForgetDamage clears the alert, for a server that is no longer the leader.
+func (c *Collector) ForgetDamage() {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	clear(c.damagedAt)
+}

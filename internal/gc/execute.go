@@ -1,0 +1,116 @@
+package gc
+
+import (
+	"context"
+	"slices"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/nuvola-labs/tine/internal/catalog"
+	"github.com/nuvola-labs/tine/internal/catalog/catalogv1"
+	"github.com/nuvola-labs/tine/internal/pack"
+)
+
+const (
+	// maxCommandRowCount keeps a command from delaying the checkpoints that are applied after it.
+	maxCommandRowCount = 64
+	// workspaceRowCount is the cost of a workspace's own rows, task and references.
+	workspaceRowCount = 3
+	// frontierBytesPerRow counts frontiers against maxCommandRowCount.
+	frontierBytesPerRow = 4 << 10
+)
+
+// executePlans deletes packs from the store before their rows, and ends a task last. After a crash at any step the
+// task is still queued, and the next cycle finds the remaining rows dead again.
+func (c *cycle) executePlans(ctx context.Context, viewIndex uint64, plans []*plan) error {
+	plans = slices.DeleteFunc(plans, func(p *plan) bool { return !c.recordPlan(p) })
+	var deadPacks []pack.ID
+	for _, p := range plans {
+		deadPacks = append(deadPacks, p.deadPacks...)
+	}
+	if err := c.target.deletePacks(ctx, deadPacks); err != nil {
+		return err
+	}
+	if c.isDryRun {
+		for _, id := range deadPacks {
+			c.deletedPacks[id] = true
+		}
+	}
+	command, commandRowCount := &catalogv1.Collect{ViewIndex: viewIndex}, 0
+	for _, p := range plans {
+		c.totals.DeletedPackCount += uint64(len(p.deadPacks))
+		c.totals.DeletedBytes += p.deadBytes
+		c.totals.DeletedCheckpointCount += uint64(len(p.deadSequences))
+		for _, part := range p.splitIntoParts() {
+			rowCount := countRows(part)
+			if commandRowCount > 0 && commandRowCount+rowCount > maxCommandRowCount {
+				if err := c.commitCollection(ctx, command, commandRowCount); err != nil {
+					return err
+				}
+				command, commandRowCount = &catalogv1.Collect{ViewIndex: viewIndex}, 0
+			}
+			command.Workspaces, commandRowCount = append(command.Workspaces, part), commandRowCount+rowCount
+		}
+	}
+	if commandRowCount == 0 {
+		return nil
+	}
+	return c.commitCollection(ctx, command, commandRowCount)
+}
+
+// recordPlan updates the cycle's state, and reports whether p is to be executed.
+func (c *cycle) recordPlan(p *plan) bool {
+	id := p.completion.GetWorkspaceId()
+	if !p.completion.GetIsComplete() {
+		c.postponed[id] = true
+		return true
+	}
+	delete(c.postponed, id)
+	if !c.isDryRun {
+		c.recordTrace(id, p.damage)
+	}
+	if p.damage != nil {
+		c.damaged[id] = true
+		c.config.Logger.Error("a tree is unreadable, so its workspace keeps all of its packs and sources; run `tine verify --all`",
+			"workspace", p.workspace.GetName(), "workspace_id", id, "error", p.damage)
+		return false
+	}
+	if p.completion.GetTraceCost() > 0 {
+		c.traceCounts[id]++
+		c.totals.TracedWorkspaceCount++
+	}
+	return true
+}
+
+// splitIntoParts leaves a dead checkpoint for the last part: as long as one remains, the next cycle traces again.
+func (p *plan) splitIntoParts() (parts []*catalogv1.WorkspaceCollection) {
+	id := p.completion.GetWorkspaceId()
+	for chunk := range slices.Chunk(p.deadPacks, maxCommandRowCount) {
+		part := &catalogv1.WorkspaceCollection{WorkspaceId: id}
+		for _, packID := range chunk {
+			part.DeadPacks = append(part.DeadPacks, catalog.EncodePackID(packID))
+		}
+		parts = append(parts, part)
+	}
+	remaining := p.deadSequences
+	for ; len(remaining) > maxCommandRowCount; remaining = remaining[maxCommandRowCount:] {
+		parts = append(parts, &catalogv1.WorkspaceCollection{WorkspaceId: id, DeadSequences: remaining[:maxCommandRowCount]})
+	}
+	p.completion.DeadSequences = remaining
+	return append(parts, p.completion)
+}
+
+func countRows(part *catalogv1.WorkspaceCollection) int {
+	count := len(part.GetDeadPacks()) + len(part.GetDeadSequences()) + len(part.GetDependantsToNarrow()) + len(part.GetSparsePacks())
+	if part.GetIsComplete() {
+		count += workspaceRowCount + len(part.GetFrontiers()) + proto.Size(part)/frontierBytesPerRow
+	}
+	return count
+}
+
+func (c *cycle) commitCollection(ctx context.Context, command *catalogv1.Collect, rowCount int) error {
+	response, err := c.target.executeCommand(ctx, &catalogv1.Command{Operation: &catalogv1.Command_Collect{Collect: command}}, rowCount)
+	queuedIDs, _ := response.([]uint64)
+	c.followUps = append(c.followUps, queuedIDs...)
+	return err
+}

@@ -1,0 +1,136 @@
+package gc
+
+import (
+	"context"
+	"math"
+
+	"github.com/nuvola-labs/tine/internal/catalog/catalogv1"
+	"github.com/nuvola-labs/tine/internal/pack"
+	"github.com/nuvola-labs/tine/internal/store"
+)
+
+const (
+	// orphanScanKeyCount is the number of store keys that one cycle lists, so its cost does not grow with the store.
+	orphanScanKeyCount = 10_000
+	orphanPageSize     = 1000
+	// listedKeysPerOperation counts a listed key against the rate.
+	listedKeysPerOperation = 10
+)
+
+// collectOrphans deletes the packs of failed attempts. The listing only proposes candidates; the catalog decides.
+func (c *cycle) collectOrphans(ctx context.Context) error {
+	var cursor string
+	err := c.target.readView(ctx, func(v view) error {
+		cluster, err := v.newReader().GetCluster()
+		cursor = cluster.GetOrphanCursor()
+		return err
+	})
+	if err != nil {
+		return err
+	}
+	if c.isFullScan {
+		if _, _, err := c.scanKeys(ctx, "", "", math.MaxInt); err != nil {
+			return err
+		}
+		return c.abortUploads(ctx)
+	}
+	nextCursor, keyCount, err := c.scanKeys(ctx, cursor, "", orphanScanKeyCount)
+	if err == nil && nextCursor == "" && cursor != "" {
+		nextCursor, _, err = c.scanKeys(ctx, "", cursor, orphanScanKeyCount-keyCount)
+	}
+	if err != nil {
+		return err
+	}
+	if nextCursor != cursor {
+		err := c.target.readView(ctx, func(v view) error {
+			return c.commitCollection(ctx, &catalogv1.Collect{ViewIndex: v.index, OrphanCursor: &nextCursor}, 1)
+		})
+		if err != nil {
+			return err
+		}
+	}
+	return c.abortUploads(ctx)
+}
+
+// scanKeys deletes the orphans among the keys after startAfter, up to lastKey unless that is empty.
+// If it stops at limit keys, it returns the key after which to continue.
+func (c *cycle) scanKeys(ctx context.Context, startAfter, lastKey string, limit int) (cursor string, keyCount int, err error) {
+	var page []store.Object
+	for object, err := range c.config.Store.List(ctx, pack.GetKeyPrefix(c.config.ClusterID), startAfter) {
+		if err != nil {
+			return "", 0, err
+		}
+		if lastKey != "" && object.Key > lastKey {
+			break
+		}
+		if page, keyCount = append(page, object), keyCount+1; keyCount >= limit {
+			cursor = object.Key
+			break
+		}
+		if len(page) == orphanPageSize {
+			if err := c.deleteOrphans(ctx, page); err != nil {
+				return "", 0, err
+			}
+			page = page[:0]
+		}
+	}
+	return cursor, keyCount, c.deleteOrphans(ctx, page)
+}
+
+func (c *cycle) deleteOrphans(ctx context.Context, objects []store.Object) error {
+	if err := c.waitForQuota(ctx, len(objects)/listedKeysPerOperation); err != nil {
+		return err
+	}
+	var orphans []pack.ID
+	var orphanBytes uint64
+	err := c.target.readView(ctx, func(v view) error {
+		reader := v.newReader()
+		for _, object := range objects {
+			id, err := pack.ParseKey(c.config.ClusterID, object.Key)
+			if err != nil || c.deletedPacks[id] {
+				continue
+			}
+			isOrphan, err := reader.IsOrphan(id, v.lastWorkspaceID)
+			if err != nil {
+				return err
+			}
+			if isOrphan {
+				orphans, orphanBytes = append(orphans, id), orphanBytes+uint64(object.Size)
+			}
+		}
+		return nil
+	})
+	if err == nil {
+		err = c.target.deletePacks(ctx, orphans)
+	}
+	if err == nil {
+		c.totals.OrphanPackCount += uint64(len(orphans))
+		c.totals.DeletedPackCount += uint64(len(orphans))
+		c.totals.DeletedBytes += orphanBytes
+	}
+	return err
+}
+
+// abortUploads frees the incomplete uploads of attempts that can no longer publish.
+func (c *cycle) abortUploads(ctx context.Context) error {
+	return c.target.readView(ctx, func(v view) error {
+		reader := v.newReader()
+		for upload, err := range c.config.Store.ListUploads(ctx, pack.GetKeyPrefix(c.config.ClusterID)) {
+			if err != nil {
+				return err
+			}
+			id, err := pack.ParseKey(c.config.ClusterID, upload.Key)
+			if err != nil {
+				continue
+			}
+			isClosed, err := reader.IsAttemptClosed(id, v.lastWorkspaceID)
+			if isClosed {
+				err = c.target.abortUpload(ctx, upload)
+			}
+			if err != nil {
+				return err
+			}
+		}
+		return nil
+	})
+}

@@ -1,0 +1,100 @@
+package gc
+
+import (
+	"context"
+	"maps"
+	"slices"
+	"time"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/nuvola-labs/tine/internal/catalog"
+	"github.com/nuvola-labs/tine/internal/catalog/catalogv1"
+	"github.com/nuvola-labs/tine/internal/pack"
+)
+
+// maxFrontierBytes keeps a narrowing within one command. A workspace with more keeps its references, which is safe.
+const maxFrontierBytes = 16 << 20
+
+// plan is what to do about one workspace. Making one changes nothing.
+type plan struct {
+	workspace     *catalogv1.Workspace
+	deadPacks     []pack.ID
+	deadBytes     uint64
+	deadSequences []uint64
+	// completion is committed after the dead rows are gone. It is not complete if the workspace is postponed.
+	completion *catalogv1.WorkspaceCollection
+	// damage, if set, is why nothing of the workspace may be deleted or narrowed.
+	damage error
+}
+
+// planTask returns nil for a task that stays in the queue untouched.
+func (c *cycle) planTask(ctx context.Context, v view, task *catalogv1.Task, canPostpone bool) (*plan, error) {
+	id, isDue := task.GetWorkspaceId(), c.isDue(task)
+	if !isDue && !task.GetIsDeleted() {
+		return nil, nil
+	}
+	reader := v.newReader()
+	inventory, err := reader.GetInventory(id)
+	if err != nil {
+		return nil, err
+	}
+	p := &plan{
+		workspace: inventory.Workspace, deadSequences: inventory.DeadSequences,
+		completion: &catalogv1.WorkspaceCollection{WorkspaceId: id, IsComplete: true, IsUnreachable: inventory.IsUnreachable()},
+	}
+	switch {
+	case inventory.IsUnreachable():
+		p.addDeadPacks(inventory, usage{})
+	case !isDue:
+		return nil, nil
+	case canPostpone && len(inventory.DependantsToNarrow) > 0:
+		if c.postponed[id] {
+			return nil, nil
+		}
+		p.deadSequences, p.completion.IsComplete, p.completion.DependantsToNarrow = nil, false, inventory.DependantsToNarrow
+	case len(inventory.DeadSequences) > 0 || inventory.NeedsNarrowing || task.GetHasFrontierChange():
+		return p, c.planTrace(ctx, reader, inventory, p)
+	}
+	return p, nil
+}
+
+// isDue keeps the cost of tracing in proportion to the garbage, on a schedule.
+func (c *cycle) isDue(task *catalogv1.Task) bool {
+	if c.interval == 0 {
+		return true
+	}
+	if time.Since(c.getDamageTime(task.GetWorkspaceId())) < damageRetryCycleCount*c.interval {
+		return false
+	}
+	return task.GetReleaseCount()*nodesPerRelease >= task.GetTraceCost() ||
+		time.Since(time.Unix(0, task.GetQueuedAt())).Abs() >= maxDeferredCycleCount*c.interval
+}
+
+func (c *cycle) planTrace(ctx context.Context, reader *catalog.Reader, inventory *catalog.Inventory, p *plan) error {
+	// Frontiers must follow every change, or they would keep what the workspace has released.
+	isNarrowing := inventory.NeedsNarrowing || len(inventory.Outbound) > 0
+	marks, damage := traceWorkspace(ctx, c.trees, inventory, isNarrowing)
+	if p.damage = damage; damage != nil {
+		return ctx.Err()
+	}
+	p.addDeadPacks(inventory, marks.own)
+	p.completion.TraceCost = uint64(len(marks.visitedNodes)) + 1
+	if isNarrowing {
+		p.completion.Frontiers = marks.buildFrontiers()
+		isUnchanged := !inventory.NeedsNarrowing && slices.EqualFunc(p.completion.Frontiers, inventory.Outbound,
+			func(a, b *catalogv1.Frontier) bool { return proto.Equal(a, b) })
+		if p.completion.IsNarrowed = !isUnchanged && proto.Size(p.completion) <= maxFrontierBytes; !p.completion.IsNarrowed {
+			p.completion.Frontiers = nil
+		}
+	}
+	return c.planRewrite(ctx, reader, inventory, marks, p.completion)
+}
+
+func (p *plan) addDeadPacks(inventory *catalog.Inventory, live usage) {
+	for _, id := range slices.SortedFunc(maps.Keys(inventory.Packs), pack.ID.Compare) {
+		if live[id] == nil {
+			p.deadPacks, p.deadBytes = append(p.deadPacks, id), p.deadBytes+inventory.Packs[id].GetSize()
+		}
+	}
+}

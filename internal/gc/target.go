@@ -1,0 +1,117 @@
+package gc
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/nuvola-labs/tine/internal/catalog"
+	"github.com/nuvola-labs/tine/internal/catalog/catalogv1"
+	"github.com/nuvola-labs/tine/internal/failpoint"
+	"github.com/nuvola-labs/tine/internal/pack"
+	"github.com/nuvola-labs/tine/internal/store"
+)
+
+const (
+	deletionBatchSize      = 250
+	maxConcurrentDeletions = 8
+)
+
+// view is one committed state of the catalog.
+type view struct {
+	index uint64
+	// lastWorkspaceID is the highest id that the view can know of.
+	lastWorkspaceID uint64
+	// newReader gives each goroutine its own Reader.
+	newReader func() *catalog.Reader
+}
+
+// target is what a cycle reads and changes: the cluster, or a simulation of it.
+type target interface {
+	// readView calls use with the latest view, unless collection is suspended.
+	readView(ctx context.Context, use func(view) error) error
+	executeCommand(ctx context.Context, command *catalogv1.Command, rowCount int) (any, error)
+	deletePacks(ctx context.Context, ids []pack.ID) error
+	abortUpload(ctx context.Context, upload store.Upload) error
+}
+
+type liveTarget struct{ *Collector }
+
+func (t liveTarget) readView(ctx context.Context, use func(view) error) (err error) {
+	opened, err := t.config.Catalog.OpenView(ctx)
+	if err != nil {
+		return err
+	}
+	defer func() { err = errors.Join(err, opened.Close()) }()
+	if err := catalog.NewReader(opened).CheckCollectionEnabled(); err != nil {
+		return err
+	}
+	return use(view{index: opened.Index, lastWorkspaceID: opened.Index, newReader: func() *catalog.Reader { return catalog.NewReader(opened) }})
+}
+
+func (t liveTarget) executeCommand(ctx context.Context, command *catalogv1.Command, rowCount int) (any, error) {
+	if err := t.waitForQuota(ctx, rowCount); err != nil {
+		return nil, err
+	}
+	return t.config.Catalog.Execute(ctx, command)
+}
+
+func (t liveTarget) deletePacks(ctx context.Context, ids []pack.ID) error {
+	group, ctx := errgroup.WithContext(ctx)
+	group.SetLimit(maxConcurrentDeletions)
+	for batch := range slices.Chunk(ids, deletionBatchSize) {
+		group.Go(func() error { return t.deleteBatch(ctx, batch) })
+	}
+	return group.Wait()
+}
+
+func (t liveTarget) deleteBatch(ctx context.Context, ids []pack.ID) error {
+	keys := make([]string, len(ids))
+	for index, id := range ids {
+		keys[index] = id.Key(t.config.ClusterID)
+	}
+	if err := t.waitForQuota(ctx, len(keys)); err != nil {
+		return err
+	}
+	// Safety within one catalog needs no such check. It makes a suspension prompt, and stops a server that a restore left behind.
+	if err := t.readView(ctx, func(view) error { return nil }); err != nil {
+		return err
+	}
+	failpoint.Reach("gc-before-delete")
+	if err := t.config.Store.Delete(ctx, keys); err != nil {
+		return err
+	}
+	failpoint.Reach("gc-after-delete")
+	return nil
+}
+
+func (t liveTarget) abortUpload(ctx context.Context, upload store.Upload) error {
+	if err := t.waitForQuota(ctx, 1); err != nil {
+		return err
+	}
+	return t.config.Store.AbortUpload(ctx, upload)
+}
+
+type simulatedTarget struct {
+	simulation *catalog.Simulation
+	startIndex uint64
+}
+
+func (t *simulatedTarget) readView(ctx context.Context, use func(view) error) error {
+	if ctx.Err() != nil {
+		return ctx.Err()
+	}
+	// The real catalog gives the simulated indexes to other commands, which may create workspaces.
+	return use(view{index: t.simulation.GetIndex(), lastWorkspaceID: t.startIndex, newReader: t.simulation.NewReader})
+}
+
+func (t *simulatedTarget) executeCommand(_ context.Context, command *catalogv1.Command, _ int) (any, error) {
+	command.Time = time.Now().UnixNano()
+	return t.simulation.Execute(command)
+}
+
+func (*simulatedTarget) deletePacks(context.Context, []pack.ID) error    { return nil }
+func (*simulatedTarget) abortUpload(context.Context, store.Upload) error { return nil }
