@@ -51,6 +51,7 @@ func buildAttributes(key *inode.Key) fuse.Attr {
 }
 
 func (h *handler) GetAttr(_ <-chan struct{}, in *fuse.GetAttrIn, out *fuse.AttrOut) fuse.Status {
+	h.metrics.stats.Inc()
 	key := inode.Key{Type: holderType, Mode: privateMode}
 	if in.NodeId != fuse.FUSE_ROOT_ID {
 		var ok bool

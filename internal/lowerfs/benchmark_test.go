@@ -16,6 +16,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/testutil"
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sys/unix"
@@ -170,20 +171,26 @@ func BenchmarkJob(b *testing.B) {
 	for _, job := range jobs {
 		for _, state := range []string{"cold", "warm"} {
 			b.Run(job.name+"/"+state, func(b *testing.B) {
-				samples := map[string][]float64{}
-				for seed := uint64(0); b.Loop(); seed++ {
-					for unit, value := range measureJob(b, c, job.kind, job.draw(seed, job.fileCount), state == "warm") {
-						samples[unit] = append(samples[unit], value)
-					}
-				}
-				b.ReportMetric(0, "ns/op")
-				b.ReportMetric(slices.Max(samples["wall-ms"]), "worst-ms")
-				for unit, values := range samples {
-					slices.Sort(values)
-					b.ReportMetric(values[len(values)/2], unit)
-				}
+				reportJobs(b, func(seed uint64) map[string]float64 {
+					return measureJob(b, c, job.kind, job.draw(seed, job.fileCount), state == "warm")
+				})
 			})
 		}
+	}
+}
+
+func reportJobs(b *testing.B, measure func(seed uint64) map[string]float64) {
+	samples := map[string][]float64{}
+	for seed := uint64(0); b.Loop(); seed++ {
+		for unit, value := range measure(seed) {
+			samples[unit] = append(samples[unit], value)
+		}
+	}
+	b.ReportMetric(0, "ns/op")
+	b.ReportMetric(slices.Max(samples["wall-ms"]), "worst-ms")
+	for unit, values := range samples {
+		slices.Sort(values)
+		b.ReportMetric(values[len(values)/2], unit)
 	}
 }
 
@@ -211,5 +218,9 @@ func measureJob(b *testing.B, c *corpus, kind string, files []corpusFile, isWarm
 }
 
 func (m *mount) countRequests() float64 {
-	return testutil.ToFloat64(m.metrics.lookups) + testutil.ToFloat64(m.metrics.reads) + testutil.ToFloat64(m.metrics.listings)
+	count := 0.0
+	for _, counter := range []prometheus.Counter{m.metrics.lookups, m.metrics.listings, m.metrics.reads, m.metrics.readlinks, m.metrics.stats} {
+		count += testutil.ToFloat64(counter)
+	}
+	return count
 }

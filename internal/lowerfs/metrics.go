@@ -8,9 +8,9 @@ import (
 )
 
 type metrics struct {
-	lookups, listings, reads, readlinks prometheus.Counter
-	errors, readBytes, storedFiles      prometheus.Counter
-	inodes, tableBytes, pendingRequests prometheus.Gauge
+	lookups, listings, reads, readlinks, stats prometheus.Counter
+	errors, readBytes, storedFiles             prometheus.Counter
+	inodes, tableBytes, pendingRequests        prometheus.Gauge
 }
 
 func newMetrics(registerer prometheus.Registerer) *metrics {
@@ -29,6 +29,7 @@ func newMetrics(registerer prometheus.Registerer) *metrics {
 		listings:        requests.WithLabelValues("readdir"),
 		reads:           requests.WithLabelValues("read"),
 		readlinks:       requests.WithLabelValues("readlink"),
+		stats:           requests.WithLabelValues("getattr"),
 		errors:          newCounter("tine_fuse_errors_total", "FUSE requests answered with EIO."),
 		readBytes:       newCounter("tine_fuse_read_bytes_total", "File bytes in replies to FUSE reads."),
 		storedFiles:     newCounter("tine_fuse_stored_files_total", "Files put into the page cache ahead of a job."),

@@ -10,7 +10,7 @@ import (
 
 const (
 	// maxPopulateTaskCount bounds the tasks that run at once. A trigger beyond that is dropped.
-	maxPopulateTaskCount = 16
+	maxPopulateTaskCount = 64
 	// One task visits at most maxTaskEntries entries of one directory, maxSubtreeEntries in all, and maxTaskBytes.
 	maxTaskEntries    = 256
 	maxSubtreeEntries = 1024

@@ -9,7 +9,7 @@ const (
 	// denseReadCount is how many files of one directory a job must read before it is expected to read the rest.
 	denseReadCount = 2
 	// denseLookupCount is the same for names. It is higher, so that a job that reads is recognized as such first.
-	denseLookupCount = 4
+	denseLookupCount = 3
 	// populateMemory is how long the evidence about a directory counts. The kernel may have evicted it since.
 	populateMemory = 30 * time.Second
 )

@@ -12,7 +12,6 @@ import (
 	"syscall"
 	"testing"
 
-	"github.com/prometheus/client_golang/prometheus/testutil"
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sync/errgroup"
 	"golang.org/x/sys/unix"
@@ -56,9 +55,9 @@ func TestOverlayShowsSnapshot(t *testing.T) {
 		require.True(t, file == actual[path], "%q differs", path)
 	}
 
-	requestCount := m.countRequests() + testutil.ToFloat64(m.metrics.readlinks)
+	requestCount := m.countRequests()
 	require.Len(t, readFiles(t, m.fork(root)), len(expected))
-	require.Equal(t, requestCount, m.countRequests()+testutil.ToFloat64(m.metrics.readlinks), "a second fork missed the kernel's caches")
+	require.Equal(t, requestCount, m.countRequests(), "a second fork missed the kernel's caches")
 }
 
 func TestMissingNameIsCached(t *testing.T) {

@@ -94,7 +94,8 @@ func (p *process) waitForExit() {
 		defer close(drained)
 		p.receiveMessages()
 	}()
-	_ = p.command.Wait() // The status is in ProcessState.
+	_ = p.command.Wait()      // The status is in ProcessState.
+	_ = p.control.CloseRead() // Queued messages are still read. A child of the worker may hold the other end.
 	<-drained
 	_ = p.control.Close() // Nothing is buffered.
 	close(p.exited)

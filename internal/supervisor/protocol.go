@@ -2,6 +2,8 @@ package supervisor
 
 import (
 	"encoding/json"
+	"errors"
+	"fmt"
 	"net"
 	"os"
 	"time"
@@ -54,7 +56,7 @@ type message struct {
 
 // controlSocket is one end of the SOCK_SEQPACKET pair between the supervisor and a worker.
 type controlSocket struct {
-	net.Conn
+	*net.UnixConn
 	buffer []byte
 }
 
@@ -66,7 +68,11 @@ func newControlSocket(descriptor int) (*controlSocket, error) {
 	if err != nil {
 		return nil, err
 	}
-	return &controlSocket{Conn: conn, buffer: make([]byte, maxMessageBytes)}, nil
+	socket, ok := conn.(*net.UnixConn)
+	if !ok {
+		return nil, errors.Join(fmt.Errorf("descriptor %d is not a Unix socket", descriptor), conn.Close())
+	}
+	return &controlSocket{UnixConn: socket, buffer: make([]byte, maxMessageBytes)}, nil
 }
 
 // send is safe for concurrent use.

@@ -16,11 +16,11 @@ const (
 	maxResendDelay = 10 * time.Second
 )
 
-// runWorkers runs one worker after another until ctx ends.
+// runWorkers runs one worker after another until ctx ends. Only a worker that keeps exiting by itself is delayed.
 func (s *supervisor) runWorkers(ctx context.Context) error {
 	var delay time.Duration
 	for {
-		isUpgrade := s.upgrade != nil
+		isUpgrade, start := s.upgrade != nil, time.Now()
 		p, cause := s.startProcess(cmp.Or(s.upgrade, s.binary))
 		if p != nil {
 			cause = s.watchProcess(ctx, p)
@@ -37,7 +37,7 @@ func (s *supervisor) runWorkers(ctx context.Context) error {
 			s.parameters.UpgradeError = fmt.Sprintf("%q did not become ready: %v", s.upgrade.file.Name(), cause)
 			s.upgrade.close()
 			s.upgrade, delay = nil, 0
-		case wasReady || !failedByItself:
+		case !failedByItself, s.upgrade != nil, wasReady && time.Since(start) > maxRestartDelay:
 			delay = 0
 		case !s.wasEverReady:
 			return fmt.Errorf("start-up failed: %w", cause)

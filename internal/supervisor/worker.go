@@ -50,6 +50,11 @@ func Inherit() (*Worker, error) {
 	if err != nil {
 		return nil, fmt.Errorf("inherit the control socket: %w", err)
 	}
+	// os.NewFile would add a descriptor that an earlier worker left non-blocking to the runtime's poller, and every
+	// request would then wake that as well.
+	if err := unix.SetNonblock(deviceDescriptor, false); err != nil {
+		return nil, fmt.Errorf("inherit the FUSE descriptor: %w", err)
+	}
 	w := &Worker{
 		Connection: &fusedev.Connection{
 			MountPoint: parameters.MountPoint,

@@ -59,7 +59,21 @@ func (c *Connection) mount(device int) error {
 	if err := unix.Mount("tine", c.MountPoint, "fuse.tine", flags, options); err != nil {
 		return fmt.Errorf("mount FUSE on %s (needs CAP_SYS_ADMIN): %w", c.MountPoint, err)
 	}
-	return negotiate(device)
+	if err := negotiate(device); err != nil {
+		return err
+	}
+	_ = c.raiseReadAhead() // Without a writable /sys, as in a container, large files are only slower.
+	return nil
+}
+
+// raiseReadAhead sets the window on the mount's own backing device, because INIT can only lower the default of 128 KiB.
+func (c *Connection) raiseReadAhead() error {
+	var status unix.Statx_t
+	if err := unix.Statx(unix.AT_FDCWD, c.MountPoint, unix.AT_STATX_DONT_SYNC, 0, &status); err != nil {
+		return err
+	}
+	path := fmt.Sprintf("/sys/class/bdi/%d:%d/read_ahead_kb", status.Dev_major, status.Dev_minor)
+	return os.WriteFile(path, fmt.Append(nil, readAheadBytes>>10), 0)
 }
 
 // Close aborts the connection and unmounts it. Overlays that still use it get ENOTCONN for whatever is not cached.

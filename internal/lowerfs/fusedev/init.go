@@ -17,6 +17,9 @@ const (
 	// MaxRequestBytes is the buffer size for reading one request: the kernel's minimum, as nothing is ever written.
 	MaxRequestBytes = 8 << 10
 
+	// readAheadBytes is the kernel's read-ahead window in a file. See journal/fuse-request-loop.md.
+	readAheadBytes = 512 << 10
+
 	protocolMajor = 7
 	// protocolMinor is the version that introduced FUSE_NOTIFY_RESEND.
 	protocolMinor = 40
@@ -66,7 +69,7 @@ func negotiate(device int) error {
 	reply := fuse.InitOut{
 		Major:               protocolMajor,
 		Minor:               protocolMinor,
-		MaxReadAhead:        request.MaxReadAhead,
+		MaxReadAhead:        readAheadBytes,
 		Flags:               uint32(flags),
 		Flags2:              uint32(flags >> 32),
 		MaxBackground:       maxBackgroundRequests,

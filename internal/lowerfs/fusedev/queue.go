@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"sync"
+	"time"
 	"unsafe"
 
 	"github.com/hanwen/go-fuse/v2/fuse"
@@ -14,8 +15,10 @@ import (
 
 // Values of enum fuse_opcode.
 const (
+	opcodeForget      = 2
 	opcodeRead        = 15
 	opcodeInterrupt   = 36
+	opcodeBatchForget = 42
 	opcodeReadDirPlus = 44
 )
 
@@ -24,6 +27,10 @@ const (
 	replyOverheadBytes = 512
 	smallPayloadBytes  = 128 << 10
 )
+
+// forgetDelay lets FORGETs accumulate into a batch. Otherwise evicting a tree wakes a thread for every inode.
+// It delays any other request by as much.
+const forgetDelay = 100 * time.Microsecond
 
 var (
 	smallBuffers = sync.Pool{New: func() any { return allocateReplyBuffer(smallPayloadBytes) }}
@@ -37,6 +44,15 @@ func allocateReplyBuffer(payloadBytes int) *[]byte {
 
 // Request is a request in wire format. Queue.Receive reuses its memory.
 type Request []byte
+
+func (r Request) getHeader() *fuse.InHeader {
+	return (*fuse.InHeader)(unsafe.Pointer(unsafe.SliceData(r)))
+}
+
+func (r Request) isSmallForget() bool {
+	opcode := r.getHeader().Opcode
+	return (opcode == opcodeForget || opcode == opcodeBatchForget) && len(r) < MaxRequestBytes/2
+}
 
 // Queue reads and answers a connection's requests. It is safe for concurrent use.
 //
@@ -101,12 +117,15 @@ func (q *Queue) readRequest(request *Request) error {
 		*request = append((*request)[:0], q.buffer[:length]...)
 	}
 	q.mutex.Unlock()
+	if err == nil && request.isSmallForget() {
+		_ = unix.Nanosleep(&unix.Timespec{Nsec: int64(forgetDelay)}, nil) // An interrupted sleep is only shorter.
+	}
 	return cmp.Or(q.watchDevice(unix.EPOLL_CTL_MOD), err)
 }
 
 // Answer passes request to protocol and writes the reply, unless it is EIO and skipFailure returns true.
 func (q *Queue) Answer(request *Request, protocol *fuse.ProtocolServer, skipFailure func() bool) error {
-	header := (*fuse.InHeader)(unsafe.Pointer(unsafe.SliceData(*request)))
+	header := request.getHeader()
 	pool := &smallBuffers
 	switch header.Opcode {
 	case opcodeInterrupt:
