@@ -25,6 +25,8 @@ type runner struct {
 	credential  *syscall.Credential
 	environment []string
 	options     []string
+	// reportActivity, if set, is called for each write to the error output, where git reports its progress.
+	reportActivity func()
 }
 
 // process is a git command whose error output is kept for its error message.
@@ -43,7 +45,7 @@ func (r *runner) newProcess(ctx context.Context, arguments ...string) *process {
 	}, r.environment...)
 	result.Dir = "/"
 	result.SysProcAttr = &syscall.SysProcAttr{Credential: r.credential}
-	result.Stderr = errorOutputWriter{result}
+	result.Stderr = errorOutputWriter{result, r.reportActivity}
 	result.WaitDelay = pipeCloseTimeout
 	return result
 }
@@ -85,11 +87,18 @@ func (p *process) describeError(err error) error {
 	}
 }
 
-type errorOutputWriter struct{ process *process }
+// errorOutputWriter keeps the end of the output, after the last progress line.
+type errorOutputWriter struct {
+	process        *process
+	reportActivity func()
+}
 
 func (w errorOutputWriter) Write(data []byte) (int, error) {
-	room := maxErrorOutputSize - len(w.process.errorOutput)
-	w.process.errorOutput = append(w.process.errorOutput, data[:min(len(data), room)]...)
+	kept := append(w.process.errorOutput, data...) //nolint:gocritic // The result is trimmed and assigned back.
+	w.process.errorOutput = kept[max(len(kept)-maxErrorOutputSize, bytes.LastIndexByte(kept, '\r')+1):]
+	if w.reportActivity != nil {
+		w.reportActivity()
+	}
 	return len(data), nil
 }
 

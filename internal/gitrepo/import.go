@@ -35,6 +35,8 @@ type Request struct {
 	Credential *syscall.Credential
 	// ScratchDirectory defaults to os.TempDir. That user must be able to reach it, and it needs room for the new objects.
 	ScratchDirectory string
+	// ReportActivity, if set, is called concurrently whenever Prepare has advanced.
+	ReportActivity func()
 }
 
 // Import is a prepared commit. It holds processes and temporary files until Close.
@@ -53,6 +55,9 @@ type Import struct {
 // Prepare resolves the revision, and packs and indexes what the head lacks. It runs no hook and no filter.
 // It fails with errcode.FailedPrecondition if the commit is not a fast-forward of the head's and Force is not set.
 func Prepare(ctx context.Context, request Request) (*Import, error) {
+	if request.ReportActivity == nil {
+		request.ReportActivity = func() {}
+	}
 	result := &Import{}
 	if err := result.prepare(ctx, request); err != nil {
 		return nil, errors.Join(fmt.Errorf("git repository %q: %w", request.Repository, err), result.Close())
@@ -84,6 +89,7 @@ func (i *Import) prepare(ctx context.Context, request Request) error {
 	if err != nil {
 		return err
 	}
+	repository.reportActivity = request.ReportActivity
 	isFastForward := request.HeadCommit != "" && repository.isAncestor(ctx, request.HeadCommit, source.commit)
 	if request.HeadCommit != "" && !isFastForward && !request.Force {
 		if i.IsNoOp = repository.isAncestor(ctx, source.commit, request.HeadCommit); i.IsNoOp {

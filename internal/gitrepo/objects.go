@@ -7,21 +7,17 @@ import (
 	"encoding/hex"
 	"errors"
 	"io"
-	"os"
 	"runtime"
 	"strconv"
 	"strings"
 
 	"github.com/nuvola-labs/tine/internal/errcode"
-	"github.com/nuvola-labs/tine/internal/snapshot"
 )
 
 const (
 	maxObjectReaderCount = 12
-	// A blob above maxMemoryBlobSize waits in a temporary file.
-	maxMemoryBlobSize = 4 << 20
-	maxTreeSize       = 256 << 20
-	pipeBufferSize    = 64 << 10
+	maxTreeSize          = 256 << 20
+	pipeBufferSize       = 64 << 10
 )
 
 // objectPool reads objects through `git cat-file` processes, which it starts on demand.
@@ -83,13 +79,14 @@ func (p *objectPool) borrowReader() (*objectReader, error) {
 	}
 }
 
-// readObject calls consume, which must read all size bytes of the object from content or fail.
-func (p *objectPool) readObject(objectID []byte, objectType string, consume func(content io.Reader, size int64) error) error {
+// readObjects calls consume for each object in order, which must read all size bytes from content or fail.
+// The IDs must fit in a pipe, since they are all written before the first answer is read.
+func (p *objectPool) readObjects(objectIDs [][]byte, objectType string, consume func(content io.Reader, size int64) error) error {
 	reader, err := p.borrowReader()
 	if err != nil {
 		return err
 	}
-	if err = reader.exchange(objectID, objectType, consume); err == nil {
+	if err = reader.exchange(objectIDs, objectType, consume); err == nil {
 		p.running <- reader
 		return nil
 	}
@@ -104,23 +101,31 @@ func (p *objectPool) readObject(objectID []byte, objectType string, consume func
 	return err
 }
 
-func (r *objectReader) exchange(objectID []byte, objectType string, consume func(io.Reader, int64) error) error {
-	if _, err := r.input.Write(append(hex.AppendEncode(nil, objectID), '\n')); err != nil {
+func (r *objectReader) exchange(objectIDs [][]byte, objectType string, consume func(io.Reader, int64) error) error {
+	var request []byte
+	for _, objectID := range objectIDs {
+		request = append(hex.AppendEncode(request, objectID), '\n')
+	}
+	if _, err := r.input.Write(request); err != nil {
 		return err
 	}
-	header, err := r.output.ReadSlice('\n')
-	if err != nil {
-		return err
+	for range objectIDs {
+		header, err := r.output.ReadSlice('\n')
+		if err != nil {
+			return err
+		}
+		size, err := parseObjectHeader(header, objectType)
+		if err == nil {
+			err = consume(r.output, size)
+		}
+		if err == nil {
+			_, err = r.output.Discard(1)
+		}
+		if err != nil {
+			return err
+		}
 	}
-	size, err := parseObjectHeader(header, objectType)
-	if err != nil {
-		return err
-	}
-	if err := consume(r.output, size); err != nil {
-		return err
-	}
-	_, err = r.output.Discard(1)
-	return err
+	return nil
 }
 
 func parseObjectHeader(line []byte, expectedType string) (int64, error) {
@@ -134,7 +139,7 @@ func parseObjectHeader(line []byte, expectedType string) (int64, error) {
 }
 
 func (p *objectPool) readTree(objectID []byte) (data []byte, err error) {
-	err = p.readObject(objectID, "tree", func(content io.Reader, size int64) error {
+	err = p.readObjects([][]byte{objectID}, "tree", func(content io.Reader, size int64) error {
 		if size > maxTreeSize {
 			return errcode.LimitExceeded.Errorf("tree %x has %d bytes; the limit is %d", objectID, size, maxTreeSize)
 		}
@@ -143,28 +148,4 @@ func (p *objectPool) readTree(objectID []byte) (data []byte, err error) {
 		return err
 	})
 	return data, err
-}
-
-func (p *objectPool) openBlob(objectID []byte) (blob snapshot.Content, err error) {
-	err = p.readObject(objectID, "blob", func(content io.Reader, size int64) error {
-		if size <= maxMemoryBlobSize {
-			data := make([]byte, size)
-			if _, err := io.ReadFull(content, data); err != nil {
-				return err
-			}
-			blob, err = snapshot.OpenBytes(data)()
-			return err
-		}
-		file, err := os.CreateTemp(p.repository.directory, "blob-")
-		if err != nil {
-			return err
-		}
-		blob = file
-		_, err = io.CopyN(file, content, size)
-		return errors.Join(err, os.Remove(file.Name()))
-	})
-	if err != nil && blob != nil {
-		return nil, errors.Join(err, blob.Close())
-	}
-	return blob, err
 }

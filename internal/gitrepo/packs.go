@@ -70,7 +70,7 @@ func (m *importer) createPack(ctx context.Context, added packState, kept []packS
 	if added.Level > 0 {
 		window = "--window=10"
 	}
-	checksum, err := m.repository.run(ctx, revisions, "pack-objects", "--revs", "--quiet", "--delta-base-offset", window, m.repository.getPackPath("pack"))
+	checksum, err := m.repository.run(ctx, revisions, "pack-objects", "--revs", "--all-progress", "--delta-base-offset", window, m.repository.getPackPath("pack"))
 	return "pack-" + checksum, err
 }
 

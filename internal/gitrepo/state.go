@@ -3,10 +3,10 @@ package gitrepo
 import (
 	"context"
 	"encoding/json"
+	"io"
 
 	"golang.org/x/sync/errgroup"
 
-	"github.com/nuvola-labs/tine/internal/errcode"
 	"github.com/nuvola-labs/tine/internal/tree"
 )
 
@@ -14,9 +14,9 @@ const (
 	stateFileName = "tine-import.json"
 	stateVersion  = 1
 
-	maxHeadFileSize  = 4 << 30
-	readSegmentSize  = 4 << 20
-	readSegmentLimit = 8
+	maxStateSize            = 16 << 20
+	readSegmentSize         = 1 << 20
+	maxParallelSegmentCount = 16
 )
 
 // importState is what an import leaves in .git for the next one.
@@ -42,7 +42,11 @@ func (m *importer) readPreviousState(ctx context.Context) (importState, error) {
 	if m.request.Head == nil || len(m.request.HeadCommit) != len(m.source.commit) {
 		return importState{}, nil
 	}
-	data, err := m.readHeadFile(ctx, ".git/"+stateFileName)
+	file, err := m.openHeadFile(ctx, ".git/"+stateFileName)
+	if err != nil {
+		return importState{}, err
+	}
+	data, err := io.ReadAll(io.LimitReader(file, maxStateSize))
 	if err != nil {
 		return importState{}, err
 	}
@@ -53,23 +57,30 @@ func (m *importer) readPreviousState(ctx context.Context) (importState, error) {
 	return state, nil
 }
 
-// readHeadFile returns nil if the head has no such file.
-func (m *importer) readHeadFile(ctx context.Context, path string) ([]byte, error) {
+// openHeadFile returns an empty reader if the head has no such file.
+func (m *importer) openHeadFile(ctx context.Context, path string) (*io.SectionReader, error) {
 	entry, err := m.request.Reader.ResolvePath(ctx, *m.request.Head, path)
 	if err != nil || entry == nil || entry.Type != tree.File {
-		return nil, err
+		return io.NewSectionReader(nil, 0, 0), err
 	}
-	if entry.Ref.Size > maxHeadFileSize {
-		return nil, errcode.LimitExceeded.Errorf("%s has %d bytes; the limit is %d", path, entry.Ref.Size, int64(maxHeadFileSize))
-	}
-	data := make([]byte, entry.Ref.Size)
-	group, ctx := errgroup.WithContext(ctx)
-	group.SetLimit(readSegmentLimit)
-	for offset := 0; offset < len(data); offset += readSegmentSize {
+	content, err := m.request.Reader.OpenFile(ctx, entry.Ref)()
+	return io.NewSectionReader(parallelReader{content}, 0, int64(entry.Ref.Size)), err
+}
+
+// parallelReader decompresses and verifies the segments of one read on several cores.
+type parallelReader struct{ content io.ReaderAt }
+
+func (r parallelReader) ReadAt(buffer []byte, offset int64) (int, error) {
+	var group errgroup.Group
+	group.SetLimit(maxParallelSegmentCount)
+	for start := 0; start < len(buffer); start += readSegmentSize {
 		group.Go(func() error {
-			_, err := m.request.Reader.ReadAt(ctx, entry.Ref, data[offset:min(offset+readSegmentSize, len(data))], uint64(offset))
+			_, err := r.content.ReadAt(buffer[start:min(start+readSegmentSize, len(buffer))], offset+int64(start))
 			return err
 		})
 	}
-	return data, group.Wait()
+	if err := group.Wait(); err != nil {
+		return 0, err
+	}
+	return len(buffer), nil
 }

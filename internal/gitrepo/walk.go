@@ -2,6 +2,7 @@ package gitrepo
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"encoding/hex"
 	"errors"
@@ -58,9 +59,9 @@ func (m *importer) writeIndex(ctx context.Context, path string, hasIndex bool) (
 	var oldRoot *gitindex.Directory
 	if hasIndex {
 		var oldIndex *gitindex.File
-		data, err := m.readHeadFile(ctx, ".git/index")
+		content, err := m.openHeadFile(ctx, ".git/index")
 		if err == nil {
-			oldIndex, err = gitindex.Open(bytes.NewReader(data), int64(len(data)))
+			oldIndex, err = gitindex.Open(content, content.Size())
 		}
 		if err == nil {
 			oldRoot, err = oldIndex.ReadCacheTree()
@@ -84,8 +85,7 @@ func (m *importer) writeIndex(ctx context.Context, path string, hasIndex bool) (
 		if root, delta.root, err = w.walkTree("", treeEntry{objectID: treeID}, oldRoot, 0); err != nil {
 			return err
 		}
-		_, err = w.newEntries.Finish(root, m.getToken())
-		return errors.Join(err, w.oldEntries.Err())
+		return errors.Join(w.newEntries.Finish(root, m.getToken()), w.oldEntries.Err())
 	})
 	if err == nil && len(delta.sizes) != w.sizeCount {
 		err = fmt.Errorf("git cat-file gave %d sizes for %d blobs", len(delta.sizes), w.sizeCount)
@@ -144,6 +144,7 @@ func (w *walker) readEntries(treeID []byte, depth int) ([]treeEntry, error) {
 	if err := w.ctx.Err(); err != nil {
 		return nil, err
 	}
+	w.objects.repository.reportActivity()
 	data, err := w.objects.readTree(treeID)
 	if err != nil {
 		return nil, err
@@ -156,7 +157,7 @@ func (w *walker) addSubtree(prefix string, entry treeEntry, old, parent *gitinde
 	if old != nil && old.ObjectID == string(entry.objectID) {
 		for range old.EntryCount {
 			if len(w.oldEntries.Entry.Path) == 0 {
-				return gitindex.ErrUnsupported
+				return cmp.Or(w.oldEntries.Err(), gitindex.ErrUnsupported)
 			}
 			if err := w.newEntries.Add(w.oldEntries.Entry); err != nil {
 				return err

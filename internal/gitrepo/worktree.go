@@ -18,14 +18,14 @@ func (m *importer) convertDirectory(delta *directoryDelta, sizes []int64, extra 
 			return nil, err
 		}
 		changes := append(make([]snapshot.Change, 0, len(extra)+len(files)+len(delta.children)), extra...)
-		sizeIndex := delta.firstSizeIndex
+		sizeIndex, blobs := delta.firstSizeIndex, &blobOpener{objects: m.objects}
 		for _, file := range files {
 			if file.mode == gitindex.ModeSubmodule {
 				changes = append(changes, m.newDirectory(file.key))
 				changes[len(changes)-1].Origin.Kind = snapshot.FromNothing
 				continue
 			}
-			changes = append(changes, m.convertBlob(file, sizes[sizeIndex]))
+			changes = append(changes, m.convertBlob(file, sizes[sizeIndex], blobs))
 			sizeIndex++
 		}
 		for _, child := range delta.children {
@@ -36,10 +36,10 @@ func (m *importer) convertDirectory(delta *directoryDelta, sizes []int64, extra 
 	return change
 }
 
-func (m *importer) convertBlob(entry treeEntry, size int64) snapshot.Change {
+func (m *importer) convertBlob(entry treeEntry, size int64, blobs *blobOpener) snapshot.Change {
 	change := snapshot.Change{
 		Name: entry.key, Type: tree.File, Mode: entry.mode & 0o777, ModTime: m.modTime, Size: size,
-		Open: func() (snapshot.Content, error) { return m.objects.openBlob(entry.objectID) },
+		Open: blobs.addBlob(entry.objectID, size),
 	}
 	if entry.mode == gitindex.ModeSymlink {
 		change.Type, change.Mode = tree.Symlink, 0o777

@@ -10,7 +10,7 @@ import (
 const (
 	// maxEntrySize exceeds the entry of the longest path that a snapshot can hold.
 	maxEntrySize   = 1 << 20
-	scanBufferSize = 4 * maxEntrySize
+	scanBufferSize = 16 * maxEntrySize
 )
 
 // Scanner iterates over the entries of an index. The zero value has none.

@@ -7,6 +7,8 @@ import (
 	"io"
 	"os"
 
+	"golang.org/x/sync/errgroup"
+
 	"github.com/nuvola-labs/tine/internal/errcode"
 )
 
@@ -90,14 +92,36 @@ func getSharedLength(a, b []byte) int {
 	return length
 }
 
-// Finish completes the file and returns its size. root describes the entries, and token is the fsmonitor token at which
+// Finish completes the file. root describes the entries, and token is the fsmonitor token at which
 // the worktree holds exactly those.
-func (w *Writer) Finish(root *Directory, token string) (int64, error) {
+func (w *Writer) Finish(root *Directory, token string) error {
 	entriesEnd := w.offset
+	if err := w.output.Flush(); err != nil {
+		return err
+	}
+	if _, err := w.file.WriteAt(binary.BigEndian.AppendUint32([]byte(signature), uint32(w.entryCount)), 0); err != nil {
+		return err
+	}
+	checksum := w.format.NewHash()
+	var hashing errgroup.Group
+	hashing.Go(func() error {
+		_, err := io.Copy(checksum, io.NewSectionReader(w.file, 0, entriesEnd))
+		return err
+	})
+	trailer := w.encodeExtensions(root, token)
+	if err := hashing.Wait(); err != nil {
+		return err
+	}
+	checksum.Write(trailer)
+	_, err := w.file.Write(checksum.Sum(trailer))
+	return err
+}
+
+func (w *Writer) encodeExtensions(root *Directory, token string) (encoded []byte) {
 	var extensions []extension
 	add := func(name string, data []byte) {
 		extensions = append(extensions, extension{name: name, size: int64(len(data))})
-		w.write(append(appendExtensionHeader(nil, name, int64(len(data))), data...))
+		encoded = append(appendExtensionHeader(encoded, name, int64(len(data))), data...)
 	}
 	if len(w.blocks) > 1 {
 		table := binary.BigEndian.AppendUint32(nil, 1)
@@ -109,17 +133,5 @@ func (w *Writer) Finish(root *Directory, token string) (int64, error) {
 	add(cacheTreeExtension, appendCacheTree(nil, root))
 	add(untrackedExtension, encodeUntrackedCache(root, w.ignoreFiles, w.format))
 	add(monitorExtension, encodeMonitorState(token))
-	w.write(encodeEndOfEntries(entriesEnd, extensions, w.format))
-	if err := w.output.Flush(); err != nil {
-		return 0, err
-	}
-	if _, err := w.file.WriteAt(binary.BigEndian.AppendUint32([]byte(signature), uint32(w.entryCount)), 0); err != nil {
-		return 0, err
-	}
-	checksum := w.format.NewHash()
-	if _, err := io.Copy(checksum, io.NewSectionReader(w.file, 0, w.offset)); err != nil {
-		return 0, err
-	}
-	_, err := w.file.Write(checksum.Sum(nil))
-	return w.offset + int64(w.format.Size), err
+	return append(encoded, encodeEndOfEntries(w.offset, extensions, w.format)...)
 }

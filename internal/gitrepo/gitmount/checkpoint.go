@@ -15,13 +15,15 @@ import (
 // PrepareCheckpoint returns captured changes without git's lock files and with an up-to-date record.
 // Call it after the capture. config is what Build will get.
 func (m *Monitor) PrepareCheckpoint(ctx context.Context, changes snapshot.Change, config snapshot.BuildConfig) snapshot.Change {
-	return m.prepareChanges(ctx, changes, config, m.updateRecord)
+	return prepareChanges(ctx, m.config.Reader, changes, config, func(gitChanges []snapshot.Change) (*record, error) {
+		return m.updateRecord(ctx, gitChanges)
+	})
 }
 
 // PrepareComparison returns captured changes without git's lock files and with the head's record,
-// so that neither counts as an unsaved change.
-func (m *Monitor) PrepareComparison(ctx context.Context, changes snapshot.Change, config snapshot.BuildConfig) snapshot.Change {
-	return m.prepareChanges(ctx, changes, config, func(_ context.Context, saved *record, _ []snapshot.Change) (*record, error) { return saved, nil })
+// so that neither counts as an unsaved change. config is what Preview will get, and must have a head.
+func PrepareComparison(ctx context.Context, reader *snapshot.Reader, changes snapshot.Change, config snapshot.BuildConfig) snapshot.Change {
+	return prepareChanges(ctx, reader, changes, config, func([]snapshot.Change) (*record, error) { return readRecord(ctx, reader, *config.Head) })
 }
 
 // RemoveRecord returns the complete listing of a directory without its record, which is only true of the snapshot
@@ -35,10 +37,14 @@ func RemoveRecord(listing snapshot.Change) snapshot.Change {
 	})
 }
 
-// IsEquivalent reports whether two snapshots differ in nothing but their records.
-func IsEquivalent(ctx context.Context, reader *snapshot.Reader, a, b tree.Entry) (bool, error) {
+// IsOnlyRecordChanged reports whether head has a record, and built differs from it in nothing else.
+// A snapshot that cannot be read counts as different.
+func IsOnlyRecordChanged(ctx context.Context, reader *snapshot.Reader, head, built tree.Entry) bool {
+	if entry, _ := reader.ResolvePath(ctx, head, RecordPath); entry == nil {
+		return false
+	}
 	errDifferent := errors.New("the snapshots differ")
-	err := reader.Diff(ctx, a, b, func(difference snapshot.Difference) error {
+	err := reader.Diff(ctx, head, built, func(difference snapshot.Difference) error {
 		before, after := difference.Old, difference.New
 		switch {
 		case difference.Path == RecordPath:
@@ -50,31 +56,21 @@ func IsEquivalent(ctx context.Context, reader *snapshot.Reader, a, b tree.Entry)
 			return errDifferent
 		}
 	})
-	if errors.Is(err, errDifferent) {
-		return false, nil
-	}
-	return err == nil, err
+	return err == nil
 }
 
-type recordFunction func(ctx context.Context, saved *record, gitChanges []snapshot.Change) (*record, error)
-
-func (m *Monitor) prepareChanges(ctx context.Context, root snapshot.Change, config snapshot.BuildConfig, getRecord recordFunction) snapshot.Change {
-	return editListing(removeLocks(root, false), func(children []snapshot.Change) ([]snapshot.Change, error) {
-		var saved *record
-		var err error
-		if config.Head != nil {
-			if saved, err = readRecord(ctx, m.config.Reader, *config.Head); err != nil {
-				return nil, err
-			}
-		}
+func prepareChanges(
+	ctx context.Context, reader *snapshot.Reader, root snapshot.Change, config snapshot.BuildConfig, getRecord func([]snapshot.Change) (*record, error),
+) snapshot.Change {
+	return editListing(removeLocks(root, false), func(children []snapshot.Change) (_ []snapshot.Change, err error) {
 		if findChange(children, gitDirectoryName) == nil {
-			if children, err = m.appendUnchangedGitDirectory(ctx, children, root.Origin, config); err != nil {
+			if children, err = appendUnchangedGitDirectory(ctx, reader, children, root.Origin, config); err != nil {
 				return nil, err
 			}
 		}
 		if git := findChange(children, gitDirectoryName); git != nil && git.Type == tree.Directory {
 			*git = editListing(*git, func(files []snapshot.Change) ([]snapshot.Change, error) {
-				updated, err := getRecord(ctx, saved, files)
+				updated, err := getRecord(files)
 				return setChange(files, updated.encode()), err
 			})
 		}
@@ -83,8 +79,8 @@ func (m *Monitor) prepareChanges(ctx context.Context, root snapshot.Change, conf
 }
 
 // appendUnchangedGitDirectory lists the .git that the root's origin has, if any, since its record must change too.
-func (m *Monitor) appendUnchangedGitDirectory(
-	ctx context.Context, children []snapshot.Change, origin snapshot.Origin, config snapshot.BuildConfig,
+func appendUnchangedGitDirectory(
+	ctx context.Context, reader *snapshot.Reader, children []snapshot.Change, origin snapshot.Origin, config snapshot.BuildConfig,
 ) ([]snapshot.Change, error) {
 	source := config.Head
 	if origin.Kind == snapshot.FromBase {
@@ -93,7 +89,7 @@ func (m *Monitor) appendUnchangedGitDirectory(
 	if source == nil || origin.Kind == snapshot.FromNothing {
 		return children, nil
 	}
-	entry, err := m.config.Reader.ResolvePath(ctx, *source, snapshot.JoinPath(origin.Path, gitDirectoryName))
+	entry, err := reader.ResolvePath(ctx, *source, snapshot.JoinPath(origin.Path, gitDirectoryName))
 	if err != nil || entry == nil || entry.Type != tree.Directory {
 		return children, err
 	}
@@ -102,7 +98,11 @@ func (m *Monitor) appendUnchangedGitDirectory(
 
 // updateRecord returns the record for the token in the captured index, or nil. Any token gives a true record;
 // a wrong guess costs a fork time only.
-func (m *Monitor) updateRecord(ctx context.Context, saved *record, gitChanges []snapshot.Change) (*record, error) {
+func (m *Monitor) updateRecord(ctx context.Context, gitChanges []snapshot.Change) (*record, error) {
+	saved, err := m.readHeadRecord(ctx)
+	if err != nil {
+		return nil, err
+	}
 	var token string
 	if index := findChange(gitChanges, indexFileName); index != nil && index.Type == tree.File && index.Open != nil {
 		token = readCapturedToken(index)
@@ -112,7 +112,7 @@ func (m *Monitor) updateRecord(ctx context.Context, saved *record, gitChanges []
 	if token == "" {
 		return nil, nil
 	}
-	changes, err := m.listChangesSince(ctx, token, saved)
+	changes, err := m.listChangesSince(ctx, token, saved, m.restored.Load())
 	if err != nil {
 		m.config.Logger.WarnContext(ctx, "cannot list the changes for git; forks of this checkpoint will examine every file", "error", err)
 	}

@@ -31,10 +31,9 @@ const (
 //go:embed fsmonitor.sh
 var Hook string
 
-// Config holds the git settings that a mount relies on. The test for the socket disables the hook in an export and
-// in a linked worktree.
+// Config holds the git settings that a mount relies on. The test disables the hook in a linked worktree.
 const Config = `[core]
-	fsmonitor = "test -S .git/` + socketFileName + ` && . .git/` + HookFileName + `"
+	fsmonitor = "test -f .git/` + HookFileName + ` && . .git/` + HookFileName + `"
 	fsmonitorHookVersion = 2
 	untrackedCache = true
 [index]

@@ -6,6 +6,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 
 	"github.com/nuvola-labs/tine/internal/snapshot"
 	"github.com/nuvola-labs/tine/internal/tree"
@@ -15,9 +16,9 @@ import (
 // that stands for the present. A path that ends in a slash is a directory that was created, removed or renamed.
 type ChangeLog interface {
 	// ChangedSince lists every path that was written, created or removed after position, even if that was later undone.
-	// The position "" is the creation of the layer. isKnown is false if the log does not reach back that far.
-	ChangedSince(ctx context.Context, position string) (paths []string, nextPosition string, isKnown bool, err error)
-	// ListPaths lists what the layer holds now, and the directories of the base in which it holds or held something.
+	// The position "" is the creation of the layer. isLogged is false if the log does not reach back that far.
+	ChangedSince(ctx context.Context, position string) (paths []string, nextPosition string, isLogged bool, err error)
+	// ListPaths lists what differs from the base now, and the directories of the base that were ever written to.
 	ListPaths(ctx context.Context) (paths, mergedDirectories []string, nextPosition string, err error)
 	// ID is the same for the life of the layer, and differs from that of every other.
 	ID() string
@@ -27,7 +28,7 @@ type ChangeLog interface {
 type MonitorConfig struct {
 	ChangeLog ChangeLog
 	// GetHead returns a snapshot that the mount has been equal to: its latest checkpoint.
-	GetHead func() tree.Entry
+	GetHead func() (*tree.Entry, error)
 	Reader  *snapshot.Reader
 	// Relocator may be nil. The first `git status` at a new path then lists every directory.
 	Relocator *Relocator
@@ -37,6 +38,8 @@ type MonitorConfig struct {
 // Monitor serves git in one mount, and prepares that mount's checkpoints. It is safe for concurrent use.
 type Monitor struct {
 	config MonitorConfig
+	// restored is the record of the latest restore's target.
+	restored atomic.Pointer[record]
 
 	mutex      sync.Mutex
 	attachment *attachment
@@ -61,20 +64,44 @@ type changeList struct {
 
 const mergedSuffix = "."
 
-// listChangesSince answers for the tokens that this layer has issued, and for that of the head's record, which may be nil.
-func (m *Monitor) listChangesSince(ctx context.Context, token string, saved *record) (changeList, error) {
+// NoteRestore says that the mount has just been made equal to target, except at and below skippedPaths.
+// git may now present the token of target's index.
+func (m *Monitor) NoteRestore(ctx context.Context, target tree.Entry, skippedPaths []string) error {
+	restored, err := readRecord(ctx, m.config.Reader, target)
+	if restored != nil {
+		for _, path := range skippedPaths {
+			restored.paths = append(restored.paths, path, path+"/")
+		}
+	}
+	m.restored.Store(restored)
+	return err
+}
+
+func (m *Monitor) readHeadRecord(ctx context.Context) (*record, error) {
+	head, err := m.config.GetHead()
+	if err != nil {
+		return nil, err
+	}
+	return readRecord(ctx, m.config.Reader, *head)
+}
+
+// listChangesSince answers for the tokens that this layer has issued, and for those of records. Each record is nil or
+// that of a snapshot which the mount has been equal to.
+func (m *Monitor) listChangesSince(ctx context.Context, token string, records ...*record) (changeList, error) {
 	log := m.config.ChangeLog
 	prefix := "layer:" + log.ID() + ":"
 	var savedPaths []string
-	if saved != nil && saved.token == token {
-		if savedPaths, token = saved.paths, saved.nextToken; !strings.HasPrefix(token, prefix) {
-			token = prefix // The record came with the base, or with a restore.
+	records = slices.DeleteFunc(records, func(saved *record) bool { return saved == nil || saved.token != token })
+	for _, saved := range records {
+		savedPaths = append(savedPaths, saved.paths...)
+		if token = saved.nextToken; len(records) > 1 || !strings.HasPrefix(token, prefix) {
+			token = prefix // Everything that this layer has seen.
 		}
 	}
 	position, isKnown := strings.CutPrefix(token, prefix)
 	paths, nextPosition, isLogged, err := log.ChangedSince(ctx, position)
 	if err == nil && isKnown && !isLogged {
-		// Whatever differs from the base now covers every change but that of a name which came and went.
+		// Whatever differs from the base covers every change but that of a name which came and went.
 		var directories []string
 		paths, directories, nextPosition, err = log.ListPaths(ctx)
 		for _, directory := range directories {

@@ -40,10 +40,12 @@ func (a *attachment) serveConnection(connection net.Conn) error {
 		return fmt.Errorf("malformed request %.100q", request)
 	}
 	answer, err := a.answerQuery(ctx, token)
+	encoded := []byte("refused end")
 	if err == nil {
-		_, err = connection.Write(answer.encode())
+		encoded = answer.encode()
 	}
-	return err
+	_, writeErr := connection.Write(encoded)
+	return errors.Join(err, writeErr)
 }
 
 // parseRequest skips the lines that git's socket client puts before the hook's own.
@@ -54,15 +56,15 @@ func parseRequest(request string) (token string, isValid bool) {
 }
 
 func (a *attachment) answerQuery(ctx context.Context, token string) (reply, error) {
-	if !a.isSocketInPlace() {
+	if a.checkSocket() != nil {
 		return reply{}, errors.New("the socket was moved or linked")
 	}
 	config := &a.monitor.config
-	saved, err := readRecord(ctx, config.Reader, config.GetHead())
+	saved, err := a.monitor.readHeadRecord(ctx)
 	if err != nil {
 		return reply{}, err
 	}
-	changes, err := a.monitor.listChangesSince(ctx, token, saved)
+	changes, err := a.monitor.listChangesSince(ctx, token, saved, a.monitor.restored.Load())
 	if err != nil {
 		return reply{}, err
 	}

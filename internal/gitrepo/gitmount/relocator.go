@@ -25,10 +25,10 @@ const (
 // git discards an untracked cache that was recorded at another path, and lists every directory instead. It does so
 // before it runs any hook, and only git knows the path that a container gives the mount. So the Relocator holds git's
 // open of .git/tine-config, which precedes its read of the index, with a fanotify permission event, and rewrites the
-// path meanwhile. It allows every open, and so does the kernel if the daemon dies. A fork that never needs its index
+// path meanwhile. That is also when the hook's socket is created. It allows every open, and so does the kernel if the daemon dies. A fork that never needs its index
 // pays nothing.
 //
-// One Relocator serves all mounts, because a user has few fanotify groups. A nil Relocator does nothing.
+// One Relocator serves all mounts, because a user has few fanotify groups.
 type Relocator struct {
 	group      *os.File
 	descriptor int
@@ -64,9 +64,6 @@ func (r *Relocator) Close() {
 }
 
 func (r *Relocator) watch(configFile *os.File, owner *attachment) error {
-	if r == nil {
-		return nil
-	}
 	var stat unix.Stat_t
 	if err := unix.Fstat(int(configFile.Fd()), &stat); err != nil || stat.Mode&unix.S_IFMT != unix.S_IFREG {
 		return err
@@ -124,6 +121,7 @@ func (r *Relocator) dispatchEvent(event unix.FanotifyEventMetadata) {
 		}
 		defer owner.tasks.Done()
 		defer r.allowOpen(event)
+		owner.ensureSocket()
 		if worktree, isNeeded := findWorktree(int(event.Pid), int(event.Fd)); isNeeded {
 			if err := owner.relocateIndex(worktree); err != nil {
 				r.logger.Debug("cannot adapt git's untracked cache", "worktree", worktree, "error", err)

@@ -1,0 +1,184 @@
+package gitmount_test
+
+import (
+	"context"
+	"crypto/rand"
+	"errors"
+	"log/slog"
+	"os"
+	"path/filepath"
+	"regexp"
+	"strconv"
+	"sync/atomic"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/nuvola-labs/tine/internal/caller"
+	"github.com/nuvola-labs/tine/internal/exclude"
+	"github.com/nuvola-labs/tine/internal/gitrepo"
+	"github.com/nuvola-labs/tine/internal/gitrepo/gitmount"
+	"github.com/nuvola-labs/tine/internal/gitrepo/gittest"
+	"github.com/nuvola-labs/tine/internal/layer"
+	"github.com/nuvola-labs/tine/internal/localdir"
+	"github.com/nuvola-labs/tine/internal/lowerfs/lowerfstest"
+	"github.com/nuvola-labs/tine/internal/snapshot"
+	"github.com/nuvola-labs/tine/internal/snapshot/snapshottest"
+	"github.com/nuvola-labs/tine/internal/tree"
+)
+
+func TestMain(m *testing.M) { os.Exit(lowerfstest.RunInMountNamespace(m)) }
+
+// sourceScript creates 40 files in 14 directories, with the conversion rule that many repositories have.
+const sourceScript = `
+	for directory in a a/a a/b a/a/a b b/a b/b c c/a c/a/b d d/1 d/2; do
+		mkdir $directory; for name in x y z; do echo $directory/$name >$directory/$name; done
+	done
+	echo '*.o' >.gitignore; echo generated >b/.gitignore; echo '* text=auto' >.gitattributes
+	git init -q -b main; git add -A; git commit -q -m first`
+
+// fixture is a host reduced to real layers over exported snapshots.
+type fixture struct {
+	*testing.T
+	shell     gittest.Shell
+	source    string
+	packs     snapshottest.Packs
+	reader    *snapshot.Reader
+	manager   *layer.Manager
+	relocator *gitmount.Relocator
+	imported  tree.Entry
+}
+
+func newFixture(t *testing.T, shell gittest.Shell) *fixture {
+	f := &fixture{T: t, shell: shell, source: gittest.CreateDirectory(t)}
+	f.reader = snapshot.NewReader(&f.packs, snapshot.ReaderConfig{})
+	shell.Run(t, f.source, sourceScript)
+	prepared, err := gitrepo.Prepare(t.Context(), gitrepo.Request{Repository: f.source, Reader: f.reader})
+	require.NoError(t, err)
+	result, err := snapshot.Build(t.Context(), f.reader, prepared.Changes, snapshot.BuildConfig{Packs: f.packs.GetWriterConfig()})
+	require.NoError(t, errors.Join(err, prepared.Close()))
+	f.imported = result.Root
+	f.manager, err = layer.NewManager(context.Background(), layer.Config{Directory: filepath.Join(t.TempDir(), "layers"), PoolSize: 1})
+	require.NoError(t, err)
+	t.Cleanup(func() { require.NoError(t, f.manager.Close()) })
+	f.relocator, err = gitmount.NewRelocator(slog.New(slog.DiscardHandler))
+	require.NoError(t, err)
+	t.Cleanup(f.relocator.Close)
+	return f
+}
+
+type mount struct {
+	*fixture
+	path    string
+	layer   *layer.Layer
+	monitor *gitmount.Monitor
+	base    tree.Entry
+	head    atomic.Pointer[tree.Entry]
+}
+
+func (f *fixture) fork(base tree.Entry) *mount {
+	directory := gittest.CreateDirectory(f.T)
+	m := &mount{fixture: f, path: filepath.Join(directory, "mount point"), base: base}
+	m.head.Store(&base)
+	lower := filepath.Join(directory, "lower")
+	require.NoError(f, localdir.Export(f.Context(), f.reader, base, lower, caller.Identity{}, func(int64, int64) {}))
+	require.NoError(f, os.Mkdir(m.path, 0o755))
+	target, err := os.Open(m.path)
+	require.NoError(f, err)
+	m.layer, err = f.manager.Create(f.Context(), rand.Text(), layer.CreateOptions{RootMode: base.Mode, RootModTime: base.ModTime.Time()})
+	require.NoError(f, err)
+	require.NoError(f, errors.Join(m.layer.Mount(f.Context(), lower, target, false), target.Close()))
+	m.startMonitor()
+	f.Cleanup(func() {
+		m.monitor.Detach()
+		require.NoError(f, errors.Join(m.layer.Detach(), m.layer.Destroy()))
+	})
+	return m
+}
+
+func (m *mount) startMonitor() {
+	m.monitor = gitmount.NewMonitor(gitmount.MonitorConfig{
+		ChangeLog: m.layer, GetHead: func() (*tree.Entry, error) { return m.head.Load(), nil }, Reader: m.reader, Relocator: m.relocator,
+	})
+	require.NoError(m, m.monitor.Attach(m.layer.OpenRoot))
+}
+
+// withoutDaemon makes the hook's wait for a daemon end at once.
+const withoutDaemon = `mkdir -p ../bin; ln -sf /bin/false ../bin/sleep; PATH=$PWD/../bin:$PATH; `
+
+// restart loses what the death of a worker loses.
+func (m *mount) restart() {
+	m.monitor.Detach()
+	m.layer.Close()
+	var err error
+	m.layer, err = m.manager.Open(m.Context(), m.layer.ID())
+	require.NoError(m, err)
+	m.startMonitor()
+}
+
+func (m *mount) setExclude(patterns ...string) {
+	matcher, err := exclude.Compile(patterns)
+	require.NoError(m, err)
+	m.layer.SetExclude(matcher.Match)
+}
+
+func (m *mount) getBuildConfig() snapshot.BuildConfig {
+	return snapshot.BuildConfig{Head: m.head.Load(), Base: &m.base, Packs: m.packs.GetWriterConfig()}
+}
+
+func (m *mount) saveCheckpoint() tree.Entry {
+	captured, err := m.layer.Capture(m.Context(), layer.CaptureOptions{CopyAll: true})
+	require.NoError(m, err)
+	defer captured.Close()
+	if config := m.getBuildConfig(); captured.Change != nil {
+		result, err := snapshot.Build(m.Context(), m.reader, m.monitor.PrepareCheckpoint(m.Context(), *captured.Change, config), config)
+		require.NoError(m, err)
+		m.head.Store(&result.Root)
+	}
+	captured.Commit()
+	return *m.head.Load()
+}
+
+func (m *mount) listUnsavedChanges() []snapshot.PathChange {
+	captured, err := m.layer.Capture(m.Context(), layer.CaptureOptions{NeverFreeze: true})
+	require.NoError(m, err)
+	defer captured.Close()
+	if captured.Change == nil {
+		return nil
+	}
+	config := m.getBuildConfig()
+	root, reader, err := snapshot.Preview(m.Context(), m.reader, gitmount.PrepareComparison(m.Context(), m.reader, *captured.Change, config), config)
+	require.NoError(m, err)
+	changes, _, err := reader.SummarizeChanges(m.Context(), *config.Head, root, 100)
+	require.NoError(m, err)
+	return changes
+}
+
+func (m *mount) run(script string) string {
+	m.Helper()
+	return m.shell.Run(m, m.path, script)
+}
+
+// statusCost is what git's own trace counts.
+type statusCost struct{ statCount, listCount int }
+
+var counterPattern = regexp.MustCompile(`(sum_lstat|opendir):(\d+)`)
+
+// measureStatus runs `git status` after prefix, and returns its output, warnings included.
+func (m *mount) measureStatus(prefix string) (output string, cost statusCost) {
+	m.Helper()
+	tracePath := filepath.Join(m.TempDir(), "trace")
+	output = m.run("export GIT_TRACE2_PERF='" + tracePath + "'; " + prefix + " git status --porcelain 2>&1")
+	trace, err := os.ReadFile(tracePath)
+	require.NoError(m, err)
+	require.Contains(m, string(trace), "refresh/sum_lstat:")
+	require.Contains(m, string(trace), "opendir:")
+	for _, match := range counterPattern.FindAllStringSubmatch(string(trace), -1) {
+		if count, _ := strconv.Atoi(match[2]); match[1] == "opendir" {
+			cost.listCount += count
+		} else {
+			cost.statCount += count
+		}
+	}
+	return output, cost
+}
