@@ -96,6 +96,9 @@ func (d *daemon) enforce(m *mount) error {
 	m.access.problem.Store(nil)
 	m.access.isWritable.Store(mayWrite)
 	m.access.isSettled.Store(true)
+	if mayWrite {
+		d.attachGit(m)
+	}
 	d.logger.Info("mount changed state", "workspace", m.getName(), "path", m.record.Path, "state", m.getState())
 	return nil
 }

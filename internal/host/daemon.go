@@ -8,6 +8,7 @@ import (
 	"golang.org/x/sync/semaphore"
 
 	"github.com/nuvola-labs/tine/internal/control"
+	"github.com/nuvola-labs/tine/internal/gitrepo/gitmount"
 	"github.com/nuvola-labs/tine/internal/host/record"
 	"github.com/nuvola-labs/tine/internal/layer"
 	"github.com/nuvola-labs/tine/internal/lease"
@@ -30,6 +31,8 @@ type daemon struct {
 	control  *control.Client
 	keeper   *lease.Keeper
 	layers   *layer.Manager
+	// gitRelocator is nil on a kernel that lacks fanotify permission events.
+	gitRelocator *gitmount.Relocator
 
 	mounts mountTable
 	calls  callTable

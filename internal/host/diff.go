@@ -38,7 +38,7 @@ func (d *daemon) Diff(ctx context.Context, request *connect.Request[tinev1.DiffR
 	response := &tinev1.DiffResponse{}
 	err := d.comparePinned(ctx, request.Msg.GetOldRef(), request.Msg.GetNewRef(), func(oldRoot, newRoot tree.Entry) error {
 		changes, isTruncated, err := d.reader.SummarizeChanges(ctx, oldRoot, newRoot, maxListedChangeCount)
-		response.Changes, response.ChangesTruncated = convertChanges(changes), isTruncated
+		response.Changes, response.ChangesTruncated = convertChanges(omitGitRecord(changes)), isTruncated
 		return err
 	})
 	return connect.NewResponse(response), err

@@ -9,6 +9,7 @@ import (
 	"github.com/nuvola-labs/tine/api/tinev1"
 	"github.com/nuvola-labs/tine/internal/errcode"
 	"github.com/nuvola-labs/tine/internal/exclude"
+	"github.com/nuvola-labs/tine/internal/gitrepo/gitmount"
 	"github.com/nuvola-labs/tine/internal/host/record"
 	"github.com/nuvola-labs/tine/internal/layer"
 	"github.com/nuvola-labs/tine/internal/lease"
@@ -32,6 +33,7 @@ type mount struct {
 	lowerPath string
 	lease     *lease.Lease
 	layer     *layer.Layer
+	git       *gitmount.Monitor
 	access    access
 
 	// operationLock serializes checkpoint, restore, rescue, unmount and discard. Status and the grace deadline never wait for it.
@@ -75,10 +77,11 @@ func (d *daemon) createLayer(ctx context.Context, m *mount) (*layer.Layer, error
 	})
 }
 
-func (m *mount) setLayer(opened *layer.Layer) {
+func (d *daemon) setLayer(m *mount, opened *layer.Layer) {
 	if m.layer = opened; m.excluded != nil {
 		opened.SetExclude(m.excluded.Match)
 	}
+	m.git = d.newGitMonitor(m)
 }
 
 func (m *mount) getName() string { return m.record.Base.GetWorkspace() }

@@ -197,7 +197,7 @@ func (d *daemon) attachNewMount(ctx context.Context, o *opening, held *lease.Lea
 	if err != nil {
 		return nil, err
 	}
-	m.setLayer(created)
+	d.setLayer(m, created)
 	m.savedHead.Checkpoint = o.record.Base
 	o.undo = append(o.undo, created.Destroy, func() error { return d.records.DeleteMount(o.record.ID) })
 	failpoint.Reach("mount-after-layer")
@@ -216,5 +216,6 @@ func (d *daemon) attachNewMount(ctx context.Context, o *opening, held *lease.Lea
 		return nil, err
 	}
 	d.mounts.set(m)
+	d.attachGit(m)
 	return m, nil
 }

@@ -12,6 +12,7 @@ import (
 	"github.com/nuvola-labs/tine/internal/catalog"
 	"github.com/nuvola-labs/tine/internal/errcode"
 	"github.com/nuvola-labs/tine/internal/failpoint"
+	"github.com/nuvola-labs/tine/internal/gitrepo/gitmount"
 	"github.com/nuvola-labs/tine/internal/lease"
 	"github.com/nuvola-labs/tine/internal/pack"
 	"github.com/nuvola-labs/tine/internal/snapshot"
@@ -33,6 +34,8 @@ type publication struct {
 	attempt                       lease.Attempt
 	requestID, message, gitCommit string
 	changes                       snapshot.Change
+	// git is set if changes were captured from a mount.
+	git *gitmount.Monitor
 	// base is what changes may name as an origin. references are other checkpoints to share data with.
 	base       *controlv1.Checkpoint
 	references []*controlv1.Checkpoint
@@ -64,7 +67,7 @@ func (d *daemon) publish(ctx context.Context, p *publication) (outcome, error) {
 	if err := errors.Join(err, syncs.Wait()); err != nil {
 		return outcome{}, err
 	}
-	if head != nil && result.Root.IsEquivalent(head) {
+	if head != nil && (result.Root.IsEquivalent(head) || d.isOnlyGitRecordChanged(ctx, p, *head, result)) {
 		return confirmHead(ctx, p.lease, p.requestID)
 	}
 	failpoint.Reach("checkpoint-before-publish")
@@ -108,7 +111,11 @@ func (d *daemon) build(ctx context.Context, p *publication) (result *snapshot.Bu
 		return nil, nil, errcode.Unavailable.Errorf("this host is busy with %d other checkpoints; retry later", maxConcurrentBuilds)
 	}
 	defer d.buildSlots.Release(1)
-	result, err = snapshot.Build(ctx, d.reader, p.changes, config)
+	changes := p.changes
+	if p.git != nil {
+		changes = p.git.PrepareCheckpoint(ctx, changes, config)
+	}
+	result, err = snapshot.Build(ctx, d.reader, changes, config)
 	return result, config.Head, err
 }
 

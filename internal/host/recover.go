@@ -60,6 +60,7 @@ func (d *daemon) recoverMounts(ctx context.Context) error {
 	for _, m := range d.mounts.list() {
 		group.Go(func() error {
 			_ = d.enforce(m) // The enforcer retries, and status shows the cause.
+			d.attachGit(m)
 			if err := d.startServices(m); err != nil {
 				d.logger.Error("cannot restart a mount's control socket", "workspace", m.getName(), "error", err)
 			}
@@ -92,7 +93,7 @@ func (d *daemon) recoverMount(ctx context.Context, id string, hasLayer, isOverla
 		m.cancel()
 		return errors.Join(fmt.Errorf("workspace %q at %q: %w", m.getName(), saved.Path, err), d.lower.Detach(m.lowerPath))
 	}
-	m.setLayer(opened)
+	d.setLayer(m, opened)
 	// The first capture must be a full one even on a new layer, whose head may be past its base.
 	opened.Reset()
 	isReadOnly, err := opened.IsReadOnly()

@@ -62,7 +62,7 @@ func (d *daemon) rescue(ctx context.Context, m *mount, request *tinev1.RescueReq
 		defer capture.Close()
 		p := &publication{
 			lease: held, attempt: attempt, requestID: request.GetRequestId(), message: cmp.Or(request.GetMessage(), "rescued from "+m.getName()),
-			changes: *capture.Change, base: m.record.Base.Checkpoint,
+			changes: *capture.Change, git: m.git, base: m.record.Base.Checkpoint,
 		}
 		if !errors.Is(earlierErrors, errcode.SourceGone) {
 			p.references = []*controlv1.Checkpoint{m.lease.GetState().Head}

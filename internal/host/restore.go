@@ -101,6 +101,7 @@ func (d *daemon) applyRestore(ctx context.Context, m *mount, intent *record.Rest
 	if err := errors.Join(fromErr, toErr); err != nil {
 		return outcome{}, err
 	}
+	defer d.attachGit(m)
 	err = d.writeThroughMount(ctx, m, localdir.RestoreConfig{
 		From: *from, To: *to, Owner: m.record.Owner, IsExcluded: m.excluded.Match, ReportProgress: getCall(ctx).reportProgress,
 	})
@@ -118,7 +119,7 @@ func (d *daemon) writeThroughMount(ctx context.Context, m *mount, config localdi
 	root, err := m.layer.OpenRoot()
 	if err == nil {
 		defer func() { _ = root.Close() }()
-		err = localdir.Restore(ctx, d.reader, root, config)
+		err = d.restoreWithGit(ctx, m, root, config)
 	}
 	if err != nil && !d.mayWrite(m) {
 		return errcode.Unavailable.Errorf("workspace %q is not writable: %s", m.getName(), d.explainState(m))

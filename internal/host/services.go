@@ -38,6 +38,7 @@ func (d *daemon) startServices(m *mount) error {
 
 // endServices does not wait for the goroutines, which may be waiting for the operation lock that the caller holds.
 func (d *daemon) endServices(m *mount) {
+	m.git.Detach()
 	if m.stopServices != nil {
 		m.stopServices()
 		m.stopServices = nil

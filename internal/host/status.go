@@ -9,6 +9,7 @@ import (
 
 	"github.com/nuvola-labs/tine/api/tinev1"
 	"github.com/nuvola-labs/tine/internal/errcode"
+	"github.com/nuvola-labs/tine/internal/gitrepo/gitmount"
 	"github.com/nuvola-labs/tine/internal/layer"
 	"github.com/nuvola-labs/tine/internal/lease"
 	"github.com/nuvola-labs/tine/internal/snapshot"
@@ -95,7 +96,7 @@ func (d *daemon) findUnsaved(ctx context.Context, m *mount, limit int, isFullSca
 	reader := d.reader.WithRetryTimeout(0)
 	if capture.Change != nil {
 		config := snapshot.BuildConfig{Head: current, Base: m.base, ReportProgress: getCall(ctx).reportProgress}
-		if *current, reader, err = snapshot.Preview(ctx, reader, *capture.Change, config); err != nil {
+		if *current, reader, err = snapshot.Preview(ctx, reader, gitmount.PrepareComparison(ctx, reader, *capture.Change, config), config); err != nil {
 			return unsaved, err
 		}
 	}

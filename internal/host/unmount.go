@@ -60,6 +60,7 @@ func (d *daemon) unmount(ctx context.Context, m *mount, request *tinev1.UnmountR
 
 func (d *daemon) resumeAfterRefusal(m *mount) error {
 	_ = d.enforce(m) // The enforcer retries, and status shows the cause.
+	d.attachGit(m)
 	if m.stopServices != nil {
 		return nil
 	}
@@ -105,6 +106,7 @@ func (d *daemon) detachSaved(ctx context.Context, m *mount, request *tinev1.Unmo
 }
 
 func (d *daemon) unmountOverlay(ctx context.Context, m *mount) error {
+	m.git.Detach() // It may wait for a read, so it first runs while the grace deadline is still enforced.
 	m.access.isDetaching.Store(true)
 	m.access.mutex.Lock()
 	defer m.access.mutex.Unlock()

@@ -116,6 +116,8 @@ func (d *daemon) openState(ctx context.Context, credentials *pki.Credentials, re
 	if err != nil {
 		return err
 	}
+	d.openGitRelocator()
+	d.removeGitScratch()
 	return d.recoverMounts(ctx)
 }
 
