@@ -50,7 +50,7 @@ func TestUsageErrorsSendNothing(t *testing.T) {
 		"frok", "fork", "fork main --bogus", "fork main --owner bob", "fork main --owner 4294967295:0", "fork main --ttl 5",
 		"fork main --label a", "fork main path --no-mount", "discard", "discard ", "checkpoint ", "rescue job", "set job", "verify",
 		"verify a --all", "delete", "delete job -l a=b", "delete --selector= --older-than 1h", "import a b --rev c",
-		"mount a --force --read-only", "export job -", "diff a --patch", "cluster stats", "dev kill",
+		"mount a --force --read-only", "export job -", "diff a --patch", "cluster stats", "completion tcsh", "dev kill",
 	} {
 		outcome := host.runTine(append(strings.Split(line, " "), "--json")...)
 		require.Equal(t, 2, outcome.status, line)

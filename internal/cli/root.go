@@ -28,6 +28,7 @@ func Run(arguments []string, stdout, stderr io.Writer) int {
 	root.SetArgs(append([]string{}, arguments...))
 	root.SetOut(stdout)
 	root.SetErr(stderr)
+	root.InitDefaultCompletionCmd(arguments...)
 	hasStarted := false
 	observeStart(root, &hasStarted)
 	command, err := root.ExecuteContextC(ctx)

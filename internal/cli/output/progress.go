@@ -35,12 +35,11 @@ func (p *Progress) Update(progress *tinev1.GetProgressResponse) {
 	if p.bar == nil || (total < 0) != (p.bar.GetMax64() < 0) {
 		p.Clear()
 		p.bar = progressbar.NewOptions64(total, progressbar.OptionSetWriter(p.Writer), progressbar.OptionSetWidth(20),
-			progressbar.OptionShowBytes(true), progressbar.OptionUseIECUnits(true), progressbar.OptionShowCount(),
 			progressbar.OptionSetPredictTime(false), progressbar.OptionSetSpinnerChangeInterval(0))
 	} else if total > 0 {
 		p.bar.ChangeMax64(total)
 	}
-	p.bar.Describe(fmt.Sprintf("%s: %s items", p.Label, humanize.Comma(int64(progress.GetItemCount()))))
+	p.bar.Describe(fmt.Sprintf("%s: %s items, %s", p.Label, humanize.Comma(int64(progress.GetItemCount())), FormatBytes(progress.GetByteCount())))
 	_ = p.bar.Set64(int64(progress.GetByteCount()))
 }
 
