@@ -79,7 +79,7 @@ workspace, 5 outcome unknown (repeat with --request-id), 6 unsaved changes or mo
 	addGroup(root, "Workspaces", newImportCommand(a), newExportCommand(a), newLogCommand(a), newDiffCommand(a),
 		newListCommand(a), newSetCommand(a), newDeleteCommand(a))
 	addGroup(root, "Operations", newDevCommand(a), newClusterCommand(a), newServerCommand(a), newHostCommand(a),
-		newVerifyCommand(a), newGCCommand(a))
+		newVerifyCommand(a), newGCCommand(a), newBenchCommand(a))
 	root.AddCommand(newVersionCommand(a))
 	return root
 }

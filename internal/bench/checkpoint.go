@@ -1,0 +1,168 @@
+package bench
+
+import (
+	"context"
+	"slices"
+	"time"
+
+	"github.com/nuvola-labs/tine/internal/bench/measure"
+	"github.com/nuvola-labs/tine/internal/bench/treegen"
+)
+
+const (
+	// mountSkewExponent is the Zipf exponent of checkpoints over mounts: some agents are much busier than others.
+	mountSkewExponent = 0.5
+	// collectionWindowCount is the number of equal parts of a run with Collect; the collector runs in every second one.
+	collectionWindowCount = 6
+)
+
+// Checkpoint measures small checkpoints under a steady open-loop load on real mounts.
+// Probes at a fixed interval, on shard 0, measure the floor and the special cases under that same load.
+type Checkpoint struct {
+	// MountCount and Rate, in checkpoints per second, are totals over all shards.
+	MountCount int
+	Rate       float64
+	Duration   time.Duration
+	WorkingSet WorkingSetConfig
+	ProbeRate  float64
+	// LayerFileCount, if not 0, adds a probe of a mount whose layer holds that many saved files.
+	LayerFileCount int
+	// HistoryLength, if not 0, adds a probe of a mount that has made that many checkpoints.
+	HistoryLength int
+	// Collect runs the garbage collector without pause during half of the run. KeepLast gives it garbage.
+	Collect  bool
+	KeepLast uint64
+}
+
+func (s *Checkpoint) execute(ctx context.Context, r *run) error {
+	source, err := r.prepareSource(ctx, false)
+	if err != nil {
+		return err
+	}
+	r.keepLast = s.KeepLast
+	r.DeclarePrimarySeries("checkpoint")
+	// Every shard has at least one mount, because it gets arrivals.
+	shardCount := max(r.Shard.Count, 1)
+	agents := make([]*agent, max(r.Shard.Divide(s.MountCount), 1))
+	r.announcePhase("creating %d mounts", len(agents))
+	r.AddSum("mount_count", float64(len(agents)))
+	selector := r.newSelector(source, s.WorkingSet)
+	err = runBounded(ctx, len(agents), func(ctx context.Context, index int) (err error) {
+		workingSet := selector.DrawWorkingSet(index*shardCount + r.Shard.Index)
+		agents[index], err = r.startAgent(ctx, source.coldHosts[index%len(source.coldHosts)], source.ref, workingSet)
+		return err
+	})
+	if err != nil {
+		return err
+	}
+	var probes []operation
+	var probedAgents []*agent
+	if r.Shard.Index == 0 && s.ProbeRate > 0 {
+		if probes, probedAgents, err = s.prepareProbes(ctx, r, source); err != nil {
+			return err
+		}
+	}
+	if err := s.runLoad(ctx, r, agents, probes); err != nil {
+		return err
+	}
+	if s.Collect && r.Shard.Index == 0 {
+		if err := r.measureStoreUsage(ctx); err != nil {
+			return err
+		}
+	}
+	var saved []savedCheckpoint
+	for _, a := range slices.Concat(agents, probedAgents) {
+		saved = append(saved, a.listRetained(s.KeepLast)...)
+	}
+	return r.readBack(ctx, r.hosts, saved...)
+}
+
+func (s *Checkpoint) runLoad(ctx context.Context, r *run, agents []*agent, probes []operation) error {
+	arrivals := measure.PlanArrivals(r.Seed, int(s.Rate*s.Duration.Seconds()), s.Duration, r.Shard)
+	r.announcePhase("running %d checkpoints in %v", len(arrivals), s.Duration)
+	popularity, window := measure.NewZipf(r.Seed, len(agents), mountSkewExponent), s.Duration/collectionWindowCount
+	streams := []stream{{arrivals, func(ctx context.Context, arrival measure.Arrival, scheduled time.Time) {
+		series := "checkpoint"
+		if s.Collect && arrival.Offset/window%2 == 1 {
+			series = "collecting.checkpoint"
+		}
+		chooseIdleAgent(agents, popularity.DrawIndex(arrival.Random)).runTurn(ctx, r, series, arrival.Random, scheduled)
+	}}}
+	for index, p := range probes {
+		phase := float64(index) / float64(len(probes))
+		streams = append(streams, stream{measure.PlanIntervals(r.Seed+uint64(index), s.ProbeRate, phase, s.Duration), p})
+	}
+	if s.Collect {
+		r.DeclarePrimarySeries("collecting.checkpoint")
+		r.AddRatio("collecting.checkpoint.p99", "checkpoint.p99")
+	}
+	if s.Collect && r.Shard.Index == 0 {
+		starts := measure.PlanIntervals(0, 0.5/window.Seconds(), 0.5, s.Duration)
+		streams = append(streams, stream{starts, func(_ context.Context, _ measure.Arrival, scheduled time.Time) {
+			for time.Since(scheduled) < window && r.collectGarbage(ctx, "collection") == nil {
+				r.AddSum("collection_count", 1)
+			}
+		}})
+	}
+	defer r.startCounting(ctx, "")()
+	return r.runStreams(ctx, streams...)
+}
+
+func (s *Checkpoint) prepareProbes(ctx context.Context, r *run, source *source) (probes []operation, agents []*agent, err error) {
+	if r.Backend != nil {
+		bare, err := r.newBareProbe(ctx, source.ref)
+		if err != nil {
+			return nil, nil, err
+		}
+		probes = append(probes, bare)
+		r.AddRatio("checkpoint.p50", "bare.put_and_commit.p50")
+		r.AddRatio("checkpoint.p99", "bare.put_and_commit.p99")
+	}
+	for index, special := range []struct {
+		series    string
+		isEnabled bool
+		prepare   func(a *agent) error
+	}{
+		{"unchanged.checkpoint", true, func(a *agent) error { a.isIdle = true; return nil }},
+		{"large_layer.checkpoint", s.LayerFileCount > 0, func(a *agent) error { return s.fillLayer(ctx, r, a) }},
+		{"long_history.checkpoint", s.HistoryLength > 0, func(a *agent) error { return s.extendHistory(ctx, r, a) }},
+	} {
+		if !special.isEnabled {
+			continue
+		}
+		r.announcePhase("preparing the mount for %s", special.series)
+		a, err := r.startAgent(ctx, source.coldHosts[0], source.ref, r.newSelector(source, s.WorkingSet).DrawWorkingSet(s.MountCount+index))
+		if err == nil {
+			err = special.prepare(a)
+		}
+		if err != nil {
+			return nil, nil, err
+		}
+		r.DeclarePrimarySeries(special.series)
+		r.AddRatio(special.series+".p99", "checkpoint.p99")
+		agents, probes = append(agents, a), append(probes, func(ctx context.Context, arrival measure.Arrival, scheduled time.Time) {
+			a.runTurn(ctx, r, special.series, arrival.Random, scheduled)
+		})
+	}
+	return probes, agents, nil
+}
+
+func (s *Checkpoint) fillLayer(ctx context.Context, r *run, a *agent) error {
+	if err := treegen.New(r.Seed+1, s.LayerFileCount).WriteDirectory(ctx, a.mount.path+"/"+r.generateName(), nil); err != nil {
+		return err
+	}
+	return r.RecordCall("large_layer.first_checkpoint", func() error { return a.save(ctx, nil) })
+}
+
+func (s *Checkpoint) extendHistory(ctx context.Context, r *run, a *agent) error {
+	for turn := range s.HistoryLength {
+		edited, err := a.editor.Edit(ctx, a.mount.path, r.Seed+uint64(turn), maxEditCount)
+		if err == nil {
+			err = a.save(ctx, edited)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}

@@ -1,0 +1,53 @@
+package bench
+
+import (
+	"context"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/nuvola-labs/tine/internal/bench/measure"
+	"github.com/nuvola-labs/tine/internal/errcode"
+)
+
+// operation handles one arrival. Its context ends at the run's timeout after scheduled.
+type operation func(ctx context.Context, arrival measure.Arrival, scheduled time.Time)
+
+// stream is a schedule and what happens at each of its arrivals.
+type stream struct {
+	arrivals []measure.Arrival
+	handle   operation
+}
+
+// runStreams starts the timeline, runs the streams and the faults on it, and waits for all of them.
+func (r *run) runStreams(ctx context.Context, streams ...stream) error {
+	origin := time.Now()
+	if !r.StartAt.IsZero() {
+		delay := r.StartAt.Sub(origin)
+		if delay < 0 {
+			return errcode.FailedPrecondition.Errorf("the preparation ended %v after --start-at: choose a later time", -delay.Round(time.Millisecond))
+		}
+		// The sum keeps the monotonic clock, which a parsed time lacks.
+		origin = origin.Add(delay)
+	}
+	r.SetOrigin(origin)
+	r.timelineOrigin.Store(&origin)
+	var group errgroup.Group
+	group.Go(func() error { return r.injectFaults(ctx, origin) })
+	for _, s := range streams {
+		group.Go(func() error {
+			return measure.RunArrivals(ctx, origin, s.arrivals, func(arrival measure.Arrival, scheduled time.Time) {
+				r.AddMaximum("max_arrival_lateness_ms", time.Since(scheduled).Seconds()*1000)
+				ctx, cancel := r.withTimeout(ctx, scheduled)
+				defer cancel()
+				s.handle(ctx, arrival, scheduled)
+			})
+		})
+	}
+	return group.Wait()
+}
+
+// runArrivals is runStreams with one stream.
+func (r *run) runArrivals(ctx context.Context, arrivals []measure.Arrival, handle operation) error {
+	return r.runStreams(ctx, stream{arrivals, handle})
+}
