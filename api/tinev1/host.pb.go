@@ -133,7 +133,7 @@ func (x *Checkpoint) GetForkedFrom() string {
 
 type Mount struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// The latest checkpoint that this mount started from or saved.
+	// The latest checkpoint that this mount started from or saved, with the epoch of the mount's lease.
 	Checkpoint *Checkpoint `protobuf:"bytes,1,opt,name=checkpoint,proto3" json:"checkpoint,omitempty"`
 	// Empty, as the state is, for a fork that was not mounted.
 	Path string `protobuf:"bytes,2,opt,name=path,proto3" json:"path,omitempty"`

@@ -128,7 +128,10 @@ func (m *mount) getState() string {
 }
 
 func (m *mount) describe() *tinev1.Mount {
-	return &tinev1.Mount{Checkpoint: convertCheckpoint(m.lease.GetState().Head), Path: m.record.Path, State: m.getState()}
+	state := m.lease.GetState()
+	head := convertCheckpoint(state.Head)
+	head.Epoch = max(head.GetEpoch(), state.Epoch)
+	return &tinev1.Mount{Checkpoint: head, Path: m.record.Path, State: m.getState()}
 }
 
 // saveHead records the lease's state for a restart during an outage.

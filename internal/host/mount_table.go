@@ -29,7 +29,7 @@ func (t *mountTable) findEnclosing(path string) (mountPath string, m *mount) {
 	return "", nil
 }
 
-// reserve claims path, which has no symlinks, until set or remove.
+// reserve claims path until set or remove.
 func (t *mountTable) reserve(path string, maxCount int) error {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()

@@ -1,14 +1,10 @@
 package host
 
 import (
-	"cmp"
 	"context"
 	"errors"
-	"fmt"
 	"math"
 	"os"
-	"path/filepath"
-	"strings"
 	"time"
 
 	"github.com/nuvola-labs/tine/api/controlv1"
@@ -18,7 +14,6 @@ import (
 	"github.com/nuvola-labs/tine/internal/failpoint"
 	"github.com/nuvola-labs/tine/internal/host/record"
 	"github.com/nuvola-labs/tine/internal/lease"
-	"github.com/nuvola-labs/tine/internal/localdir"
 )
 
 const minAutosaveInterval = 100 * time.Millisecond
@@ -96,7 +91,7 @@ func (d *daemon) newRecord(c *call, options *tinev1.MountOptions) (*record.Mount
 
 func (d *daemon) runOpening(ctx context.Context, o *opening, path string, takeLease takeLeaseFunc) (*mount, error) {
 	if path != "" {
-		if err := d.claimTarget(o, path, o.record.Creator); err != nil {
+		if err := d.claimTarget(o, path); err != nil {
 			return nil, err
 		}
 	}
@@ -135,53 +130,6 @@ func (d *daemon) undoLease(ctx context.Context, held *lease.Lease, isNewWorkspac
 		return errcode.OutcomeUnknown.Errorf("delete workspace %q: %w", state.Name, err)
 	}
 	return nil
-}
-
-func (d *daemon) claimTarget(o *opening, path string, identity caller.Identity) error {
-	target, isCreated, err := localdir.OpenEmptyDirectory(path, identity)
-	if err != nil {
-		return fmt.Errorf("mount path: %w", err)
-	}
-	resolved, err := os.Readlink(localdir.GetDescriptorPath(target))
-	if err == nil {
-		err = d.mounts.reserve(resolved, d.config.MaxMountCount)
-	}
-	if err != nil {
-		if isCreated {
-			err = errors.Join(err, identity.Do(func() error { return os.Remove(path) }))
-		}
-		return errors.Join(err, target.Close())
-	}
-	o.target, o.record.Path, o.record.IsPathCreated = target, resolved, isCreated
-	o.undo = append(o.undo, func() error { return d.releaseTarget(o.record) })
-	return nil
-}
-
-// claimGeneratedTarget prefers the workspace's name, which an earlier mount of it may still have.
-func (d *daemon) claimGeneratedTarget(o *opening, name string) error {
-	path := filepath.Join(d.config.MountDirectory, strings.ReplaceAll(name, "/", "_"))
-	err := d.claimTarget(o, path, caller.Identity{})
-	if errors.Is(err, errcode.AlreadyExists) {
-		err = d.claimTarget(o, path+"-"+strings.ToLower(o.record.ID[:8]), caller.Identity{})
-	}
-	o.record.IsPathGenerated = true
-	return err
-}
-
-// getPathCreator returns the user with whose rights a mount's directory is opened, created and removed.
-func getPathCreator(saved *record.Mount) caller.Identity {
-	if saved.IsPathGenerated {
-		return caller.Identity{}
-	}
-	return saved.Creator
-}
-
-func (d *daemon) releaseTarget(saved *record.Mount) error {
-	defer d.mounts.remove(saved.Path)
-	if !cmp.Or(saved.IsPathCreated, saved.IsPathGenerated) {
-		return nil
-	}
-	return getPathCreator(saved).Do(func() error { return os.Remove(saved.Path) })
 }
 
 func (d *daemon) attachNewMount(ctx context.Context, o *opening, held *lease.Lease) (*mount, error) {

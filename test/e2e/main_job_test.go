@@ -3,6 +3,7 @@ package e2e
 import (
 	"os"
 	"path/filepath"
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -128,4 +129,12 @@ func TestDamagedObjectNeverReachesAJob(t *testing.T) {
 	require.Equal(t, 1, verified.exitStatus)
 	require.EqualValues(t, 1, verified.ErrorCount)
 	second.requireError("corrupt", "damaged", "export", "main", second.newDirectory())
+}
+
+func TestConcurrentMountsOfOneSnapshotGetTheirOwnPaths(t *testing.T) {
+	t.Parallel()
+	h, _ := startHosts(t, devcluster.Options{ServerCount: 1})
+	h.importScript("main", "echo data > file")
+	require.Equal(t, strings.Repeat("data\n", 48), h.runScript("", `seq 48 | xargs -P 8 -n 1 bash -ec '
+		path=$(tine mount --read-only main --json | jq -r .path); cat "$path/file"; tine unmount "$path" > /dev/null'`))
 }
