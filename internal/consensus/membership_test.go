@@ -126,3 +126,18 @@ func TestInvalidMembershipChangesAreRefused(t *testing.T) {
 	single := startCluster(t, consensustest.Options{Size: 1})
 	requireCode(t, single.removeServer(single.ListMembers()[0].Name), errcode.FailedPrecondition)
 }
+
+func TestDiskFromSingleServerAsksBeforeLeading(t *testing.T) {
+	t.Parallel()
+	// The wait for word of a newer membership is a share of the election timeout.
+	cluster := startCluster(t, consensustest.Options{Size: 1, SpareCount: 2, Configure: func(_ int, config *consensus.Config) { config.ElectionTimeout *= 10 }})
+	oldDisk := cluster.CopyDisk(0, newRandom(1))
+	for index := 1; index <= 2; index++ {
+		cluster.Start(index)
+		requireNoError(t, cluster.addServer(cluster.ListMembers()[index]))
+	}
+	cluster.ReplaceDisk(0, oldDisk)
+	cluster.set("key", "value")
+	cluster.Start(0)
+	cluster.requireEverywhere("key", "value")
+}

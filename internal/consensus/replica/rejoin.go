@@ -8,6 +8,9 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 )
 
+// soleVoterTicks is how long a sole voter that knows no other server listens for a heartbeat before it leads.
+const soleVoterTicks = 3 * heartbeatTicks
+
 // barrier is the entry that a leader appended for one incarnation of a restarted replica.
 type barrier struct {
 	incarnation uint64
@@ -25,7 +28,7 @@ func (r *Replica) advanceGuard() {
 	}
 	// A sole voter needs no report, but its disk may predate the promotion of others, so they get time to say so.
 	_, requiredCount, _ := r.guard.membership.listWitnesses(r.id)
-	if requiredCount > 0 || len(r.listPeers()) == 0 || r.tickCount >= ElectionTicks {
+	if requiredCount > 0 || r.tickCount >= ElectionTicks || (r.tickCount >= soleVoterTicks && len(r.listPeers()) == 0) {
 		r.raiseTerm(r.guard.recoverWithoutLeader(r.id, last.Index == 0))
 	}
 	if r.guard.phase == CatchingUp && last.Compare(r.guard.floor) >= 0 {
@@ -53,8 +56,10 @@ func (r *Replica) sendPolls() {
 func (r *Replica) handlePoll(m Message) {
 	status := r.raft.BasicStatus()
 	report := &Report{PollerIncarnation: m.Incarnation, HasLeader: status.Lead != raft.None, Membership: r.membership}
-	if !report.HasLeader {
+	if !report.HasLeader && m.Poll.FenceTerm > status.GetTerm() {
 		r.raiseTerm(m.Poll.FenceTerm)
+		// The poller is about to vote again, and this replica may hold the only log that it can vote for.
+		r.eagerTicks = ElectionTicks
 	}
 	// A raised term shows in a later report, once it is durable.
 	report.Term, report.Last = r.storage.GetDurableState()
