@@ -29,8 +29,6 @@ import (
 
 const jobVariable = "TINE_TEST_JOB"
 
-var loadCorpus = buildCorpus
-
 type jobResult struct {
 	Wall, CPU time.Duration
 	// Checksum is the sum of the files' CRCs, or of their sizes if the job only calls stat.
@@ -124,8 +122,8 @@ func (c *corpus) drawOnePerDirectory(seed uint64, fileCount int) []corpusFile {
 	})[:fileCount]
 }
 
-// startJob runs a job of kind "read", "stat" or "rg" in directory, and checks its result.
-func startJob(t testing.TB, kind, directory string, files []corpusFile) jobResult {
+// executeJob runs a job of kind "read", "stat" or "rg" in directory, and checks its result.
+func executeJob(t testing.TB, kind, directory string, files []corpusFile) jobResult {
 	var names []string
 	var expected uint32
 	for _, file := range files {
@@ -156,7 +154,7 @@ func startJob(t testing.TB, kind, directory string, files []corpusFile) jobResul
 // BenchmarkJob runs each job through a new overlay. "cold" has a new FUSE mount, and "warm", its roofline, has one whose
 // kernel caches an earlier fork has filled. It reports medians over the iterations; CPU is that of job and server.
 func BenchmarkJob(b *testing.B) {
-	c := loadCorpus(b, 50_000)
+	c := buildCorpus(b, 50_000)
 	jobs := []struct {
 		name, kind string
 		fileCount  int
@@ -202,13 +200,13 @@ func measureJob(b *testing.B, c *corpus, kind string, files []corpusFile, isWarm
 	if isWarm {
 		earlier, unmount := lowerfstest.MountOverlay(b, lower)
 		defer unmount()
-		startJob(b, kind, earlier, files)
+		executeJob(b, kind, earlier, files)
 	}
 	directory, unmount := lowerfstest.MountOverlay(b, lower)
 	defer unmount()
 	runtime.GC()
 	startCPU, startRequestCount := measureCPU(), m.countRequests()
-	result := startJob(b, kind, directory, files)
+	result := executeJob(b, kind, directory, files)
 	return map[string]float64{
 		"wall-ms":  result.Wall.Seconds() * 1000,
 		"cpu-ms":   (result.CPU + measureCPU() - startCPU).Seconds() * 1000,

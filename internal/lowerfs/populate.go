@@ -2,6 +2,7 @@ package lowerfs
 
 import (
 	"context"
+	"slices"
 	"time"
 
 	"github.com/nuvola-labs/tine/internal/lowerfs/inode"
@@ -15,13 +16,16 @@ const (
 	maxTaskEntries    = 256
 	maxSubtreeEntries = 1024
 	maxTaskBytes      = 4 << 20
+	// maxReplyDelay bounds how long a READ waits for the task that it started.
+	maxReplyDelay = 3 * time.Millisecond
 )
 
 // populator fills the kernel's caches ahead of a job that reads whole directories. Such a job otherwise makes two round
 // trips per file, LOOKUP and READ. The populator makes one per directory: it lists the directory through the mount, so
 // that READDIRPLUS creates every dentry and inode, and then pushes the files' pages with FUSE_NOTIFY_STORE.
 //
-// A task can wait for a request, for a dentry in lookup or a locked page, so no request ever waits for a task.
+// A task can wait for any request: for a dentry that is being looked up, or a page that is being read.
+// So a request may wait for a task only with a timeout.
 // See journal/kernel-cache-population.md.
 type populator struct {
 	*Filesystem
@@ -33,7 +37,7 @@ type populator struct {
 
 type populateTask struct {
 	*populator
-	// trigger is the file whose READ started the task, and needs no store.
+	// trigger is the file whose READ started the task. Its pages are locked until the reply, so a store would block.
 	trigger    inode.ID
 	entryCount int
 	byteCount  uint64
@@ -85,18 +89,30 @@ func (p *populator) handleLookup(directory *Directory) {
 	}
 }
 
-// handleRead follows the first READ of file. Delaying the reply until the task is done saves requests, but no time.
+// handleRead precedes the reply to the first READ of file. It delays the reply until directory is populated, so that
+// the job does not race the task for the next files.
 func (p *populator) handleRead(directory *Directory, file inode.ID) {
 	scope, state := directory.recordRead(), &directory.populate
-	if scope != nil && !state.isClaimed.Load() && state.storedCount.Load() < directory.Entry.Ref.Size {
-		task := &populateTask{populator: p, trigger: file}
-		p.startTask(func() { task.run(directory, scope) })
+	if scope == nil || state.isClaimed.Load() || state.storedCount.Load() >= directory.Entry.Ref.Size {
+		return
+	}
+	task, firstDone := &populateTask{populator: p, trigger: file}, make(chan struct{})
+	if p.startTask(func() { task.run(directory, scope, firstDone) }) {
+		select {
+		case <-firstDone:
+		case <-time.After(maxReplyDelay):
+		}
 	}
 }
 
-// run populates first, then the rest of scope, nearest directories first.
-func (t *populateTask) run(first, scope *Directory) {
-	t.populateSubtrees(t.populateDirectory(first), nil)
+// run populates first, closes firstDone, and populates the rest of scope, nearest directories first.
+func (t *populateTask) run(first, scope *Directory, firstDone chan<- struct{}) {
+	if scope.isSmall() { // One round trip to the store instead of one for each frame.
+		t.reader.Prefetch(slices.Concat(scope.Entry.Layout.Trees, scope.Entry.Layout.Data)...)
+	}
+	children := t.populateDirectory(first)
+	close(firstDone)
+	t.populateSubtrees(children, nil)
 	for done := first; done != scope; done = done.Parent {
 		t.populateSubtrees(t.populateDirectory(done.Parent), done)
 	}
