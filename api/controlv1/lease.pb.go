@@ -143,7 +143,9 @@ type RenewResponse struct {
 	LostMountIds    []string `protobuf:"bytes,4,rep,name=lost_mount_ids,json=lostMountIds,proto3" json:"lost_mount_ids,omitempty"`
 	PeerListVersion uint64   `protobuf:"varint,5,opt,name=peer_list_version,json=peerListVersion,proto3" json:"peer_list_version,omitempty"`
 	// The live hosts, only if peer_list_version differs from the request's.
-	Peers         []*Peer `protobuf:"bytes,6,rep,name=peers,proto3" json:"peers,omitempty"`
+	Peers []*Peer `protobuf:"bytes,6,rep,name=peers,proto3" json:"peers,omitempty"`
+	// Sent with peers: the certificate names of removed hosts, which a host must refuse as peers.
+	RemovedNames  []string `protobuf:"bytes,7,rep,name=removed_names,json=removedNames,proto3" json:"removed_names,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -216,6 +218,13 @@ func (x *RenewResponse) GetPeerListVersion() uint64 {
 func (x *RenewResponse) GetPeers() []*Peer {
 	if x != nil {
 		return x.Peers
+	}
+	return nil
+}
+
+func (x *RenewResponse) GetRemovedNames() []string {
+	if x != nil {
+		return x.RemovedNames
 	}
 	return nil
 }
@@ -592,8 +601,9 @@ func (x *ForkRequest) GetMount() *MountIdentity {
 type ForkResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// With replayed, this is the workspace as it is now: holder tells whether the caller's mount has the lease.
-	Workspace     *Workspace `protobuf:"bytes,1,opt,name=workspace,proto3" json:"workspace,omitempty"`
-	Replayed      bool       `protobuf:"varint,2,opt,name=replayed,proto3" json:"replayed,omitempty"`
+	Workspace     *Workspace   `protobuf:"bytes,1,opt,name=workspace,proto3" json:"workspace,omitempty"`
+	Replayed      bool         `protobuf:"varint,2,opt,name=replayed,proto3" json:"replayed,omitempty"`
+	RewriteHint   *RewriteHint `protobuf:"bytes,3,opt,name=rewrite_hint,json=rewriteHint,proto3" json:"rewrite_hint,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -640,6 +650,13 @@ func (x *ForkResponse) GetReplayed() bool {
 		return x.Replayed
 	}
 	return false
+}
+
+func (x *ForkResponse) GetRewriteHint() *RewriteHint {
+	if x != nil {
+		return x.RewriteHint
+	}
+	return nil
 }
 
 type AcquireRequest struct {
@@ -1145,9 +1162,8 @@ type PublishResponse struct {
 	Attempt       uint64 `protobuf:"varint,4,opt,name=attempt,proto3" json:"attempt,omitempty"`
 	UploadedBytes uint64 `protobuf:"varint,5,opt,name=uploaded_bytes,json=uploadedBytes,proto3" json:"uploaded_bytes,omitempty"`
 	// The workspace's current options.
-	Options *WorkspaceOptions `protobuf:"bytes,6,opt,name=options,proto3" json:"options,omitempty"`
-	// Each hint is returned by one Publish only.
-	RewriteHint   *RewriteHint `protobuf:"bytes,7,opt,name=rewrite_hint,json=rewriteHint,proto3" json:"rewrite_hint,omitempty"`
+	Options       *WorkspaceOptions `protobuf:"bytes,6,opt,name=options,proto3" json:"options,omitempty"`
+	RewriteHint   *RewriteHint      `protobuf:"bytes,7,opt,name=rewrite_hint,json=rewriteHint,proto3" json:"rewrite_hint,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1500,14 +1516,15 @@ const file_tine_control_v1_lease_proto_rawDesc = "" +
 	"\x1btine/control/v1/lease.proto\x12\x0ftine.control.v1\x1a\x1btine/control/v1/types.proto\"S\n" +
 	"\fRenewRequest\x12\x17\n" +
 	"\ahost_id\x18\x01 \x01(\tR\x06hostId\x12*\n" +
-	"\x11peer_list_version\x18\x02 \x01(\x04R\x0fpeerListVersion\"\xfc\x01\n" +
+	"\x11peer_list_version\x18\x02 \x01(\x04R\x0fpeerListVersion\"\xa1\x02\n" +
 	"\rRenewResponse\x12\x18\n" +
 	"\asession\x18\x01 \x01(\x04R\asession\x12%\n" +
 	"\x0emust_reconcile\x18\x02 \x01(\bR\rmustReconcile\x12+\n" +
 	"\x11grace_nanoseconds\x18\x03 \x01(\x03R\x10graceNanoseconds\x12$\n" +
 	"\x0elost_mount_ids\x18\x04 \x03(\tR\flostMountIds\x12*\n" +
 	"\x11peer_list_version\x18\x05 \x01(\x04R\x0fpeerListVersion\x12+\n" +
-	"\x05peers\x18\x06 \x03(\v2\x15.tine.control.v1.PeerR\x05peers\"I\n" +
+	"\x05peers\x18\x06 \x03(\v2\x15.tine.control.v1.PeerR\x05peers\x12#\n" +
+	"\rremoved_names\x18\a \x03(\tR\fremovedNames\"I\n" +
 	"\x05Claim\x12\x19\n" +
 	"\bmount_id\x18\x01 \x01(\tR\amountId\x12%\n" +
 	"\x0esynced_attempt\x18\x02 \x01(\x04R\rsyncedAttempt\"\xc8\x01\n" +
@@ -1536,10 +1553,11 @@ const file_tine_control_v1_lease_proto_rawDesc = "" +
 	"\x03ref\x18\x02 \x01(\tR\x03ref\x12\x12\n" +
 	"\x04name\x18\x03 \x01(\tR\x04name\x12;\n" +
 	"\aoptions\x18\x04 \x01(\v2!.tine.control.v1.WorkspaceOptionsR\aoptions\x124\n" +
-	"\x05mount\x18\x05 \x01(\v2\x1e.tine.control.v1.MountIdentityR\x05mount\"d\n" +
+	"\x05mount\x18\x05 \x01(\v2\x1e.tine.control.v1.MountIdentityR\x05mount\"\xa5\x01\n" +
 	"\fForkResponse\x128\n" +
 	"\tworkspace\x18\x01 \x01(\v2\x1a.tine.control.v1.WorkspaceR\tworkspace\x12\x1a\n" +
-	"\breplayed\x18\x02 \x01(\bR\breplayed\"\xcd\x02\n" +
+	"\breplayed\x18\x02 \x01(\bR\breplayed\x12?\n" +
+	"\frewrite_hint\x18\x03 \x01(\v2\x1c.tine.control.v1.RewriteHintR\vrewriteHint\"\xcd\x02\n" +
 	"\x0eAcquireRequest\x12\x1d\n" +
 	"\n" +
 	"request_id\x18\x01 \x01(\tR\trequestId\x124\n" +
@@ -1668,8 +1686,8 @@ var file_tine_control_v1_lease_proto_goTypes = []any{
 	(*Checkpoint)(nil),            // 23: tine.control.v1.Checkpoint
 	(*WorkspaceOptions)(nil),      // 24: tine.control.v1.WorkspaceOptions
 	(*MountIdentity)(nil),         // 25: tine.control.v1.MountIdentity
-	(Purpose)(0),                  // 26: tine.control.v1.Purpose
-	(*RewriteHint)(nil),           // 27: tine.control.v1.RewriteHint
+	(*RewriteHint)(nil),           // 26: tine.control.v1.RewriteHint
+	(Purpose)(0),                  // 27: tine.control.v1.Purpose
 	(*Pack)(nil),                  // 28: tine.control.v1.Pack
 	(*CheckpointID)(nil),          // 29: tine.control.v1.CheckpointID
 }
@@ -1684,30 +1702,31 @@ var file_tine_control_v1_lease_proto_depIdxs = []int32{
 	24, // 7: tine.control.v1.ForkRequest.options:type_name -> tine.control.v1.WorkspaceOptions
 	25, // 8: tine.control.v1.ForkRequest.mount:type_name -> tine.control.v1.MountIdentity
 	22, // 9: tine.control.v1.ForkResponse.workspace:type_name -> tine.control.v1.Workspace
-	25, // 10: tine.control.v1.AcquireRequest.mount:type_name -> tine.control.v1.MountIdentity
-	26, // 11: tine.control.v1.AcquireRequest.purpose:type_name -> tine.control.v1.Purpose
-	24, // 12: tine.control.v1.AcquireRequest.options:type_name -> tine.control.v1.WorkspaceOptions
-	22, // 13: tine.control.v1.AcquireResponse.workspace:type_name -> tine.control.v1.Workspace
-	27, // 14: tine.control.v1.AcquireResponse.rewrite_hint:type_name -> tine.control.v1.RewriteHint
-	25, // 15: tine.control.v1.PinRequest.mount:type_name -> tine.control.v1.MountIdentity
-	23, // 16: tine.control.v1.PinResponse.checkpoint:type_name -> tine.control.v1.Checkpoint
-	24, // 17: tine.control.v1.PinResponse.options:type_name -> tine.control.v1.WorkspaceOptions
-	25, // 18: tine.control.v1.ReleaseRequest.mount:type_name -> tine.control.v1.MountIdentity
-	25, // 19: tine.control.v1.PublishRequest.mount:type_name -> tine.control.v1.MountIdentity
-	28, // 20: tine.control.v1.PublishRequest.packs:type_name -> tine.control.v1.Pack
-	29, // 21: tine.control.v1.PublishRequest.sources:type_name -> tine.control.v1.CheckpointID
-	23, // 22: tine.control.v1.PublishResponse.checkpoint:type_name -> tine.control.v1.Checkpoint
-	24, // 23: tine.control.v1.PublishResponse.options:type_name -> tine.control.v1.WorkspaceOptions
-	27, // 24: tine.control.v1.PublishResponse.rewrite_hint:type_name -> tine.control.v1.RewriteHint
-	25, // 25: tine.control.v1.ConfirmLeaseRequest.mount:type_name -> tine.control.v1.MountIdentity
-	23, // 26: tine.control.v1.ConfirmLeaseResponse.checkpoint:type_name -> tine.control.v1.Checkpoint
-	24, // 27: tine.control.v1.ConfirmLeaseResponse.options:type_name -> tine.control.v1.WorkspaceOptions
-	23, // 28: tine.control.v1.LookupRequestResponse.checkpoint:type_name -> tine.control.v1.Checkpoint
-	29, // [29:29] is the sub-list for method output_type
-	29, // [29:29] is the sub-list for method input_type
-	29, // [29:29] is the sub-list for extension type_name
-	29, // [29:29] is the sub-list for extension extendee
-	0,  // [0:29] is the sub-list for field type_name
+	26, // 10: tine.control.v1.ForkResponse.rewrite_hint:type_name -> tine.control.v1.RewriteHint
+	25, // 11: tine.control.v1.AcquireRequest.mount:type_name -> tine.control.v1.MountIdentity
+	27, // 12: tine.control.v1.AcquireRequest.purpose:type_name -> tine.control.v1.Purpose
+	24, // 13: tine.control.v1.AcquireRequest.options:type_name -> tine.control.v1.WorkspaceOptions
+	22, // 14: tine.control.v1.AcquireResponse.workspace:type_name -> tine.control.v1.Workspace
+	26, // 15: tine.control.v1.AcquireResponse.rewrite_hint:type_name -> tine.control.v1.RewriteHint
+	25, // 16: tine.control.v1.PinRequest.mount:type_name -> tine.control.v1.MountIdentity
+	23, // 17: tine.control.v1.PinResponse.checkpoint:type_name -> tine.control.v1.Checkpoint
+	24, // 18: tine.control.v1.PinResponse.options:type_name -> tine.control.v1.WorkspaceOptions
+	25, // 19: tine.control.v1.ReleaseRequest.mount:type_name -> tine.control.v1.MountIdentity
+	25, // 20: tine.control.v1.PublishRequest.mount:type_name -> tine.control.v1.MountIdentity
+	28, // 21: tine.control.v1.PublishRequest.packs:type_name -> tine.control.v1.Pack
+	29, // 22: tine.control.v1.PublishRequest.sources:type_name -> tine.control.v1.CheckpointID
+	23, // 23: tine.control.v1.PublishResponse.checkpoint:type_name -> tine.control.v1.Checkpoint
+	24, // 24: tine.control.v1.PublishResponse.options:type_name -> tine.control.v1.WorkspaceOptions
+	26, // 25: tine.control.v1.PublishResponse.rewrite_hint:type_name -> tine.control.v1.RewriteHint
+	25, // 26: tine.control.v1.ConfirmLeaseRequest.mount:type_name -> tine.control.v1.MountIdentity
+	23, // 27: tine.control.v1.ConfirmLeaseResponse.checkpoint:type_name -> tine.control.v1.Checkpoint
+	24, // 28: tine.control.v1.ConfirmLeaseResponse.options:type_name -> tine.control.v1.WorkspaceOptions
+	23, // 29: tine.control.v1.LookupRequestResponse.checkpoint:type_name -> tine.control.v1.Checkpoint
+	30, // [30:30] is the sub-list for method output_type
+	30, // [30:30] is the sub-list for method input_type
+	30, // [30:30] is the sub-list for extension type_name
+	30, // [30:30] is the sub-list for extension extendee
+	0,  // [0:30] is the sub-list for field type_name
 }
 
 func init() { file_tine_control_v1_lease_proto_init() }

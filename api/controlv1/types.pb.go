@@ -690,6 +690,7 @@ func (x *Pack) GetSize() uint64 {
 }
 
 // RewriteHint asks the writer to upload again what the head still uses of mostly dead packs. Ignoring it is safe.
+// Each hint is in one reply only, and is for the mount's next checkpoint.
 type RewriteHint struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Packs []*PackID              `protobuf:"bytes,1,rep,name=packs,proto3" json:"packs,omitempty"`

@@ -10,7 +10,7 @@ import (
 
 // ErrCollectionSuspended refuses collection and expiry.
 var ErrCollectionSuspended = errcode.FailedPrecondition.Errorf(
-	"collection is suspended, by an operator or a restore of the catalog; rescue the fenced mounts, run `tine verify --all`, then `tine gc --resume`")
+	"collection is suspended, by an operator or a restore of the catalog; rescue the fenced mounts, run `tine verify --all`, then `tine cluster resume-gc`")
 
 // CheckCollectionEnabled returns ErrCollectionSuspended while collection is suspended.
 func (r *Reader) CheckCollectionEnabled() error {

@@ -73,6 +73,14 @@ func (r *Reader) ListHosts() ([]HostState, error) {
 	return hosts, r.err
 }
 
+// ListRemovedNames returns the certificate names that CheckCaller refuses.
+func (r *Reader) ListRemovedNames() (names []string, err error) {
+	for suffix := range r.scan(newKey(removedNameTable)) {
+		names = append(names, suffix.getString())
+	}
+	return names, r.err
+}
+
 func (t *transaction) lapseHost(command *catalogv1.Lapse) {
 	if host := t.getHost(command.GetHostId()); host.GetSession() == command.GetSession() && t.isCurrent(host, host.GetSession()) {
 		host.LapseIndex, t.cluster.PeerListVersion = t.index, t.index

@@ -93,6 +93,7 @@ func (t *transaction) finishLease(workspace *catalogv1.Workspace) {
 }
 
 func (t *transaction) acquireLease(request *controlv1.AcquireRequest) (*controlv1.AcquireResponse, error) {
+	var hint *controlv1.RewriteHint
 	c := call{requestID: request.GetRequestId(), kind: "acquire", subject: request.GetName()}
 	result, isReplayed, err := t.executeOnce(c, func() (*catalogv1.Request, error) {
 		host, err := t.checkNewMount(request.GetMount())
@@ -110,16 +111,14 @@ func (t *transaction) acquireLease(request *controlv1.AcquireRequest) (*controlv
 		}
 		t.revokeLease(workspace, fmt.Sprintf("host %q took workspace %q", host.GetName(), workspace.GetName()))
 		t.grantLease(workspace, host, request.GetMount().GetMountId(), cmp.Or(request.GetPurpose(), controlv1.Purpose_PURPOSE_MOUNT))
+		hint = t.takeRewriteHint(workspace)
 		t.putWorkspace(workspace)
 		return &catalogv1.Request{WorkspaceId: workspace.GetId(), Workspace: workspace.GetName(), MountId: request.GetMount().GetMountId()}, nil
 	})
 	if err != nil {
 		return nil, err
 	}
-	return &controlv1.AcquireResponse{
-		Workspace: t.describeResult(result), Replayed: isReplayed,
-		RewriteHint: getRow[controlv1.RewriteHint](t.Reader, newKey(rewriteHintTable, result.GetWorkspaceId())),
-	}, nil
+	return &controlv1.AcquireResponse{Workspace: t.describeResult(result), Replayed: isReplayed, RewriteHint: hint}, nil
 }
 
 func (r *Reader) checkAvailable(workspace *catalogv1.Workspace, request *controlv1.AcquireRequest) error {

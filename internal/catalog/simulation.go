@@ -38,9 +38,13 @@ func (w *overlayWriter) Delete(key []byte, _ *pebble.WriteOptions) error {
 	return w.database.Set(key, nil, pebble.NoSync)
 }
 
+type quietLogger struct{ pebble.Logger }
+
+func (quietLogger) Infof(string, ...any) {}
+
 // NewSimulation starts from rows, a view at index that the caller keeps open until it closes the Simulation.
 func NewSimulation(rows pebble.Reader, index uint64) (*Simulation, error) {
-	database, err := pebble.Open("", &pebble.Options{FS: vfs.NewMem(), DisableWAL: true})
+	database, err := pebble.Open("", &pebble.Options{FS: vfs.NewMem(), DisableWAL: true, Logger: quietLogger{pebble.DefaultLogger}})
 	return &Simulation{rows: rows, overlay: overlayWriter{database: database}, index: index}, err
 }
 

@@ -106,42 +106,52 @@ func describeNameTaken(name string) error {
 
 func (t *transaction) forkWorkspace(request *controlv1.ForkRequest) (*controlv1.ForkResponse, error) {
 	c := call{requestID: request.GetRequestId(), kind: "fork", subject: request.GetRef() + " " + request.GetName()}
-	result, isReplayed, err := t.executeOnce(c, func() (*catalogv1.Request, error) { return t.executeFork(request) })
+	var hint *controlv1.RewriteHint
+	result, isReplayed, err := t.executeOnce(c, func() (result *catalogv1.Request, err error) {
+		result, hint, err = t.executeFork(request)
+		return result, err
+	})
 	if err != nil {
 		return nil, err
 	}
-	return &controlv1.ForkResponse{Workspace: t.describeResult(result), Replayed: isReplayed}, nil
+	return &controlv1.ForkResponse{Workspace: t.describeResult(result), Replayed: isReplayed, RewriteHint: hint}, nil
 }
 
-func (t *transaction) executeFork(request *controlv1.ForkRequest) (*catalogv1.Request, error) {
+func (t *transaction) executeFork(request *controlv1.ForkRequest) (*catalogv1.Request, *controlv1.RewriteHint, error) {
 	var host *catalogv1.Host
 	if request.GetMount() != nil {
 		var err error
 		if host, err = t.checkNewMount(request.GetMount()); err != nil {
-			return nil, err
+			return nil, nil, err
 		}
 	}
 	source, origin, err := t.resolveRef(request.GetRef())
 	if err != nil {
-		return nil, err
+		return nil, nil, err
 	}
 	options := proto.CloneOf(cmp.Or(request.GetOptions(), &controlv1.WorkspaceOptions{}))
 	options.ExcludePatterns = appendPatterns(source.GetOptions().GetExcludePatterns(), options.GetExcludePatterns())
 	if err := checkOptionCounts(options); err != nil {
-		return nil, err
+		return nil, nil, err
 	}
 	name := request.GetName()
 	if name == "" {
 		name = t.generateName(source.GetName())
 	} else if t.findWorkspace(name) != nil {
-		return nil, describeNameTaken(name)
+		return nil, nil, describeNameTaken(name)
 	}
 
 	workspace := t.createWorkspace(name, options)
 	workspace.ForkedFrom = Ref{Name: source.GetName(), Sequence: &origin.Sequence}.String()
 	workspace.HeadSequence = new(uint64(0))
+	var hint *controlv1.RewriteHint
 	if host != nil {
 		t.grantLease(workspace, host, request.GetMount().GetMountId(), controlv1.Purpose_PURPOSE_MOUNT)
+		// A narrowed workspace is usually a link in a chain of forks, where the next writer is the fork. A trunk is not.
+		if source.GetHasRewriteHint() && source.GetNarrowIndex() != 0 && origin.GetSequence() == source.GetHeadSequence() {
+			hint = t.takeRewriteHint(source)
+			t.putWorkspace(source)
+		}
 	}
 	checkpoint := &controlv1.Checkpoint{
 		Digest: origin.GetDigest(), Root: origin.GetRoot(), GitCommit: origin.GetGitCommit(), ForkedFrom: workspace.GetForkedFrom(),
@@ -149,7 +159,7 @@ func (t *transaction) executeFork(request *controlv1.ForkRequest) (*catalogv1.Re
 	t.putHead(workspace, checkpoint)
 	t.addReference(workspace.GetId(), getCheckpointID(origin))
 	t.putWorkspace(workspace)
-	return &catalogv1.Request{WorkspaceId: workspace.GetId(), Workspace: name, Checkpoint: checkpoint, MountId: request.GetMount().GetMountId()}, nil
+	return &catalogv1.Request{WorkspaceId: workspace.GetId(), Workspace: name, Checkpoint: checkpoint, MountId: request.GetMount().GetMountId()}, hint, nil
 }
 
 // appendPatterns keeps the last of equal patterns, since that one decides in gitignore syntax.

@@ -172,9 +172,13 @@ func getFilePath(index int) string {
 }
 
 func generateContents(seed uint64, fileCount, fileSize int) contents {
+	return generateFiles(seed, fileCount, fileSize, getFilePath)
+}
+
+func generateFiles(seed uint64, fileCount, fileSize int, getPath func(index int) string) contents {
 	random, generated := rand.New(rand.NewPCG(seed, 0)), contents{}
 	for index := range fileCount {
-		generated[getFilePath(index)] = generateData(random, fileSize)
+		generated[getPath(index)] = generateData(random, fileSize)
 	}
 	return generated
 }
@@ -184,7 +188,6 @@ type writer struct {
 	*servertest.Mount
 	fixture  *fixture
 	expected contents
-	hint     *controlv1.RewriteHint
 	// reader keeps its caches, as a host does.
 	reader *snapshot.Reader
 }
@@ -235,10 +238,10 @@ func (w *writer) upload(edits contents, sources ...*controlv1.Checkpoint) (*cont
 		config.References = append(config.References, root)
 		request.Sources = append(request.Sources, &controlv1.CheckpointID{WorkspaceId: source.GetWorkspaceId(), Sequence: source.GetSequence()})
 	}
-	for _, id := range w.hint.GetPacks() {
+	for _, id := range w.RewriteHint.GetPacks() {
 		config.Rewrite.Packs = append(config.Rewrite.Packs, catalog.DecodePackID(id))
 	}
-	for _, path := range w.hint.GetDirectoryPaths() {
+	for _, path := range w.RewriteHint.GetDirectoryPaths() {
 		config.Rewrite.Directories = append(config.Rewrite.Directories, string(path))
 	}
 	files := snapshottest.Files{}
@@ -264,9 +267,8 @@ func (w *writer) requireUpload(edits contents, sources ...*controlv1.Checkpoint)
 }
 
 func (w *writer) publish(request *controlv1.PublishRequest, edits contents) error {
-	response, err := w.Publish(context.Background(), request)
+	_, err := w.Publish(context.Background(), request)
 	if err == nil {
-		w.hint = response.GetRewriteHint()
 		maps.Copy(w.expected, edits)
 	}
 	return err

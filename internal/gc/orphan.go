@@ -3,6 +3,7 @@ package gc
 import (
 	"context"
 	"math"
+	"time"
 
 	"github.com/nuvola-labs/tine/internal/catalog/catalogv1"
 	"github.com/nuvola-labs/tine/internal/pack"
@@ -15,6 +16,7 @@ const (
 	orphanPageSize     = 1000
 	// listedKeysPerOperation counts a listed key against the rate.
 	listedKeysPerOperation = 10
+	minAbortedUploadAge    = time.Minute
 )
 
 // collectOrphans deletes the packs of failed attempts. The listing only proposes candidates; the catalog decides.
@@ -120,7 +122,8 @@ func (c *cycle) abortUploads(ctx context.Context) error {
 				return err
 			}
 			id, err := pack.ParseKey(c.config.ClusterID, upload.Key)
-			if err != nil {
+			// An upload in progress is left to finish, so that its host learns from Publish why the attempt is closed.
+			if err != nil || (c.interval != 0 && time.Since(upload.StartedAt).Abs() < minAbortedUploadAge) {
 				continue
 			}
 			isClosed, err := reader.IsAttemptClosed(id, v.lastWorkspaceID)

@@ -55,7 +55,7 @@ func traceWorkspace(ctx context.Context, trees *snapshot.Reader, inventory *cata
 	}
 	for _, frontier := range inventory.Inbound {
 		for _, use := range frontier.GetPacks() {
-			m.own.getPack(catalog.DecodePackID(use.GetId())).foreignBytes += use.GetUsedBytes()
+			m.own.addPackUse(use)
 		}
 		for _, encoded := range frontier.GetNodes() {
 			start, err := decodeNode(encoded)
@@ -109,7 +109,7 @@ func (m *marks) buildFrontiers() []*catalogv1.Frontier {
 	}
 	for _, id := range slices.SortedFunc(maps.Keys(m.foreignBlobs), pack.ID.Compare) {
 		frontier := getFrontier(id.Workspace)
-		frontier.Packs = append(frontier.Packs, &catalogv1.PackUse{Id: catalog.EncodePackID(id), UsedBytes: m.foreignBlobs[id].estimateBytes()})
+		frontier.Packs = append(frontier.Packs, m.foreignBlobs.encodePackUse(id))
 	}
 	for foreign := range m.foreignNodes {
 		frontier := getFrontier(foreign.ref.Locator.Pack.Workspace)

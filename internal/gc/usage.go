@@ -1,8 +1,12 @@
 package gc
 
 import (
+	"cmp"
+	"maps"
 	"slices"
 
+	"github.com/nuvola-labs/tine/internal/catalog"
+	"github.com/nuvola-labs/tine/internal/catalog/catalogv1"
 	"github.com/nuvola-labs/tine/internal/pack"
 	"github.com/nuvola-labs/tine/internal/tree"
 )
@@ -10,56 +14,84 @@ import (
 // usage has an entry for each pack with a live object. Deletion depends on that alone; the byte counts only guide rewriting.
 type usage map[pack.ID]*packUsage
 
-type packUsage struct {
-	// frames are by offset.
-	frames map[uint32]*frameUsage
-	// foreignBytes is what other workspaces' frontiers use.
-	foreignBytes uint64
-}
+// packUsage holds the frames with a live object.
+type packUsage struct{ frames map[pack.Extent]*frameUsage }
 
 type frameUsage struct {
-	storedLength uint32
 	// hasNode makes the whole frame count as live, since a reference does not give a node's length.
 	hasNode bool
-	// blobStarts is sorted. blobBytes is the decoded size of those blobs, and blobEnd the end of the last.
-	blobStarts         []uint32
-	blobBytes, blobEnd uint64
+	// blobs are sorted by start.
+	blobs []blobRange
 }
+
+// blobRange is a range of a decoded frame.
+type blobRange struct{ start, size uint32 }
+
+const numbersPerBlob = 4
 
 func (u usage) getPack(id pack.ID) *packUsage {
 	if u[id] == nil {
-		u[id] = &packUsage{frames: map[uint32]*frameUsage{}}
+		u[id] = &packUsage{frames: map[pack.Extent]*frameUsage{}}
 	}
 	return u[id]
 }
 
 func (u usage) getFrame(extent pack.Extent) *frameUsage {
 	frames := u.getPack(extent.Pack).frames
-	if frames[extent.Offset] == nil {
-		frames[extent.Offset] = &frameUsage{storedLength: extent.Length}
+	if frames[extent] == nil {
+		frames[extent] = &frameUsage{}
 	}
-	return frames[extent.Offset]
+	return frames[extent]
 }
 
 func (u usage) addNode(ref tree.Ref) { u.getFrame(ref.Locator.Extent).hasNode = true }
 
 func (u usage) addBlob(ref tree.Ref) {
-	frame, start := u.getFrame(ref.Locator.Extent), ref.Locator.Start
-	if index, isMarked := slices.BinarySearch(frame.blobStarts, start); !isMarked {
-		frame.blobStarts = slices.Insert(frame.blobStarts, index, start)
-		frame.blobBytes, frame.blobEnd = frame.blobBytes+ref.Size, max(frame.blobEnd, uint64(start)+ref.Size)
+	u.getFrame(ref.Locator.Extent).addBlob(blobRange{start: ref.Locator.Start, size: uint32(ref.Size)})
+}
+
+func (f *frameUsage) addBlob(blob blobRange) {
+	index, isMarked := slices.BinarySearchFunc(f.blobs, blob, func(a, b blobRange) int { return cmp.Compare(a.start, b.start) })
+	if !isMarked {
+		f.blobs = slices.Insert(f.blobs, index, blob)
 	}
 }
 
-// estimateBytes returns the stored size of the live objects. A frame's dead tail is invisible, so it errs upward.
-func (p *packUsage) estimateBytes() uint64 {
-	total := p.foreignBytes
-	for _, frame := range p.frames {
-		if frame.hasNode || frame.blobEnd == 0 {
-			total += uint64(frame.storedLength)
-		} else {
-			total += uint64(frame.storedLength) * frame.blobBytes / frame.blobEnd
+// addPackUse is the inverse of encodePackUse.
+func (u usage) addPackUse(use *catalogv1.PackUse) {
+	id := catalog.DecodePackID(use.GetId())
+	u.getPack(id)
+	for numbers := use.GetBlobs(); len(numbers) >= numbersPerBlob; numbers = numbers[numbersPerBlob:] {
+		u.getFrame(pack.Extent{Pack: id, Offset: numbers[0], Length: numbers[1]}).addBlob(blobRange{start: numbers[2], size: numbers[3]})
+	}
+}
+
+func (u usage) encodePackUse(id pack.ID) *catalogv1.PackUse {
+	use := &catalogv1.PackUse{Id: catalog.EncodePackID(id)}
+	compareExtents := func(a, b pack.Extent) int {
+		return cmp.Or(cmp.Compare(a.Offset, b.Offset), cmp.Compare(a.Length, b.Length))
+	}
+	for _, extent := range slices.SortedFunc(maps.Keys(u[id].frames), compareExtents) {
+		for _, blob := range u[id].frames[extent].blobs {
+			use.Blobs = append(use.Blobs, extent.Offset, extent.Length, blob.start, blob.size)
 		}
+	}
+	return use
+}
+
+// estimateBytes returns the stored size of the live objects. It errs upward, as a compressed frame's dead end is invisible.
+func (p *packUsage) estimateBytes() (total uint64) {
+	for extent, frame := range p.frames {
+		storedSize := uint64(extent.Length)
+		if frame.hasNode {
+			total += storedSize
+			continue
+		}
+		liveSize, decodedSize := uint64(0), max(storedSize, 1)
+		for _, blob := range frame.blobs {
+			liveSize, decodedSize = liveSize+uint64(blob.size), max(decodedSize, uint64(blob.start)+uint64(blob.size))
+		}
+		total += storedSize * liveSize / decodedSize
 	}
 	return total
 }

@@ -22,8 +22,9 @@ func getLapseTimeout(grace time.Duration) time.Duration {
 
 // peerList caches the live hosts, which every host asks for after each change.
 type peerList struct {
-	version uint64
-	peers   []*controlv1.Peer
+	version      uint64
+	peers        []*controlv1.Peer
+	removedNames []string
 }
 
 func (s *server) Renew(ctx context.Context, request *connect.Request[controlv1.RenewRequest]) (*connect.Response[controlv1.RenewResponse], error) {
@@ -47,7 +48,7 @@ func (s *server) Renew(ctx context.Context, request *connect.Request[controlv1.R
 			GraceNanoseconds: int64(s.config.Grace), LostMountIds: lostMountIDs, PeerListVersion: peers.version,
 		}
 		if peers.version != request.Msg.GetPeerListVersion() {
-			response.Peers = peers.peers
+			response.Peers, response.RemovedNames = peers.peers, peers.removedNames
 		}
 		return response, nil
 	})
@@ -64,6 +65,9 @@ func (s *server) getPeerList(reader *catalog.Reader) (*peerList, error) {
 		return nil, err
 	}
 	list := &peerList{version: cluster.GetPeerListVersion()}
+	if list.removedNames, err = reader.ListRemovedNames(); err != nil {
+		return nil, err
+	}
 	for _, host := range hosts {
 		if host.IsLive && host.GetPeerAddress() != "" {
 			list.peers = append(list.peers, &controlv1.Peer{HostId: host.GetId(), Address: host.GetPeerAddress()})

@@ -905,9 +905,11 @@ func (x *Frontier) GetNodes() [][]byte {
 }
 
 type PackUse struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Id            *controlv1.PackID      `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
-	UsedBytes     uint64                 `protobuf:"varint,2,opt,name=used_bytes,json=usedBytes,proto3" json:"used_bytes,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Id    *controlv1.PackID      `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
+	// Four numbers per blob: the offset and length of its frame, and its start and size in the decoded frame.
+	// They only show how much of the pack is live. Frontiers overlap, so a sum of bytes would not.
+	Blobs         []uint32 `protobuf:"varint,2,rep,packed,name=blobs,proto3" json:"blobs,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -949,11 +951,11 @@ func (x *PackUse) GetId() *controlv1.PackID {
 	return nil
 }
 
-func (x *PackUse) GetUsedBytes() uint64 {
+func (x *PackUse) GetBlobs() []uint32 {
 	if x != nil {
-		return x.UsedBytes
+		return x.Blobs
 	}
-	return 0
+	return nil
 }
 
 // Task queues a workspace for the collector.
@@ -1153,11 +1155,10 @@ const file_tine_catalog_v1_rows_proto_rawDesc = "" +
 	"\bFrontier\x12\x19\n" +
 	"\bowner_id\x18\x01 \x01(\x04R\aownerId\x12.\n" +
 	"\x05packs\x18\x02 \x03(\v2\x18.tine.catalog.v1.PackUseR\x05packs\x12\x14\n" +
-	"\x05nodes\x18\x03 \x03(\fR\x05nodes\"Q\n" +
+	"\x05nodes\x18\x03 \x03(\fR\x05nodes\"H\n" +
 	"\aPackUse\x12'\n" +
-	"\x02id\x18\x01 \x01(\v2\x17.tine.control.v1.PackIDR\x02id\x12\x1d\n" +
-	"\n" +
-	"used_bytes\x18\x02 \x01(\x04R\tusedBytes\"\xef\x01\n" +
+	"\x02id\x18\x01 \x01(\v2\x17.tine.control.v1.PackIDR\x02id\x12\x14\n" +
+	"\x05blobs\x18\x02 \x03(\rR\x05blobs\"\xef\x01\n" +
 	"\x04Task\x12!\n" +
 	"\fworkspace_id\x18\x01 \x01(\x04R\vworkspaceId\x12\x14\n" +
 	"\x05index\x18\x02 \x01(\x04R\x05index\x12\x1b\n" +

@@ -29,6 +29,8 @@ type Mount struct {
 	ID        string
 	Workspace *controlv1.Workspace
 	Attempt   uint64
+	// RewriteHint is that of the last reply.
+	RewriteHint *controlv1.RewriteHint
 }
 
 // NewHost returns a host that has started its first session.
@@ -85,7 +87,7 @@ func (h *Host) AcquireMount(ctx context.Context, request *controlv1.AcquireReque
 	mount := h.NewMount()
 	request.Mount = mount.GetIdentity()
 	response, err := h.Acquire(ctx, request)
-	mount.Workspace = response.GetWorkspace()
+	mount.Workspace, mount.RewriteHint = response.GetWorkspace(), response.GetRewriteHint()
 	return mount, err
 }
 
@@ -99,7 +101,7 @@ func (h *Host) ForkMount(ctx context.Context, request *controlv1.ForkRequest) (*
 	mount := h.NewMount()
 	request.Mount = mount.GetIdentity()
 	response, err := h.Fork(ctx, request)
-	mount.Workspace = response.GetWorkspace()
+	mount.Workspace, mount.RewriteHint = response.GetWorkspace(), response.GetRewriteHint()
 	return mount, err
 }
 
@@ -123,7 +125,7 @@ func (m *Mount) StartAttempt() *controlv1.PublishRequest {
 func (m *Mount) Publish(ctx context.Context, request *controlv1.PublishRequest) (*controlv1.PublishResponse, error) {
 	response, err := m.Host.Publish(ctx, request)
 	if err == nil {
-		m.Workspace.Head = response.GetCheckpoint()
+		m.Workspace.Head, m.RewriteHint = response.GetCheckpoint(), response.GetRewriteHint()
 	}
 	return response, err
 }

@@ -1,0 +1,192 @@
+package gc_test
+
+import (
+	"context"
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+	"golang.org/x/sync/errgroup"
+
+	"github.com/nuvola-labs/tine/api/controlv1"
+	"github.com/nuvola-labs/tine/internal/catalog"
+	"github.com/nuvola-labs/tine/internal/pack"
+	"github.com/nuvola-labs/tine/internal/server"
+	"github.com/nuvola-labs/tine/internal/server/servertest"
+	"github.com/nuvola-labs/tine/internal/store"
+	"github.com/nuvola-labs/tine/internal/store/memory"
+)
+
+const (
+	checkpointsPerJob = 10
+	storeLatency      = 25 * time.Millisecond
+)
+
+// newBenchmarkFixture has a trunk, and a store in memory that answers the servers as slowly as S3.
+func newBenchmarkFixture(b *testing.B, size int, configure func(int, *server.Config)) (*fixture, *writer) {
+	f := newFixture(b, servertest.Options{Size: size, Store: memory.New(), Configure: configure})
+	f.setInterceptor(func(_ context.Context, _ store.Operation, _ string, proceed func() error) error {
+		time.Sleep(storeLatency)
+		return proceed()
+	})
+	return f, f.importContents("main", generateContents(1, 400, 500))
+}
+
+// publishPlaceholder publishes the head's root again with one unused pack. It saves the builder's time where nothing is traced.
+func (f *fixture) publishPlaceholder(ctx context.Context, mount *servertest.Mount) error {
+	request := mount.StartAttempt()
+	id := pack.NewID(request.GetWorkspaceId(), request.GetEpoch(), request.GetAttempt())
+	request.Root, request.Packs = mount.Workspace.GetHead().GetRoot(), []*controlv1.Pack{{Id: catalog.EncodePackID(id), Size: 1}}
+	if err := f.store.Put(ctx, id.Key(f.cluster.ClusterID), []byte{0}); err != nil {
+		return err
+	}
+	_, err := mount.Publish(ctx, request)
+	return err
+}
+
+// addJobs leaves unmounted forks of the trunk with the given label, which have checkpointCount checkpoints in all.
+func (f *fixture) addJobs(label string, checkpointCount int, save func(context.Context, *servertest.Mount) error) {
+	group, ctx := errgroup.WithContext(context.Background())
+	group.SetLimit(256)
+	for range checkpointCount / checkpointsPerJob {
+		group.Go(func() error {
+			options := &controlv1.WorkspaceOptions{Labels: map[string]string{label: ""}}
+			mount, err := f.host.ForkMount(ctx, &controlv1.ForkRequest{Ref: "main", Options: options})
+			for count := 1; err == nil && count < checkpointsPerJob; count++ {
+				err = save(ctx, mount)
+			}
+			if err != nil {
+				return err
+			}
+			return mount.Release(ctx)
+		})
+	}
+	require.NoError(f.t, group.Wait())
+}
+
+func (f *fixture) deleteLabelled(label string) {
+	for request := (&controlv1.DeleteMatchingRequest{Filter: &controlv1.WorkspaceFilter{Selector: label}}); ; {
+		page, err := f.host.DeleteMatching(context.Background(), request)
+		require.NoError(f.t, err)
+		if request.PageToken = page.GetNextPageToken(); request.GetPageToken() == "" {
+			return
+		}
+	}
+}
+
+func (f *fixture) measureCollection(b *testing.B) {
+	start := time.Now()
+	response := f.collect()
+	b.ReportMetric(float64(response.GetDeletedCheckpointCount())/time.Since(start).Seconds(), "checkpoints/s")
+	b.ReportMetric(0, "ns/op")
+}
+
+// Each benchmark here is one long run: use -benchtime=1x and -count.
+
+func BenchmarkFreeDeletedWorkspaces(b *testing.B) {
+	for _, rate := range []int{server.DefaultCollectionRate, 1_000_000} {
+		b.Run(fmt.Sprintf("rate=%d", rate), func(b *testing.B) {
+			f, _ := newBenchmarkFixture(b, 3, func(_ int, config *server.Config) { config.CollectionRate = rate })
+			f.addJobs("garbage", 40_000, f.publishPlaceholder)
+			f.deleteLabelled("garbage")
+			f.measureCollection(b)
+		})
+	}
+}
+
+func BenchmarkFreeTrimmedCheckpoints(b *testing.B) {
+	f, _ := newBenchmarkFixture(b, 3, nil)
+	f.addJobs("trimmed", 20_000, func(ctx context.Context, mount *servertest.Mount) error {
+		if mount.Attempt == 0 {
+			if _, err := f.host.SetOptions(ctx, &controlv1.SetOptionsRequest{Name: mount.Workspace.GetName(), KeepLast: new(uint64(1))}); err != nil {
+				return err
+			}
+		}
+		w, edits := f.newWriter(mount, nil), contents{getFilePath(rand.IntN(3)): fmt.Sprint(rand.Uint64())}
+		request, err := w.upload(edits)
+		if err != nil {
+			return err
+		}
+		return w.publish(request, edits)
+	})
+	f.measureCollection(b)
+}
+
+func BenchmarkSmallCycle(b *testing.B) {
+	for _, retainedCount := range []int{10_000, 1_000_000} {
+		b.Run(fmt.Sprintf("retained=%d", retainedCount), func(b *testing.B) {
+			f, trunk := newBenchmarkFixture(b, 1, nil)
+			f.addJobs("retained", retainedCount, f.publishPlaceholder)
+			f.setKeepLast("main", 1)
+			var durations []time.Duration
+			for round := range uint64(9) {
+				trunk.save(generateContents(2+round, 3, 500))
+				job := trunk.fork("job")
+				job.save(contents{"file": "data"})
+				job.releaseAndDelete()
+				start := time.Now()
+				require.NotZero(b, f.collect().GetDeletedPackCount())
+				durations = append(durations, time.Since(start))
+			}
+			b.ReportMetric(getQuantile(durations, 0.5), "median-ms")
+			b.ReportMetric(getQuantile(durations, 1), "max-ms")
+			b.ReportMetric(0, "ns/op")
+		})
+	}
+}
+
+func getQuantile(durations []time.Duration, quantile float64) (milliseconds float64) {
+	slices.Sort(durations)
+	return durations[int(quantile*float64(len(durations)-1))].Seconds() * 1000
+}
+
+// measurePublish returns the latencies of 2,500 publications a second, each from its scheduled arrival, until ctx ends.
+func (f *fixture) measurePublish(ctx context.Context, mounts chan *servertest.Mount) (latencies []time.Duration) {
+	var mutex sync.Mutex
+	var calls errgroup.Group
+	for arrival := time.Now(); ctx.Err() == nil; arrival = arrival.Add(time.Duration(rand.ExpFloat64() * float64(time.Second) / 2500)) {
+		time.Sleep(time.Until(arrival))
+		mount, scheduledAt := <-mounts, arrival
+		calls.Go(func() error {
+			err := f.publishPlaceholder(context.WithoutCancel(ctx), mount)
+			mounts <- mount
+			mutex.Lock()
+			defer mutex.Unlock()
+			latencies = append(latencies, time.Since(scheduledAt))
+			return err
+		})
+	}
+	require.NoError(f.t, calls.Wait())
+	return latencies
+}
+
+func BenchmarkPublishDuringCollection(b *testing.B) {
+	f, trunk := newBenchmarkFixture(b, 3, nil)
+	mounts := make(chan *servertest.Mount, 1000)
+	for index := range cap(mounts) {
+		mounts <- trunk.fork(fmt.Sprintf("job%d", index)).Mount
+	}
+	var idle, collecting []time.Duration
+	for range 4 {
+		f.addJobs("garbage", 20_000, f.publishPlaceholder)
+		f.deleteLabelled("garbage")
+		idleCtx, cancel := context.WithTimeout(b.Context(), 4*time.Second)
+		idle = append(idle, f.measurePublish(idleCtx, mounts)...)
+		cancel()
+		collectionCtx, cancel := context.WithCancel(b.Context())
+		go func() {
+			defer cancel()
+			f.collect()
+		}()
+		collecting = append(collecting, f.measurePublish(collectionCtx, mounts)...)
+	}
+	for name, latencies := range map[string][]time.Duration{"idle": idle, "collecting": collecting} {
+		b.ReportMetric(getQuantile(latencies, 0.5), name+"-p50-ms")
+		b.ReportMetric(getQuantile(latencies, 0.99), name+"-p99-ms")
+	}
+	b.ReportMetric(0, "ns/op")
+}

@@ -1,0 +1,43 @@
+//go:build failpoint
+
+package gc_test
+
+import (
+	"os"
+	"path/filepath"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/nuvola-labs/tine/internal/errcode"
+	"github.com/nuvola-labs/tine/internal/server/servertest"
+)
+
+// These tests show that the checks of the other tests can fail. They change the environment, so they are not parallel.
+
+func enableBug(t *testing.T, name string) {
+	directory := t.TempDir()
+	require.NoError(t, os.WriteFile(filepath.Join(directory, name), nil, 0o600))
+	t.Setenv("TINE_FAILPOINT_DIR", directory)
+}
+
+func TestSoakCatchesMissingSourceCheck(t *testing.T) {
+	enableBug(t, "skip-source-check")
+	s, err := runSoak(t, 20_000)
+	require.ErrorIs(t, err, errcode.Corrupt)
+	t.Logf("caught after %d checkpoints", s.checkpointCount.Load())
+}
+
+func TestMissingPackCheckLosesData(t *testing.T) {
+	enableBug(t, "skip-pack-check")
+	f := newFixture(t, servertest.Options{})
+	w := f.importContents("main", contents{"first": "file"})
+	edits := contents{"edited": "data"}
+	abandoned := w.requireUpload(edits)
+	w.save(contents{"other": "data"})
+	f.collect()
+	abandoned.ParentSequence, abandoned.Attempt = w.getHead().GetSequence(), w.Attempt+1
+	require.NoError(t, w.publish(abandoned, edits))
+	_, err := f.readContents(w.getHead())
+	require.ErrorIs(t, err, errcode.Corrupt)
+}
