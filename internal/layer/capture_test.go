@@ -258,6 +258,18 @@ func TestLostEventsCauseFullScan(t *testing.T) {
 	f.requireChangedSince(token)
 }
 
+func TestCanceledScanLosesNoHint(t *testing.T) {
+	f := startFixture(t, nil)
+	f.createFiles("directory", 40)
+	ctx, cancel := context.WithCancel(context.Background())
+	defer cancel()
+	_, err := f.layer.Capture(&expiringContext{Context: ctx, cancel: cancel}, CaptureOptions{})
+	require.ErrorIs(t, err, context.Canceled)
+	f.writeFile("later", "data")
+	f.requireChangedSince("", "directory", "directory/", "later")
+	f.verifyCheckpoint()
+}
+
 // requireChangedSince returns the next token.
 func (f *fixture) requireChangedSince(token string, expected ...string) string {
 	paths, token, isKnown, err := f.layer.ChangedSince(context.Background(), token)

@@ -17,6 +17,7 @@ import (
 	"github.com/nuvola-labs/tine/internal/layer/fd"
 	"github.com/nuvola-labs/tine/internal/layer/overlay"
 	"github.com/nuvola-labs/tine/internal/layer/volume"
+	"github.com/nuvola-labs/tine/internal/layer/watch"
 )
 
 type (
@@ -27,13 +28,15 @@ type (
 )
 
 // Layer is the writable part of one mount. It is safe for concurrent use; in particular, the read-only switch
-// does not wait for a capture or an upload. An idle, mounted layer holds two descriptors.
+// does not wait for a capture or an upload. An idle, mounted layer holds three descriptors.
 type Layer struct {
 	manager *Manager
 	id      string
 	volume  *volume.Volume
 	tracker *capture.Tracker
 	space   layerSpace
+	// subscription is nil without change notification.
+	subscription *watch.Subscription
 
 	// lifetime is read-locked by every use of volume, and locked to set isClosed.
 	lifetime sync.RWMutex
@@ -60,10 +63,9 @@ func (l *Layer) initialize(ctx context.Context, options CreateOptions) error {
 		return fmt.Errorf("set the root's attributes: %w", err)
 	}
 	l.space.maxBytes = options.MaxBytes
-	config := l.newTrackerConfig()
 	var err error
-	if l.tracker, err = capture.NewEmptyTracker(ctx, config); err != nil {
-		config.Subscription.Close()
+	if l.tracker, err = capture.NewEmptyTracker(ctx, l.newTrackerConfig()); err != nil {
+		l.subscription.Close()
 	}
 	return err
 }
@@ -91,12 +93,12 @@ func (l *Layer) adopt() (err error) {
 
 func (l *Layer) newTrackerConfig() capture.Config {
 	m := l.manager
-	subscription, err := m.group.Subscribe(l.volume.Root())
-	if err != nil {
+	var err error
+	if l.subscription, err = m.group.Subscribe(l.volume.Root()); err != nil {
 		m.config.Logger.Warn("cannot watch the layer; each checkpoint scans all of it", "layer", l.id, "error", err)
 	}
 	return capture.Config{
-		Volume: l.volume, Subscription: subscription, Clock: m.features.clock, SpoolDirectory: m.getPath(scratchDirectory),
+		Volume: l.volume, Subscription: l.subscription, Clock: m.features.clock, SpoolDirectory: m.getPath(scratchDirectory),
 		ReserveSpace: m.guard.reserveSpace, ObserveScan: m.metrics.observeScan,
 		ObserveFreeze: func(duration time.Duration) { m.metrics.freezeSeconds.Observe(duration.Seconds()) },
 		ReportFreeze: func(frozen bool) error {

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/nuvola-labs/tine/internal/errcode"
+	"github.com/nuvola-labs/tine/internal/layer/fd"
 	"github.com/nuvola-labs/tine/internal/layer/overlay"
 	"github.com/nuvola-labs/tine/internal/layer/volume"
 )
@@ -113,10 +114,11 @@ func (l *Layer) OpenRoot() (root *os.File, err error) {
 		if err := l.checkMounted(); err != nil {
 			return err
 		}
-		descriptor, err := l.mount.OpenRoot()
+		descriptor, mount, err := l.mount.OpenRoot()
 		if err != nil {
 			return fmt.Errorf("open the root of layer %s: %w", l.id, err)
 		}
+		fd.Close(mount)
 		root = os.NewFile(uintptr(descriptor), l.getSource())
 		return nil
 	})

@@ -126,7 +126,7 @@ func (m *Manager) recoverPoolImage(ctx context.Context, path string) error {
 		return err
 	}
 	stored, err := readRecord(opened)
-	if !errors.Is(err, unix.ENODATA) {
+	if !errors.Is(err, errNoRecord) {
 		opened.Close()
 		if err != nil {
 			return err

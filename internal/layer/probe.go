@@ -39,7 +39,14 @@ func (m *Manager) probeKernel(ctx context.Context) (err error) {
 	}
 	defer fd.Close(memory)
 	memoryPath := fmt.Sprintf("/proc/%d/fd/%d", os.Getpid(), memory)
-	if m.template, err = volume.NewTemplate(ctx, memoryPath, m.config.CapacityBytes, overlay.UpperDirectory, overlay.WorkDirectory); err != nil {
+	seed := memoryPath + "/seed/"
+	if err := errors.Join(
+		os.MkdirAll(seed+overlay.UpperDirectory, 0o700), os.Mkdir(seed+overlay.WorkDirectory, 0o700),
+		unix.Setxattr(seed, recordAttribute, padRecord(nil), 0), // The record then never needs a new block.
+	); err != nil {
+		return describeMissingFeature(fmt.Errorf("prepare the volume template: %w", err))
+	}
+	if m.template, err = volume.NewTemplate(ctx, memoryPath, seed, m.config.CapacityBytes); err != nil {
 		return err
 	}
 	path := memoryPath + "/" + rand.Text()

@@ -108,7 +108,8 @@ func (l *Layer) changeFlags(ctx context.Context, change func(context.Context, im
 	if l.mount.IsOpen() {
 		// This fails on a dead lower filesystem or a mount that somebody else detached. Set works without it,
 		// and no job can go on in such a mount after Clear.
-		if root, err := l.mount.OpenRoot(); err == nil {
+		if root, mount, err := l.mount.OpenRoot(); err == nil {
+			defer fd.Close(mount)
 			defer fd.Close(root)
 			target.OverlayRoot = root
 		}

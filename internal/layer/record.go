@@ -3,6 +3,7 @@ package layer
 import (
 	"bytes"
 	"encoding/json"
+	"errors"
 	"fmt"
 
 	"golang.org/x/sys/unix"
@@ -29,11 +30,17 @@ type record struct {
 	HasFlags bool `json:"has_flags"`
 }
 
-// readRecord fails with ENODATA on a volume that was never handed out.
+var errNoRecord = errcode.Corrupt.Errorf("the volume has no record")
+
+func padRecord(text []byte) []byte { return fmt.Appendf(nil, "%-*s", recordSize, text) }
+
+// readRecord fails with errNoRecord on a volume that was never handed out.
 func readRecord(opened *volume.Volume) (record, error) {
 	buffer := make([]byte, recordSize)
 	length, err := unix.Fgetxattr(opened.Root(), recordAttribute, buffer)
-	if err != nil {
+	if errors.Is(err, unix.ENODATA) || err == nil && bytes.Equal(buffer, padRecord(nil)) {
+		return record{}, errNoRecord
+	} else if err != nil {
 		return record{}, fmt.Errorf("read the layer's record: %w", err)
 	}
 	var stored record
@@ -56,8 +63,7 @@ func (l *Layer) updateRecord(update func(*record)) error {
 	if err != nil {
 		return err
 	}
-	text = append(text, bytes.Repeat([]byte{' '}, recordSize-len(text))...)
-	if err := unix.Fsetxattr(l.volume.Root(), recordAttribute, text, 0); err != nil {
+	if err := unix.Fsetxattr(l.volume.Root(), recordAttribute, padRecord(text), 0); err != nil {
 		return fmt.Errorf("write the record of layer %s: %w", l.id, err)
 	}
 	l.record = updated

@@ -12,7 +12,7 @@ import (
 const (
 	// emptyVolumeBytes is the usage of a mounted volume with no files, which MaxBytes does not count.
 	emptyVolumeBytes = 32 << 10
-	// A layer whose usage is constant can still fill its journal, so it is measured once in this many ticks.
+	// Stores through a mapping cause no event, so a layer with no events is still measured once in this many ticks.
 	idleTickCount       = 20
 	minTrimBytes        = 8 << 20
 	maxReserveStepBytes = 8 << 20
@@ -28,6 +28,12 @@ type layerSpace struct {
 	pendingBytes int64
 	writtenBytes int64
 	reserve      volume.Reserve
+	// reservedAtBytes is writtenBytes at the last preallocation.
+	reservedAtBytes  int64
+	isReserveGrowing bool
+
+	// untrimmableBytes belongs to trimImage, which has one caller.
+	untrimmableBytes int64
 }
 
 // updateSpace measures the layer and preallocates its image. It returns the bytes that the image has yet to take.
@@ -35,8 +41,12 @@ func (l *Layer) updateSpace(tickCount int) (pendingBytes int64, err error) {
 	space := &l.space
 	space.mutex.Lock()
 	defer space.mutex.Unlock()
+	isIdle := !l.subscription.TakeActivity() && space.pendingBytes == 0 && !space.isReserveGrowing
+	if isIdle && space.usage.TotalBytes != 0 && tickCount%idleTickCount != 0 {
+		return 0, nil
+	}
 	usage, err := l.volume.GetUsage()
-	if err != nil || usage == space.usage && space.pendingBytes == 0 && tickCount%idleTickCount != 0 {
+	if err != nil || isIdle && usage == space.usage {
 		return space.pendingBytes, err
 	}
 	path := l.manager.getImagePath(l.id)
@@ -56,8 +66,10 @@ func (l *Layer) updateSpace(tickCount int) (pendingBytes int64, err error) {
 	space.usage, space.writtenBytes = usage, writtenBytes
 	// Writers hold the allowance already, so the reserve takes only a small part of it in each tick.
 	stepBytes := min(l.manager.guard.allowanceBytes.Load()/64, maxReserveStepBytes)
-	if reserve := space.reserve.Grow(usage, writtenBytes, stepBytes); reserve != space.reserve {
-		space.reserve = reserve
+	reserve := space.reserve.Grow(usage, writtenBytes, stepBytes)
+	space.isReserveGrowing = reserve != space.reserve
+	if space.isReserveGrowing || stepBytes > 0 && writtenBytes-space.reservedAtBytes > reserve.FrontierBytes/4 {
+		space.reserve, space.reservedAtBytes = reserve, writtenBytes
 		err = volume.Preallocate(path, reserve)
 	}
 	return space.pendingBytes, err
@@ -68,13 +80,20 @@ func (l *Layer) trimImage() error {
 	l.space.mutex.Lock()
 	reserve := l.space.reserve
 	l.space.mutex.Unlock()
-	usage, usageErr := l.volume.GetUsage()
-	allocatedBytes, err := volume.GetAllocatedBytes(l.manager.getImagePath(l.id))
-	if err = errors.Join(err, usageErr); err != nil || allocatedBytes-usage.UsedBytes-reserve.GetTotalBytes() < minTrimBytes {
+	path := l.manager.getImagePath(l.id)
+	getExcessBytes := func() (int64, error) {
+		usage, usageErr := l.volume.GetUsage()
+		allocatedBytes, err := volume.GetAllocatedBytes(path)
+		return max(allocatedBytes-usage.UsedBytes-reserve.GetTotalBytes(), 0), errors.Join(usageErr, err)
+	}
+	excessBytes, err := getExcessBytes()
+	if err != nil || excessBytes < l.space.untrimmableBytes+minTrimBytes {
 		return err
 	}
 	// A block can be trimmed only once the transaction that freed it has committed.
-	return errors.Join(l.volume.Sync(), l.volume.Trim(l.manager.getImagePath(l.id), reserve))
+	err = errors.Join(l.volume.Sync(), l.volume.Trim(path, reserve), volume.Preallocate(path, reserve))
+	l.space.untrimmableBytes, _ = getExcessBytes() // With 0, the trim is repeated.
+	return err
 }
 
 func (l *Layer) updateLimit() error {
@@ -92,6 +111,9 @@ func (l *Layer) applyLimit() error {
 	quotaBytes := cmp.Or(space.maxBytes, math.MaxInt64-emptyVolumeBytes) + emptyVolumeBytes
 	allowanceBytes := l.manager.guard.allowanceBytes.Load()
 	getLimit := func(eighths int64) int64 { return min(quotaBytes, space.usage.UsedBytes+allowanceBytes*eighths/8) }
+	if allowanceBytes == 0 {
+		quotaBytes = 1 // A block that replaces a freed one can still be new to the image.
+	}
 	// The limit is set a little low and left alone while it stays close, so that idle layers cost no write.
 	if space.limitBytes >= getLimit(6) && space.limitBytes <= getLimit(8) {
 		return nil

@@ -108,6 +108,14 @@ func startBusyFixture(t *testing.T) (*fixture, *hostDisk, *atomic.Int64) {
 	})
 }
 
+// allocateFreeSpace fills the filesystem of path at once, which leaves the manager no time to react.
+func allocateFreeSpace(t testing.TB, path string) {
+	file, err := os.Create(path)
+	require.NoError(t, err)
+	require.ErrorIs(t, unix.Fallocate(int(file.Fd()), 0, 0, 1<<30), unix.ENOSPC)
+	require.NoError(t, file.Close())
+}
+
 func ignoreENOSPC(err error) error {
 	if errors.Is(err, unix.ENOSPC) {
 		return nil
@@ -132,6 +140,9 @@ func TestBusyLayerSurvivesDiskFilledByAnotherProgram(t *testing.T) {
 	}, conditionTimeout, time.Millisecond)
 	filler := filepath.Join(disk.path, "filler")
 	for attempt := range uint64(3) {
+		if attempt != 1 {
+			allocateFreeSpace(t, filler)
+		}
 		fillFile(t, filler)
 		f.waitUntilFull()
 		for range 3 {
@@ -142,6 +153,7 @@ func TestBusyLayerSurvivesDiskFilledByAnotherProgram(t *testing.T) {
 		}
 		require.NoError(t, os.Remove(filler))
 		f.waitUntilWritable(64 << 20)
+		waitForProgress(t, lastValue)
 	}
 }
 

@@ -24,13 +24,17 @@ func (a *aliases) readSignature(file int) (signature, error) {
 	if err := unix.Fstat(file, &stat); err != nil {
 		return signature{}, err
 	}
-	current := newSignature(&stat)
+	return a.getSignature(&stat), nil
+}
+
+func (a *aliases) getSignature(stat *unix.Stat_t) signature {
+	current := newSignature(stat)
 	a.mutex.RLock()
 	defer a.mutex.RUnlock()
 	if known, hasAlias := a.byInode[current.inode]; hasAlias && known.actualTime == current.changeTime {
 		current.changeTime = known.reportedTime
 	}
-	return current, nil
+	return current
 }
 
 // ChangeFlags calls change, which sets or clears inode flags of a regular file in the layer.

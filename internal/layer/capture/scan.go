@@ -33,6 +33,8 @@ type scanner struct {
 	hints      *watch.Hints
 	candidates candidates
 	isFrozen   bool
+	// knowsOpens is true if the hints name every file that was opened since the last scan, or if opens do not matter.
+	knowsOpens bool
 	helpers    chan struct{}
 	// examinedCount is the number of names examined.
 	examinedCount atomic.Int64
@@ -69,6 +71,8 @@ func (s *scanner) examineEntry(at position, previous *node) (*node, error) {
 		found.kind, found.signature = kindSymlink, newSignature(&stat)
 		found.link, err = readSymlink(at.parent, at.name)
 		found.size, found.changeTime = int64(len(found.link)), 0
+	case s.isUntouched(previous, &stat):
+		return previous, nil
 	default:
 		err = s.examineFile(at, &found)
 	}
@@ -87,6 +91,15 @@ func ignoreReplaced(err error, path string) error {
 		return nil
 	}
 	return fmt.Errorf("examine %q in the layer: %w", path, err)
+}
+
+// isUntouched reports whether a file needs no test for writers, which costs several times its stat.
+func (s *scanner) isUntouched(previous *node, stat *unix.Stat_t) bool {
+	if !s.knowsOpens || previous == nil || previous.kind != kindFile || previous.isOpen || previous.isUnsettled {
+		return false
+	}
+	_, wasOpened := s.hints.Inodes[previous.inode]
+	return !wasOpened && previous.signature == s.tracker.aliases.getSignature(stat)
 }
 
 func (s *scanner) examineFile(at position, found *attributes) error {

@@ -108,17 +108,18 @@ func (t *Tracker) scan(ctx context.Context, isFrozen bool) error {
 	isFull := t.needsFullScan || hints.Incomplete
 	scanner := &scanner{
 		ctx: ctx, tracker: t, hints: hints, candidates: t.index.findCandidates(hints), isFrozen: isFrozen,
-		helpers: make(chan struct{}, helperCount),
+		knowsOpens: !hints.Incomplete || t.config.Subscription == nil, helpers: make(chan struct{}, helperCount),
 	}
 	previous := t.index.root
 	root, err := scanner.examineDirectory(position{parent: t.config.Volume.Root(), name: overlay.UpperDirectory, isFull: isFull}, previous)
 	if err == nil && root == nil {
 		err = errors.New("the layer has no upper directory")
 	}
-	if t.needsFullScan = err != nil; t.needsFullScan { // The hints are spent.
-		t.history.forget()
+	if err != nil {
+		t.config.Subscription.ReturnHints(hints)
 		return err
 	}
+	t.needsFullScan = false
 	t.config.ObserveScan(isFull, scanner.examinedCount.Load())
 	t.history.recordScan(t.index, root, hints)
 	return nil

@@ -58,28 +58,32 @@ func (u Upper) Create(source, lowerPath string, readOnly bool) (*Mount, error) {
 
 // mountVolume returns a path, with a final "/", that the kernel accepts as the parent of an upper directory.
 func (u Upper) mountVolume() (root string, release func(), err error) {
+	if u.StagingDirectory == "" {
+		return fd.GetPath(u.Volume.Root()) + "/", func() {}, nil
+	}
 	mount, err := u.Volume.CreateMount()
 	if err != nil {
 		return "", nil, err
 	}
-	root, release = fd.GetPath(mount)+"/", func() { fd.Close(mount) }
-	if u.StagingDirectory == "" {
-		return root, release, nil
-	}
+	defer fd.Close(mount)
 	path, err := os.MkdirTemp(u.StagingDirectory, "staging-")
-	if err == nil {
-		release = func() {
-			fd.Close(mount)
-			// This also detaches copies that other namespaces made meanwhile. A leftover is removed at start-up.
-			_ = RemoveMountPoint(path)
-		}
-		err = unix.MoveMount(mount, "", unix.AT_FDCWD, path, unix.MOVE_MOUNT_F_EMPTY_PATH)
+	if err != nil {
+		return "", nil, err
+	}
+	// This also detaches copies that other namespaces made meanwhile. A leftover is removed at start-up.
+	detach := func() { _ = RemoveMountPoint(path) }
+	var descriptor int
+	if err = unix.MoveMount(mount, "", unix.AT_FDCWD, path, unix.MOVE_MOUNT_F_EMPTY_PATH); err == nil {
+		descriptor, err = fd.OpenDirectory(mount, ".")
 	}
 	if err != nil {
-		release()
-		return "", nil, fmt.Errorf("attach the volume in %s: %w", u.StagingDirectory, err)
+		detach()
+		return "", nil, fmt.Errorf("attach the volume at %s: %w", path, err)
 	}
-	return root, release, nil
+	return fd.GetPath(descriptor) + "/", func() {
+		fd.Close(descriptor)
+		detach()
+	}, nil
 }
 
 // RemoveMountPoint detaches whatever is mounted at path, and then removes path.

@@ -39,13 +39,15 @@ func (m *Mount) Close() {
 func (m *Mount) IsOpen() bool { return m != nil && m.root >= 0 }
 
 // OpenRoot opens the root directory through a private mount, in which no submount appears.
-func (m *Mount) OpenRoot() (int, error) {
-	clone, err := m.cloneMount()
-	if err != nil {
-		return -1, err
+// The caller closes both descriptors. The root works without the mount's, but each lookup then takes a global lock.
+func (m *Mount) OpenRoot() (root, mount int, err error) {
+	if mount, err = m.cloneMount(); err != nil {
+		return -1, -1, err
 	}
-	defer fd.Close(clone)
-	return fd.OpenDirectory(clone, ".")
+	if root, err = fd.OpenDirectory(mount, "."); err != nil {
+		fd.Close(mount)
+	}
+	return root, mount, err
 }
 
 func (m *Mount) cloneMount() (int, error) {

@@ -10,7 +10,6 @@ import (
 	"hash/crc32"
 	"os"
 	"os/exec"
-	"path/filepath"
 	"slices"
 
 	"golang.org/x/sys/unix"
@@ -44,36 +43,26 @@ type run struct {
 	data   []byte
 }
 
-// NewTemplate runs mkfs.ext4 once, in scratchDirectory. Volumes get the named top-level directories.
-func NewTemplate(ctx context.Context, scratchDirectory string, capacityBytes int64, directories ...string) (*Template, error) {
+// NewTemplate runs mkfs.ext4 once, in scratchDirectory. Volumes start as copies of seedDirectory.
+func NewTemplate(ctx context.Context, scratchDirectory, seedDirectory string, capacityBytes int64) (*Template, error) {
 	program, err := findMkfs()
 	if err != nil {
 		return nil, err
 	}
-	scratch, err := os.MkdirTemp(scratchDirectory, "template-")
+	image, err := os.CreateTemp(scratchDirectory, "template-")
 	if err != nil {
 		return nil, err
 	}
-	defer os.RemoveAll(scratch) //nolint:errcheck // The owner of scratchDirectory empties it at start-up.
-	for _, name := range directories {
-		if err := os.MkdirAll(filepath.Join(scratch, "seed", name), 0o700); err != nil {
-			return nil, err
-		}
-	}
-	image, err := os.Create(filepath.Join(scratch, "image"))
-	if err != nil {
-		return nil, err
-	}
-	defer image.Close() //nolint:errcheck // It is only read.
+	defer func() { _, _ = image.Close(), os.Remove(image.Name()) }() // A leftover does no harm.
 	if err := image.Truncate(capacityBytes); err != nil {
 		return nil, err
 	}
 	output, err := exec.CommandContext(ctx, program, "-q", "-F", "-b", fmt.Sprint(blockSize), "-I", "256", "-i", "16384",
 		"-m", "0", "-G", "1024", "-J", fmt.Sprint("size=", journalBytes>>20), "-O", features,
-		"-E", "lazy_itable_init=1,lazy_journal_init=1,nodiscard,num_backup_sb=0,packed_meta_blocks=1,no_copy_xattrs",
-		"-d", filepath.Join(scratch, "seed"), image.Name()).CombinedOutput()
+		"-E", "lazy_itable_init=1,lazy_journal_init=1,nodiscard,num_backup_sb=0,packed_meta_blocks=1",
+		"-d", seedDirectory, image.Name()).CombinedOutput()
 	if err != nil {
-		return nil, fmt.Errorf("%s failed; it needs e2fsprogs 1.45 or later and 2 MiB in %s: %w: %s", program, scratchDirectory, err, output)
+		return nil, fmt.Errorf("%s failed; layers need e2fsprogs 1.45 or later: %w: %s", program, err, output)
 	}
 	template := &Template{capacityBytes: capacityBytes}
 	return template, template.readRuns(image)

@@ -28,10 +28,11 @@ const (
 // ErrNotFrozen is the error of Thaw on a volume that is not frozen.
 var ErrNotFrozen = errors.New("volume is not frozen")
 
-// Volume is a mounted image. It holds one descriptor.
+// Volume is a mounted image. It holds two descriptors.
 type Volume struct {
 	deviceName string
-	root       int
+	// mount stays open because, once it is closed, every path lookup in the volume takes the kernel's global mount lock.
+	mount, root int
 	// WasAttached is true if the filesystem was already mounted at Open, so that an overlay may be using it.
 	WasAttached bool
 }
@@ -44,17 +45,17 @@ func Open(ctx context.Context, path string) (*Volume, error) {
 	}
 	defer device.Close() //nolint:errcheck // The filesystem holds the device from here on.
 	volume := &Volume{deviceName: filepath.Base(device.Name()), WasAttached: !isNew}
-	mount, err := volume.CreateMount()
-	if err != nil {
+	if volume.mount, err = volume.CreateMount(); err != nil {
 		return nil, fmt.Errorf("mount %s: %w", path, err)
 	}
-	defer fd.Close(mount)
-	// With mb_optimize_scan=0, this makes allocation first-fit, which Preallocate relies on.
-	if err := volume.writeSetting("mb_group_prealloc", 0); err != nil {
-		return nil, err
+	// With mb_optimize_scan=0, the first makes allocation first-fit, which Preallocate relies on.
+	// Without the second, the first allocation would initialize the bitmaps of a whole flex group.
+	if err = errors.Join(volume.writeSetting("mb_group_prealloc", 0), volume.writeSetting("mb_prefetch", 1)); err == nil {
+		volume.root, err = fd.OpenDirectory(volume.mount, ".")
 	}
-	if volume.root, err = fd.OpenDirectory(mount, "."); err != nil {
-		return nil, fmt.Errorf("open the root of %s: %w", path, err)
+	if err != nil {
+		fd.Close(volume.mount)
+		return nil, fmt.Errorf("open %s: %w", path, err)
 	}
 	return volume, nil
 }
@@ -71,7 +72,10 @@ func (v *Volume) CreateMount() (int, error) {
 func (v *Volume) Root() int { return v.root }
 
 // Close drops this reference. If it is the last, Close waits for the unmount.
-func (v *Volume) Close() { fd.Close(v.root) }
+func (v *Volume) Close() {
+	fd.Close(v.root)
+	fd.Close(v.mount)
+}
 
 // Sync makes every completed write durable.
 func (v *Volume) Sync() error { return os.NewSyscallError("syncfs", unix.Syncfs(v.root)) }

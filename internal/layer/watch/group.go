@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"os"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sys/unix"
@@ -101,6 +102,7 @@ func (g *Group) deliverEvents(buffer []byte) {
 		}
 		if subscription := g.subscriptions[event.filesystem]; subscription != nil {
 			subscription.hints.addEvent(&event)
+			subscription.isActive.Store(true)
 		}
 		buffer = buffer[length:]
 	}
@@ -109,6 +111,7 @@ func (g *Group) deliverEvents(buffer []byte) {
 func (g *Group) markAllIncomplete() {
 	for _, subscription := range g.subscriptions {
 		subscription.hints.markIncomplete()
+		subscription.isActive.Store(true)
 	}
 }
 
@@ -117,6 +120,7 @@ type Subscription struct {
 	group      *Group
 	filesystem filesystemID
 	hints      *Hints
+	isActive   atomic.Bool
 }
 
 // Subscribe watches the filesystem of the directory root. Opens through root's own mount are not reported,
@@ -159,6 +163,16 @@ func (s *Subscription) TakeHints() *Hints {
 	return hints
 }
 
+// ReturnHints undoes the last TakeHints, after a scan that failed.
+func (s *Subscription) ReturnHints(hints *Hints) {
+	if s != nil {
+		s.group.mutex.Lock()
+		defer s.group.mutex.Unlock()
+		hints.addLater(s.hints)
+		s.hints = hints
+	}
+}
+
 // IsModified reports whether anything but an open may have completed since the last TakeHints.
 func (s *Subscription) IsModified() bool {
 	if s == nil {
@@ -169,6 +183,9 @@ func (s *Subscription) IsModified() bool {
 	s.group.drainLocked()
 	return s.hints.isModified
 }
+
+// TakeActivity reports whether an event may have been delivered since the previous call.
+func (s *Subscription) TakeActivity() bool { return s == nil || s.isActive.Swap(false) }
 
 // AddInode makes inode a hint, for a change that causes no event.
 func (s *Subscription) AddInode(inode Inode) {

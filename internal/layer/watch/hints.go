@@ -2,6 +2,7 @@ package watch
 
 import (
 	"bytes"
+	"maps"
 
 	"golang.org/x/sys/unix"
 )
@@ -64,23 +65,44 @@ func (h *Hints) addEvent(event *event) {
 		h.Inodes[event.object] = struct{}{}
 	}
 	if isEntryEvent && !isInNewDirectory {
-		h.addEntry(event)
+		h.addEntry(event.parent, string(event.name), EntryEvents(event.mask))
 	}
+	h.enforceBounds()
+}
+
+// addLater extends h by the hints of the interval that followed it.
+func (h *Hints) addLater(later *Hints) {
+	if h.Incomplete || later.Incomplete {
+		h.markIncomplete()
+		return
+	}
+	h.isModified = h.isModified || later.isModified
+	maps.Copy(h.Inodes, later.Inodes)
+	maps.Copy(h.NewDirectories, later.NewDirectories)
+	for directory, names := range later.Entries {
+		for name, events := range names {
+			h.addEntry(directory, name, events)
+		}
+	}
+	h.enforceBounds()
+}
+
+func (h *Hints) enforceBounds() {
 	if h.nameBytes > maxNameBytes || len(h.Inodes)+len(h.NewDirectories) > maxInodeCount {
 		h.markIncomplete()
 	}
 }
 
-func (h *Hints) addEntry(event *event) {
-	names := h.Entries[event.parent]
+func (h *Hints) addEntry(directory Inode, name string, events EntryEvents) {
+	names := h.Entries[directory]
 	if names == nil {
 		names = map[string]EntryEvents{}
-		h.Entries[event.parent] = names
+		h.Entries[directory] = names
 		h.nameBytes += 4 * nameOverheadBytes
 	}
-	previous, isKnown := names[string(event.name)]
+	previous, isKnown := names[name]
 	if !isKnown {
-		h.nameBytes += len(event.name) + nameOverheadBytes
+		h.nameBytes += len(name) + nameOverheadBytes
 	}
-	names[string(event.name)] = previous | EntryEvents(event.mask)
+	names[name] = previous | events
 }
