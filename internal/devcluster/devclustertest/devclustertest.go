@@ -8,6 +8,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"syscall"
 	"testing"
 	"time"
 
@@ -17,13 +18,21 @@ import (
 	"github.com/nuvola-labs/tine/internal/devcluster"
 )
 
-const startTimeout = 2 * time.Minute
+const (
+	startTimeout      = 2 * time.Minute
+	namespaceVariable = "TINE_TEST_CLUSTER_NAMESPACE"
+)
 
 // binary is set by RunTests.
 var binary string
 
-// RunTests builds tine with the failpoint tag, runs the package's tests and exits. Call it from TestMain.
+// RunTests builds tine with the failpoint tag, runs the package's tests in a private mount namespace, and exits.
+// Call it first in TestMain.
 func RunTests(m interface{ Run() int }) {
+	if err := enterMountNamespace(); err != nil {
+		fmt.Fprintln(os.Stderr, "enter a private mount namespace:", err)
+		os.Exit(1)
+	}
 	directory, err := os.MkdirTemp("", "tine-binary")
 	if err == nil {
 		binary = filepath.Join(directory, "tine")
@@ -39,6 +48,20 @@ func RunTests(m interface{ Run() int }) {
 	}
 	_ = os.RemoveAll(directory) // The status is that of the tests.
 	os.Exit(status)
+}
+
+// enterMountNamespace executes this program again with private mounts, unless it has done so. Otherwise a namespace that
+// another package's test creates would get a copy of this one's mounts, and keep them busy.
+func enterMountNamespace() error {
+	if os.Getenv(namespaceVariable) != "" {
+		return nil
+	}
+	unshare, err := exec.LookPath("unshare")
+	if err != nil {
+		return err
+	}
+	arguments := append([]string{"unshare", "--mount", "--propagation", "private"}, os.Args...)
+	return syscall.Exec(unshare, arguments, append(os.Environ(), namespaceVariable+"=1"))
 }
 
 // GetBinary returns the path of the executable that RunTests built.
