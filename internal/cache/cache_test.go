@@ -3,6 +3,7 @@ package cache
 import (
 	"bytes"
 	"context"
+	"flag"
 	"math"
 	"sync"
 	"testing"
@@ -211,4 +212,12 @@ func TestCacheSmallerThanTheWorkingSet(t *testing.T) {
 	})
 	f.Close()
 	require.LessOrEqual(t, measureDirectory(t, directory), int64(MinBytes))
+}
+
+// TestMain seeds the property test. The command line may override the seed.
+func TestMain(m *testing.M) {
+	if err := flag.Set("rapid.seed", "1"); err != nil {
+		panic(err)
+	}
+	m.Run()
 }

@@ -19,6 +19,10 @@ const (
 	maxHedgeDelay    = 500 * time.Millisecond
 	minTakeoverDelay = 60 * time.Millisecond
 	takeoverFactor   = 4
+	// usualExtentLength is the longest extent to which the delays apply as they are.
+	usualExtentLength = 64 << 10
+	// excessBytesPerDelay adds one delay for each such amount that the rest of a longer extent costs a busy owner.
+	excessBytesPerDelay = 256 << 10
 
 	// fetchTimeout is how long a responsive peer may wait for the store before the next is asked too.
 	fetchTimeout = 2 * time.Second
@@ -93,9 +97,16 @@ func (f *fetch) getLatest() *owner { return f.asked[len(f.asked)-1] }
 // getSilenceLimit returns the silence after which the fetch stops counting on a peer.
 func (f *fetch) getSilenceLimit() time.Duration {
 	if f.isForRelay {
-		return f.node.getTakeoverDelay()
+		return f.scaleDelay(f.node.getTakeoverDelay())
 	}
-	return f.node.getHedgeDelay()
+	return f.scaleDelay(f.node.getHedgeDelay())
+}
+
+// scaleDelay extends delay for a long extent. An owner that many hosts ask for such extents at once is silent because
+// its link is full, and to replace it would only add transfers and store reads.
+func (f *fetch) scaleDelay(delay time.Duration) time.Duration {
+	excessBytes := max(int(f.extent.Length)-usualExtentLength, 0) * f.members.relayCount
+	return delay + delay*time.Duration(excessBytes)/excessBytesPerDelay
 }
 
 func (f *fetch) shouldHedge() bool {
@@ -139,7 +150,7 @@ func (f *fetch) askNextOwner() (fetchLocally func(context.Context, pack.Extent) 
 
 // chooseOwner returns nil if every owner is down, silent or has been asked.
 func (f *fetch) chooseOwner() (*owner, transport.Kind) {
-	takeoverDelay, silenceLimit := f.node.getTakeoverDelay(), f.getSilenceLimit()
+	takeoverDelay, silenceLimit := f.scaleDelay(f.node.getTakeoverDelay()), f.getSilenceLimit()
 	count := maxAttemptCount
 	if f.isHot {
 		count = f.members.relayCount + 1

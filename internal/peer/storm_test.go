@@ -183,9 +183,9 @@ func TestStorm(t *testing.T) {
 	}
 }
 
-// TestSimultaneousRead has all hosts read one cold extent at the same instant.
+// TestSimultaneousRead has at least 50 hosts read one cold extent at the same instant, which fills the owners' links.
 func TestSimultaneousRead(t *testing.T) {
-	runFleet(t, *stormHosts, *stormOwners, func(t *testing.T, f *fleet) {
+	runFleet(t, max(*stormHosts, 50), *stormOwners, func(t *testing.T, f *fleet) {
 		for index, length := range []uint32{cache.BlockSize, cache.StripeSize, 4 << 20} {
 			before := f.storeBytes.Load()
 			latency := checkReadOnAll(f.hosts, pack.Extent{Pack: pack.ID{Epoch: *stormSeed, Nonce: uint64(index)}, Length: length})
