@@ -126,6 +126,7 @@ end:	do
 		/* A leader sends nothing below its match index, so this follower would be stuck for the rest of the term. */
 		assert(!(self == 0 && has_match[other]) || log[0] & BIT(2 * term[other]));
 		raise_term(self, term[other]);
+		if :: self == 1 || self == 2 -> role[self] = FOLLOWER; supporters[self] = 0 :: else fi;
 		has_voted[self] = true; log[self] = log[other]; supporters[other] = supporters[other] | BIT(self);
 		has_match[other] = has_match[other] || self == 0 }
 	/* A refusal carries the higher term. */

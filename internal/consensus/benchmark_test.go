@@ -17,6 +17,7 @@ import (
 	"time"
 
 	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/nuvola-labs/tine/internal/consensus"
 	"github.com/nuvola-labs/tine/internal/consensus/consensustest"
@@ -49,12 +50,15 @@ func generateCommand(size int) []byte {
 }
 
 // startOnDisk runs servers with the default settings in one process, on real files in TMPDIR and loopback TCP without TLS.
-func startOnDisk(b *testing.B, size int) testCluster {
+func startOnDisk(b *testing.B, size int, adjustments ...func(int, *consensus.Config)) testCluster {
 	b.Helper()
 	root := b.TempDir()
-	cluster := testCluster{t: b, Cluster: consensustest.StartCluster(b, consensustest.Options{Size: size, Configure: func(_ int, config *consensus.Config) {
+	cluster := testCluster{t: b, Cluster: consensustest.StartCluster(b, consensustest.Options{Size: size, Configure: func(index int, config *consensus.Config) {
 		*config = consensus.Config{
 			Directory: filepath.Join(root, config.Name), ClusterID: config.ClusterID, Name: config.Name, StateMachine: histories{}, Dial: config.Dial,
+		}
+		for _, adjust := range adjustments {
+			adjust(index, config)
 		}
 	}})}
 	cluster.WaitForRejoin()
@@ -203,17 +207,32 @@ func runOpenLoop(b *testing.B, cluster testCluster, action func()) (latencies []
 	return latencies
 }
 
-// BenchmarkLargeState restarts a follower under load, first on its disk and then on an empty one. Run it with -benchtime 1x.
+// BenchmarkLargeState restarts a follower under load, after a stop without a flush, after an orderly one, and on an empty disk.
+// Run it with -benchtime 1x.
 func BenchmarkLargeState(b *testing.B) {
 	const fillBytes = 1 << 10
-	cluster := startOnDisk(b, 3)
+	var crashingServer atomic.Int64
+	crashingServer.Store(-1)
+	cluster := startOnDisk(b, 3, func(index int, config *consensus.Config) {
+		config.FS = vfs.Default
+		interceptWrites(config, ".sst", func() error {
+			if crashingServer.Load() == int64(index) {
+				return syscall.EIO
+			}
+			return nil
+		})
+	})
 	runClosedLoop(b, 512, *stateMiB<<20/fillBytes, func() error { return cluster.commit(b.Context(), fillBytes) })
 	cluster.WaitForRejoin()
 	leader, _ := cluster.WaitForLeader()
 	follower := (leader + 1) % 3
 	reportLatencies(b, "steady-", runOpenLoop(b, cluster, func() { time.Sleep(5 * time.Second) }))
-	for _, disk := range []string{"kept", "empty"} {
+	for _, disk := range []string{"crashed", "kept", "empty"} {
+		if disk == "crashed" {
+			crashingServer.Store(int64(follower))
+		}
 		cluster.Stop(follower)
+		crashingServer.Store(-1)
 		if disk == "empty" {
 			requireNoError(b, os.RemoveAll(cluster.BuildConfig(follower).Directory))
 		}

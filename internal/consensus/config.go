@@ -25,8 +25,9 @@ import (
 const (
 	// PathPrefix is the HTTP path under which a server mounts its Node.
 	PathPrefix = transport.PathPrefix
-	// MaxCommandBytes is the size limit of one command.
-	MaxCommandBytes = 32 << 20
+	// MaxCommandBytes is the size limit of one command. Heartbeats wait behind an entry, so it must travel well within
+	// an election timeout: this takes 70 ms at 1 Gbit/s.
+	MaxCommandBytes = 8 << 20
 	// MaxMemberCount is the limit on voters and learners together.
 	MaxMemberCount = 7
 

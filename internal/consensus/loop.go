@@ -24,8 +24,7 @@ type loop struct {
 	replica *replica.Replica
 	applied replica.Position
 	// leaderTerm is the term that this replica leads, or zero.
-	leaderTerm      uint64
-	leaderSinceTick int
+	leaderTerm uint64
 	// membershipIndex identifies the membership that the transport knows.
 	membershipIndex uint64
 

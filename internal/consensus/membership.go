@@ -38,9 +38,10 @@ func (n *Node) AddServer(ctx context.Context, member Member) error {
 	})
 }
 
-// RemoveServer removes a voter or a learner, which may be the leader. It refuses to leave the cluster without a reachable majority.
+// RemoveServer removes a voter or a learner, which may be the leader.
+// It refuses unless a majority of the remaining voters answers during the call.
 func (n *Node) RemoveServer(ctx context.Context, name string) error {
-	wasMember := false
+	wasMember, startTick := false, 0
 	return n.changeMembership(ctx, func(l *loop, servers []replica.Server) (bool, error) {
 		if _, isMember := l.replica.GetMembership().Find(replica.DeriveID(name)); !isMember {
 			if !wasMember {
@@ -48,25 +49,32 @@ func (n *Node) RemoveServer(ctx context.Context, name string) error {
 			}
 			return true, nil
 		}
-		wasMember = true
-		servers = slices.DeleteFunc(servers, func(server replica.Server) bool { return server.Name == name })
-		voters := replica.Membership{Servers: servers}.BuildConfState().GetVoters()
-		voterCount := len(voters)
-		if reachable := slices.DeleteFunc(voters, func(id replica.ID) bool { return !l.isReachable(id) }); len(reachable) <= voterCount/2 {
-			if l.tickCount-l.leaderSinceTick <= reachabilityTicks {
-				return false, nil // A new leader has not yet heard from everybody.
-			}
-			return false, errcode.FailedPrecondition.Errorf(
-				"without server %q, %d of %d voters would be reachable, which is no majority; start or add a server first", name, len(reachable), voterCount)
+		if !wasMember {
+			wasMember, startTick = true, l.tickCount
 		}
-		return false, l.proposeChange(raftpb.ConfChangeRemoveNode, name, servers)
+		servers = slices.DeleteFunc(servers, func(server replica.Server) bool { return server.Name == name })
+		voters, answerCount := replica.Membership{Servers: servers}.BuildConfState().GetVoters(), 0
+		for _, id := range voters {
+			if id == l.replica.GetStatus().ID || l.lastHeard[id] > startTick {
+				answerCount++
+			}
+		}
+		switch {
+		case answerCount > len(voters)/2:
+			return false, l.proposeChange(raftpb.ConfChangeRemoveNode, name, servers)
+		case l.tickCount-startTick <= reachabilityTicks:
+			return false, nil
+		default:
+			return false, errcode.FailedPrecondition.Errorf(
+				"without server %q, %d of %d voters would be reachable, which is no majority; start or add a server first", name, answerCount, len(voters))
+		}
 	})
 }
 
 // changeMembership calls step on the loop, whenever no other change is pending, until it is done or fails.
 // step owns its copy of the servers.
 func (n *Node) changeMembership(ctx context.Context, step func(l *loop, servers []replica.Server) (isDone bool, err error)) error {
-	// The barrier makes the first answer linearizable, and tells the leader who is reachable.
+	// The barrier makes the first answer linearizable.
 	term, err := n.ReadBarrier(ctx)
 	if err != nil {
 		return err

@@ -117,10 +117,6 @@ func TestInvalidMembershipChangesAreRefused(t *testing.T) {
 	requireCode(t, cluster.removeServer("other"), errcode.NotFound)
 
 	cluster.Stop(2)
-	cluster.WaitUntil("the leader misses server 2", func() bool {
-		_, leader := cluster.WaitForLeader()
-		return !leader.GetStatus().Members[2].IsReachable
-	})
 	requireCode(t, cluster.removeServer(members[1].Name), errcode.FailedPrecondition)
 
 	single := startCluster(t, consensustest.Options{Size: 1})

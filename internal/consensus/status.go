@@ -94,8 +94,7 @@ func (l *loop) updateLeadership() {
 	leadership.Leader.Name, leadership.Leader.Address = n.transport.Resolve(status.Lead)
 	isLeadershipNew := n.publishLeadership(leadership)
 	if leaderTerm != l.leaderTerm {
-		l.leaderTerm, l.leaderSinceTick = leaderTerm, l.tickCount
-		l.pendingChangeIndex, l.lastHeard = 0, map[replica.ID]int{}
+		l.leaderTerm, l.pendingChangeIndex, l.lastHeard = leaderTerm, 0, map[replica.ID]int{}
 		l.abandonProposals()
 		l.reads.fail(n.describeNotLeader())
 		for _, cancel := range l.snapshotSenders {

@@ -21,7 +21,7 @@ const (
 
 	frameHeaderBytes = 5
 	// maxFrameBytes exceeds the largest entry.
-	maxFrameBytes = 64 << 20
+	maxFrameBytes = 16 << 20
 )
 
 func appendFrame(buffer []byte, m replica.Message) ([]byte, error) {
