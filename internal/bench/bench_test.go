@@ -88,6 +88,8 @@ func TestEachScenarioMeasuresAndCleansUp(t *testing.T) {
 		{"read", map[string]int{"cold.ready": 1, "warm.ready": 1, "local.ready": 1}, []string{"cold.needed_stored_bytes"}},
 		{"crawl", map[string]int{"cold.crawl": 1, "warm.crawl": 1, "check": 1}, []string{"cold.peak_resident_bytes"}},
 		{"build --repeats 1 --command ls>listing", map[string]int{"fork.build": 1, "local.build": 1}, nil},
+		{"git --commits 2 --forks 1", map[string]int{"import": 1, "import_commit": 2, "first_status": 1, "checkpoint": 1, "child_status": 1},
+			[]string{"checkpoint.max_uploaded_bytes", "child_status.max_examined_count"}},
 		{"trunk --commits 2 --working-set 50", map[string]int{"commit": 2, "ready": 2}, []string{"fetched_bytes"}},
 		{"aged --commits 3 --via import" + storm, map[string]int{"commit": 3, "aged.ready": 4, "fresh.ready": 4}, nil},
 		{"aged --commits 3 --via fork" + storm, map[string]int{"commit": 3, "aged.ready": 4, "fresh.ready": 4}, nil},

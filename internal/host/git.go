@@ -59,7 +59,7 @@ func (d *daemon) attachGit(m *mount) {
 // restoreWithGit is localdir.Restore, after which git can trust the index that the target came with.
 // The caller attaches git again.
 func (d *daemon) restoreWithGit(ctx context.Context, m *mount, root *os.File, config localdir.RestoreConfig) error {
-	m.git.Detach()
+	m.git.BeginRestore(root)
 	var mutex sync.Mutex
 	var skippedPaths []string
 	isExcluded := config.IsExcluded
@@ -75,7 +75,7 @@ func (d *daemon) restoreWithGit(ctx context.Context, m *mount, root *os.File, co
 	if err := localdir.Restore(ctx, d.reader, root, config); err != nil {
 		return err
 	}
-	return m.git.NoteRestore(ctx, config.To, skippedPaths)
+	return m.git.FinishRestore(ctx, config.To, skippedPaths)
 }
 
 // isOnlyGitRecordChanged looks only at a result that is small enough to be in the cache.

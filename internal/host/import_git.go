@@ -52,7 +52,8 @@ func (d *daemon) getGitScratchPattern() (directory, pattern string) {
 
 // removeGitScratch removes what the imports of a killed worker left behind.
 func (d *daemon) removeGitScratch() {
-	paths, _ := filepath.Glob(filepath.Join(d.getGitScratchPattern())) // It fails only for a malformed pattern.
+	directory, pattern := d.getGitScratchPattern()
+	paths, _ := filepath.Glob(filepath.Join(directory, pattern)) // It fails only for a malformed pattern.
 	for _, path := range paths {
 		if err := os.RemoveAll(path); err != nil {
 			d.logger.Warn("cannot remove the files of an interrupted import", "error", err)

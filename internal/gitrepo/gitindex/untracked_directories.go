@@ -6,8 +6,8 @@ import (
 	"github.com/nuvola-labs/tine/internal/tree"
 )
 
-// maxUntrackedCacheSize is several times the cache of a million directories.
-const maxUntrackedCacheSize = 256 << 20
+// maxUntrackedCacheSize holds the names of several million directories, which precede the larger stat data.
+const maxUntrackedCacheSize = 64 << 20
 
 // VisitCachedDirectories calls visit for each directory of the untracked cache, parents first. prefix is the path with
 // its final slash, or empty for the root, and is valid during the call. An error from visit ends the iteration.

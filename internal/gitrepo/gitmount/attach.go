@@ -83,14 +83,22 @@ func (m *Monitor) Detach() {
 	detached.cancel()
 	detached.tasks.Wait()
 	if detached.listener != nil {
-		_ = detached.editGitDirectory(func(directory int, _ *unix.Stat_t) error { return removeSocket(directory) })
+		_ = editGitDirectory(detached.root, func(directory int, _ *unix.Stat_t) error { return removeSocket(directory) })
 	}
 	closeFile(detached.root)
 }
 
+// BeginRestore detaches the Monitor from the mount at root, whose .git a restore may replace or remove.
+// It deletes the mount's copy of the record, which nothing reads and which the restore must skip.
+func (m *Monitor) BeginRestore(root *os.File) {
+	m.Detach()
+	// If this fails there is no such file, or the restore fails too.
+	_ = editGitDirectory(root, func(directory int, _ *unix.Stat_t) error { return unix.Unlinkat(directory, recordFileName, 0) })
+}
+
 // editGitDirectory calls edit with a descriptor of .git, and then restores its mtime, which would be an unsaved change.
-func (a *attachment) editGitDirectory(edit func(directory int, stat *unix.Stat_t) error) error {
-	git, err := openBeneath(a.root, gitDirectoryName, unix.O_DIRECTORY)
+func editGitDirectory(root *os.File, edit func(directory int, stat *unix.Stat_t) error) error {
+	git, err := openBeneath(root, gitDirectoryName, unix.O_DIRECTORY)
 	if err != nil {
 		return err
 	}

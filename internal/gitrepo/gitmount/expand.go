@@ -7,6 +7,7 @@ import (
 	"io"
 	"strings"
 
+	"golang.org/x/sync/semaphore"
 	"golang.org/x/sys/unix"
 )
 
@@ -17,6 +18,9 @@ const (
 	maxAddedBytes          = 4 << 20
 	readDirectoryBatchSize = 1024
 )
+
+// indexReadSlots bounds the expansions that hold parts of an index in memory, over all mounts.
+var indexReadSlots = semaphore.NewWeighted(8)
 
 var errTooManyPaths = errors.New("too many paths to report")
 
@@ -48,6 +52,12 @@ func (a *attachment) expandChanges(ctx context.Context, changes changeList, inde
 			replaced[path] = true
 		}
 		e.paths = append(e.paths, path)
+	}
+	if len(merged)+len(replaced) > 0 {
+		if err := indexReadSlots.Acquire(ctx, 1); err != nil {
+			return reply{}, err
+		}
+		defer indexReadSlots.Release(1)
 	}
 	if len(merged) > 0 {
 		if err := e.addVanishedNames(merged, index); err != nil {

@@ -20,8 +20,8 @@ while
 do
 	[ "$retry_count" -lt 30 ] && is_writable_tine_mount && sleep 0.1 2>/dev/null || exit 1
 	retry_count=$((retry_count + 1))
-	# The daemon creates the socket when this file is opened.
-	true 2>/dev/null <.git/tine-config
+	# The daemon creates the socket when git reads its configuration.
+	git config --get core.fsmonitor >/dev/null 2>&1
 done
 case $reply in
 'paths '*) ;;

@@ -64,9 +64,9 @@ type changeList struct {
 
 const mergedSuffix = "."
 
-// NoteRestore says that the mount has just been made equal to target, except at and below skippedPaths.
+// FinishRestore says that the mount has just been made equal to target, except at and below skippedPaths.
 // git may now present the token of target's index.
-func (m *Monitor) NoteRestore(ctx context.Context, target tree.Entry, skippedPaths []string) error {
+func (m *Monitor) FinishRestore(ctx context.Context, target tree.Entry, skippedPaths []string) error {
 	restored, err := readRecord(ctx, m.config.Reader, target)
 	if restored != nil {
 		for _, path := range skippedPaths {

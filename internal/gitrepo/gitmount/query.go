@@ -27,10 +27,14 @@ type reply struct {
 }
 
 func (a *attachment) serveConnection(connection net.Conn) error {
+	defer connection.Close()
+	defer context.AfterFunc(a.ctx, func() { connection.Close() })()
+	// The connection outlasts the query, since the hook repeats a query that has no reply.
+	if err := connection.SetDeadline(time.Now().Add(2 * queryTimeout)); err != nil {
+		return err
+	}
 	ctx, cancel := context.WithTimeout(a.ctx, queryTimeout)
 	defer cancel()
-	defer connection.Close()
-	defer context.AfterFunc(ctx, func() { connection.Close() })()
 	request, err := io.ReadAll(io.LimitReader(connection, maxRequestSize))
 	if err != nil {
 		return err
@@ -43,6 +47,8 @@ func (a *attachment) serveConnection(connection net.Conn) error {
 	encoded := []byte("refused end")
 	if err == nil {
 		encoded = answer.encode()
+	} else if a.ctx.Err() != nil {
+		return err // The hook waits for the next attachment.
 	}
 	_, writeErr := connection.Write(encoded)
 	return errors.Join(err, writeErr)

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"io"
 	"os"
+	"path"
 	"slices"
 	"strings"
 
@@ -25,38 +26,37 @@ var untrackedCacheCommands = []string{
 	"restore", "revert", "rm", "stash", "status", "switch", "update-index",
 }
 
-// findWorktree returns the mount's path as the process that opens configDescriptor sees it, and whether that process
-// needs the untracked cache. A process in a PID namespace that the daemon cannot see has the ID 0.
-func findWorktree(processID, configDescriptor int) (worktree string, isNeeded bool) {
-	path, err := os.Readlink(fmt.Sprintf("/proc/self/fd/%d", configDescriptor))
-	if err != nil {
-		return "", false
+// inspectProcess assumes the best of a process in a PID namespace that the daemon cannot see, whose ID is 0.
+func inspectProcess(processID int) (isGit, needsCache bool) {
+	if processID == 0 {
+		return true, true
 	}
-	if processID != 0 {
-		if !needsUntrackedCache(processID) {
-			return "", false
-		}
-		if root, err := os.Readlink(fmt.Sprintf("/proc/%d/root", processID)); err == nil && root != "/" {
-			path = strings.TrimPrefix(path, root)
-		}
-	}
-	return strings.CutSuffix(path, "/"+gitDirectoryName+"/"+ConfigFileName)
-}
-
-func needsUntrackedCache(processID int) bool {
 	file, err := os.Open(fmt.Sprintf("/proc/%d/cmdline", processID))
 	if err != nil {
-		return false
+		return false, false
 	}
 	defer closeFile(file)
 	commandLine, _ := io.ReadAll(io.LimitReader(file, maxCommandLineSize))
 	arguments := strings.Split(string(commandLine), "\x00")
-	return (arguments[0] == "git" || strings.HasSuffix(arguments[0], "/git")) &&
-		slices.ContainsFunc(arguments, func(argument string) bool { return slices.Contains(untrackedCacheCommands, argument) })
+	isGit = path.Base(arguments[0]) == "git"
+	return isGit, isGit && slices.ContainsFunc(arguments, func(argument string) bool { return slices.Contains(untrackedCacheCommands, argument) })
 }
 
-// relocateIndex replaces .git/index, under git's own lock, unless its untracked cache is recorded for worktree.
-func (a *attachment) relocateIndex(worktree string) error {
+// findWorktree returns the mount's path as the process that is opening configDescriptor sees it.
+func findWorktree(processID, configDescriptor int) (string, error) {
+	configPath, err := os.Readlink(fmt.Sprintf("/proc/self/fd/%d", configDescriptor))
+	if root, _ := os.Readlink(fmt.Sprintf("/proc/%d/root", processID)); root != "/" {
+		configPath = strings.TrimPrefix(configPath, root)
+	}
+	return path.Dir(path.Dir(configPath)), err
+}
+
+// relocateIndex replaces .git/index, under git's own lock, unless its untracked cache suits that process already.
+func (a *attachment) relocateIndex(processID, configDescriptor int) error {
+	worktree, err := findWorktree(processID, configDescriptor)
+	if err != nil {
+		return err
+	}
 	a.relocation.Lock()
 	defer a.relocation.Unlock()
 	index, err := openMountIndex(a.root)

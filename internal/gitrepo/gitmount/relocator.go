@@ -121,10 +121,14 @@ func (r *Relocator) dispatchEvent(event unix.FanotifyEventMetadata) {
 		}
 		defer owner.tasks.Done()
 		defer r.allowOpen(event)
-		owner.ensureSocket()
-		if worktree, isNeeded := findWorktree(int(event.Pid), int(event.Fd)); isNeeded {
-			if err := owner.relocateIndex(worktree); err != nil {
-				r.logger.Debug("cannot adapt git's untracked cache", "worktree", worktree, "error", err)
+		// Nothing may appear in .git under a program that only copies it, such as tar.
+		isGit, needsCache := inspectProcess(int(event.Pid))
+		if isGit {
+			owner.ensureSocket()
+		}
+		if needsCache {
+			if err := owner.relocateIndex(int(event.Pid), int(event.Fd)); err != nil {
+				r.logger.Debug("cannot adapt git's untracked cache", "error", err)
 			}
 		}
 	})

@@ -34,7 +34,7 @@ func (a *attachment) ensureSocket() {
 	if a.listener != nil {
 		a.listener.Close()
 	}
-	if err := a.editGitDirectory(a.listen); err != nil {
+	if err := editGitDirectory(a.root, a.listen); err != nil {
 		a.monitor.config.Logger.Debug("cannot create the socket of git's fsmonitor hook", "error", err)
 	}
 }
