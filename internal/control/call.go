@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"connectrpc.com/connect"
+	"google.golang.org/protobuf/proto"
 
 	"github.com/nuvola-labs/tine/internal/errcode"
 )
@@ -51,6 +52,9 @@ type call struct {
 }
 
 func invoke[Request, Response any](ctx context.Context, client *Client, p policy, send method[Request, Response], message *Request) (*Response, error) {
+	if err := checkEncodable(message); err != nil {
+		return nil, err
+	}
 	start := time.Now()
 	c := &call{Client: client, policy: p, id: strconv.FormatUint(rand.Uint64(), 10), outageDeadline: start.Add(client.config.OutageTimeout)}
 	response := new(Response)
@@ -76,6 +80,20 @@ func invoke[Request, Response any](ctx context.Context, client *Client, p policy
 	return response, nil
 }
 
+// checkEncodable is needed because Connect sends an empty request in place of one that it cannot encode,
+// and the call would then look as if it might have committed.
+func checkEncodable(request any) error {
+	message, _ := request.(proto.Message)
+	encoded, err := proto.Marshal(message)
+	switch {
+	case err != nil:
+		return errcode.InvalidArgument.Errorf("names, labels, patterns and messages must be UTF-8: %w", err)
+	case len(encoded) > MaxMessageBytes:
+		return errcode.LimitExceeded.Errorf("the request has %d bytes, and the limit is %d", len(encoded), MaxMessageBytes)
+	}
+	return nil
+}
+
 func (c *call) run(ctx context.Context, send func(context.Context, service) error) error {
 	c.retryBudget.Deposit()
 	for deadline := time.Now().Add(maxCallDuration); ctx.Err() == nil && c.lifetime.Err() == nil && time.Now().Before(c.outageDeadline); {
@@ -93,7 +111,7 @@ func (c *call) run(ctx context.Context, send func(context.Context, service) erro
 		if err == nil {
 			return nil
 		}
-		if refusal := findFinalRefusal(err, wasSent); refusal != nil {
+		if refusal := findFinalRefusal(err); refusal != nil {
 			if c.isRemoval && c.isInDoubt && errors.Is(refusal, errcode.NotFound) {
 				return nil
 			}
@@ -129,21 +147,17 @@ func (c *call) sendTry(ctx context.Context, r *route, send func(context.Context,
 }
 
 // findFinalRefusal returns the error for the caller if no further try can change the outcome, or else nil.
-func findFinalRefusal(err error, wasSent bool) error {
+func findFinalRefusal(err error) error {
 	if answer := errcode.FromConnect(err); answer != nil {
 		if code := errcode.Classify(answer); code != errcode.Unavailable && code != errcode.OutcomeUnknown {
 			return answer
 		}
 		return nil
 	}
-	switch code := connect.CodeOf(err); {
-	case !wasSent && (code == connect.CodeInternal || code == connect.CodeResourceExhausted):
-		return errcode.InvalidArgument.Errorf("the request cannot be encoded; text must be UTF-8, and the whole at most %d bytes: %w", MaxMessageBytes, err)
-	case code == connect.CodeUnimplemented:
+	if connect.CodeOf(err) == connect.CodeUnimplemented {
 		return errcode.Unsupported.Errorf("the server does not have this call; upgrade the servers: %w", err)
-	default:
-		return nil
 	}
+	return nil
 }
 
 // prepareRetry records a failed try, waits as long as it calls for, and reports whether another is allowed.

@@ -124,7 +124,7 @@ func newTransport(config Config) *http.Transport {
 func (c *Client) newEndpoint(address string) *endpoint {
 	newService := func(transport *http.Transport) service {
 		return controlv1connect.NewControlServiceClient(&http.Client{Transport: transport}, "https://"+address,
-			connect.WithAcceptCompression("gzip", nil, nil), connect.WithSendMaxBytes(MaxMessageBytes))
+			connect.WithAcceptCompression("gzip", nil, nil))
 	}
 	return &endpoint{address: address, service: newService(c.transport), priorityService: newService(c.priorityTransport)}
 }

@@ -14,8 +14,8 @@ const (
 	RetryAfterHeader = "Tine-Retry-After-Ms"
 )
 
-// MaxMessageBytes limits a request or response.
-const MaxMessageBytes = 30 << 20
+// MaxMessageBytes limits a request.
+const MaxMessageBytes = 8 << 20
 
 // NewRequestID returns a UUIDv7. The service refuses it, with or without a suffix, once its result may have expired.
 func NewRequestID() string { return uuid.Must(uuid.NewV7()).String() }

@@ -16,7 +16,7 @@ import (
 const (
 	// batchSize is the number of workspaces that share one view and one round of deletions.
 	batchSize          = 256
-	maxConcurrentPlans = 16
+	maxConcurrentPlans = 64
 	expiryBatchSize    = 64
 	// maxTraceCount bounds how often one cycle traces a live workspace, whose writer may keep releasing checkpoints.
 	maxTraceCount = 8

@@ -10,11 +10,12 @@ import (
 
 	"github.com/nuvola-labs/tine/internal/catalog"
 	"github.com/nuvola-labs/tine/internal/catalog/catalogv1"
+	"github.com/nuvola-labs/tine/internal/consensus"
 	"github.com/nuvola-labs/tine/internal/pack"
 )
 
 // maxFrontierBytes keeps a narrowing within one command. A workspace with more keeps its references, which is safe.
-const maxFrontierBytes = 16 << 20
+const maxFrontierBytes = consensus.MaxCommandBytes / 2
 
 // plan is what to do about one workspace. Making one changes nothing.
 type plan struct {

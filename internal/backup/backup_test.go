@@ -1,0 +1,73 @@
+package backup
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"io"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/nuvola-labs/tine/internal/errcode"
+	"github.com/nuvola-labs/tine/internal/store/memory"
+)
+
+func createBackup(t *testing.T, r Repository, data []byte, failure error) (*Manifest, error) {
+	return r.Create(t.Context(), func(_ context.Context, writer io.Writer) error {
+		_, err := writer.Write(data)
+		return errors.Join(err, failure)
+	})
+}
+
+func readBackup(t *testing.T, r Repository, name string) ([]byte, error) {
+	_, reader, err := r.Open(t.Context(), name)
+	if err != nil {
+		return nil, err
+	}
+	return io.ReadAll(reader)
+}
+
+func TestBackupOfSeveralPartsIsVerified(t *testing.T) {
+	objects := memory.New()
+	r := Repository{Store: objects, ClusterID: "cluster"}
+	_, err := readBackup(t, r, "")
+	require.ErrorIs(t, err, errcode.NotFound)
+	data := bytes.Repeat([]byte("catalog"), partBytes/3)
+	manifest, err := createBackup(t, r, data, nil)
+	require.NoError(t, err)
+	require.Len(t, manifest.PartDigests, 3)
+	restored, err := readBackup(t, r, manifest.Name)
+	require.NoError(t, err)
+	require.True(t, bytes.Equal(data, restored))
+
+	objects.FlipByte(r.getPartKey(manifest.Name, 1), 5)
+	_, err = readBackup(t, r, manifest.Name)
+	require.ErrorIs(t, err, errcode.Corrupt)
+}
+
+func TestPruneKeepsTheNewestCompleteBackups(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		objects := memory.New()
+		r := Repository{Store: objects, ClusterID: "cluster"}
+		for _, text := range []string{"first", "second", "third"} {
+			_, err := createBackup(t, r, make([]byte, partBytes), io.ErrUnexpectedEOF)
+			require.ErrorIs(t, err, io.ErrUnexpectedEOF)
+			time.Sleep(time.Second)
+			_, err = createBackup(t, r, []byte(text), nil)
+			require.NoError(t, err)
+			time.Sleep(time.Second)
+		}
+		require.NoError(t, r.Prune(t.Context(), 2))
+		require.Len(t, objects.GetKeys(), 4)
+		names, err := r.ListNames(t.Context())
+		require.NoError(t, err)
+		for name, expected := range map[string]string{names[0]: "second", "": "third"} {
+			restored, err := readBackup(t, r, name)
+			require.NoError(t, err)
+			require.Equal(t, expected, string(restored))
+		}
+	})
+}

@@ -1,0 +1,197 @@
+package catalog
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/nuvola-labs/tine/api/controlv1"
+	"github.com/nuvola-labs/tine/internal/catalog/catalogv1"
+	"github.com/nuvola-labs/tine/internal/errcode"
+)
+
+const (
+	claimHeld = controlv1.ClaimState_CLAIM_STATE_HELD
+	claimLost = controlv1.ClaimState_CLAIM_STATE_LOST
+)
+
+func TestPublishChecks(t *testing.T) {
+	type request = controlv1.PublishRequest
+	for name, testCase := range map[string]struct {
+		damage   func(*request)
+		expected errcode.Code
+	}{
+		"stale session":           {func(r *request) { r.Mount.Session-- }, errcode.StaleSession},
+		"unknown mount":           {func(r *request) { r.Mount.MountId = "other" }, errcode.Fenced},
+		"stale epoch":             {func(r *request) { r.Epoch-- }, errcode.Fenced},
+		"parent is not the head":  {func(r *request) { r.ParentSequence-- }, errcode.FailedPrecondition},
+		"closed attempt":          {func(r *request) { r.Attempt, r.Packs = 1, nil }, errcode.FailedPrecondition},
+		"pack of other workspace": {func(r *request) { r.Packs[0].Id.WorkspaceId++ }, errcode.FailedPrecondition},
+		"pack of other epoch":     {func(r *request) { r.Packs[0].Id.Epoch++ }, errcode.FailedPrecondition},
+		"pack of other attempt":   {func(r *request) { r.Packs[0].Id.Attempt-- }, errcode.FailedPrecondition},
+		"repeated pack":           {func(r *request) { r.Packs = append(r.Packs, r.Packs[0]) }, errcode.FailedPrecondition},
+		"missing source":          {func(r *request) { r.Sources = []*controlv1.CheckpointID{{WorkspaceId: r.WorkspaceId, Sequence: 9}} }, errcode.SourceGone},
+		"short digest":            {func(r *request) { r.Digest = r.Digest[1:] }, errcode.InvalidArgument},
+		"abbreviated commit":      {func(r *request) { r.GitCommit = "abcdef" }, errcode.InvalidArgument},
+		"long message":            {func(r *request) { r.Message = string(make([]byte, MaxMessageLength+1)) }, errcode.InvalidArgument},
+	} {
+		t.Run(name, func(t *testing.T) {
+			mount := newFixture(t).newHost("a").createWorkspace("main")
+			damaged := mount.startAttempt()
+			testCase.damage(damaged)
+			mount.requireRefused("a", damaged, testCase.expected)
+			require.EqualValues(t, 2, mount.publish(mount.startAttempt()).GetCheckpoint().GetSequence())
+		})
+	}
+}
+
+func TestForceFencesTheHolderPermanently(t *testing.T) {
+	f := newFixture(t)
+	a, b := f.newHost("a"), f.newHost("b")
+	old := a.createWorkspace("main")
+	_, err := b.acquire(&controlv1.AcquireRequest{Name: "main"})
+	require.ErrorIs(t, err, errcode.LeaseHeld)
+	taken, err := b.acquire(&controlv1.AcquireRequest{Name: "main", Force: true})
+	require.NoError(t, err)
+	require.Greater(t, taken.workspace.GetEpoch(), old.workspace.GetEpoch())
+	taken.release()
+
+	f.requireRefused("a", old.startAttempt(), errcode.Fenced)
+	_, err = f.newReader().ConfirmLease(&controlv1.ConfirmLeaseRequest{Mount: old.getIdentity()}, "a")
+	require.ErrorIs(t, err, errcode.Fenced)
+	require.Equal(t, claimLost, a.reconcile(old)[0].GetState())
+	_, lostIDs, err := f.newReader().GetHost("a", "a")
+	require.NoError(t, err)
+	require.Equal(t, []string{old.id}, lostIDs)
+	old.release()
+	_, lostIDs, err = f.newReader().GetHost("a", "a")
+	require.NoError(t, err)
+	require.Empty(t, lostIDs)
+}
+
+func TestReconcileChangesTheEpochOnlyAfterALapse(t *testing.T) {
+	f := newFixture(t)
+	a, b := f.newHost("a"), f.newHost("b")
+	kept, taken := a.createWorkspace("kept"), a.createWorkspace("taken")
+	epoch, inFlight, oldSession := kept.workspace.GetEpoch(), kept.startAttempt(), a.session
+	a.reconcile(kept, taken)
+	require.Equal(t, epoch, kept.workspace.GetEpoch())
+	f.requireRefused("a", inFlight, errcode.StaleSession)
+	f.requireApplied("", &catalogv1.Lapse{HostId: "a", Session: oldSession})
+	kept.publish(kept.startAttempt())
+
+	a.lapse()
+	f.requireRefused("a", kept.startAttempt(), errcode.StaleSession)
+	_, err := b.acquire(&controlv1.AcquireRequest{Name: "taken"})
+	require.NoError(t, err)
+	results := a.reconcile(kept, taken, a.newMount())
+	require.Equal(t, []controlv1.ClaimState{claimHeld, claimLost, controlv1.ClaimState_CLAIM_STATE_UNKNOWN},
+		[]controlv1.ClaimState{results[0].GetState(), results[1].GetState(), results[2].GetState()})
+	require.Equal(t, epoch+1, kept.workspace.GetEpoch())
+	kept.publish(kept.startAttempt())
+}
+
+func TestReconcileFencesAnOldDiskAndReleasesUnclaimedMounts(t *testing.T) {
+	f := newFixture(t)
+	a, b := f.newHost("a"), f.newHost("b")
+	mount := a.createWorkspace("old")
+	a.createWorkspace("forgotten")
+	mount.publish(mount.startAttempt())
+	mount.attempt--
+	result := a.reconcile(mount)[0]
+	require.Equal(t, claimLost, result.GetState())
+	require.EqualValues(t, 2, result.GetPublished().GetSequence())
+	for _, name := range []string{"old", "forgotten"} {
+		_, err := b.acquire(&controlv1.AcquireRequest{Name: name})
+		require.NoError(t, err)
+	}
+	require.EqualValues(t, 1, f.newReader().getHost("a").GetMountCount())
+}
+
+func TestLateDuplicateOfReconcileReleasesNothing(t *testing.T) {
+	a := newFixture(t).newHost("a")
+	request := a.buildReconcile()
+	a.session = requireResponse[*controlv1.ReconcileResponse](a.fixture, "a", request).GetSession()
+	mount := a.createWorkspace("main")
+	require.Equal(t, a.session, requireResponse[*controlv1.ReconcileResponse](a.fixture, "a", request).GetSession())
+	mount.publish(mount.startAttempt())
+	a.lapse()
+	a.requireRefused("a", request, errcode.StaleSession)
+}
+
+func TestUnfinishedImportLeavesNoWorkspace(t *testing.T) {
+	for name, endLease := range map[string]func(*testMount){"release": (*testMount).release, "lapse": (*testMount).lapse} {
+		t.Run(name, func(t *testing.T) {
+			f := newFixture(t)
+			a, b := f.newHost("a"), f.newHost("b")
+			unfinished := a.startImport("main")
+			_, err := f.resolve("main")
+			require.ErrorIs(t, err, errcode.NotFound)
+			_, err = b.acquire(&controlv1.AcquireRequest{Name: "main", Force: true})
+			require.ErrorIs(t, err, errcode.LeaseHeld)
+			endLease(unfinished)
+			listed, err := f.newReader().ListWorkspaces(&controlv1.ListWorkspacesRequest{}, f.now)
+			require.NoError(t, err)
+			require.Empty(t, listed.GetWorkspaces())
+			created := b.createWorkspace("main")
+			require.NotEqual(t, claimHeld, a.reconcile(unfinished)[0].GetState())
+			head, err := f.resolve("main")
+			require.NoError(t, err)
+			requireEqualMessage(t, created.workspace.GetHead(), head)
+		})
+	}
+}
+
+func TestFenceVoidsEveryLeaseAndSkipsEpochs(t *testing.T) {
+	f := newFixture(t)
+	a := f.newHost("a")
+	mount := a.createWorkspace("main")
+	f.index += 1 << 40
+	f.requireApplied("", &catalogv1.Fence{})
+	f.requireRefused("a", mount.startAttempt(), errcode.StaleSession)
+	require.Equal(t, claimLost, a.reconcile(mount)[0].GetState())
+	next, err := a.acquire(&controlv1.AcquireRequest{Name: "main"})
+	require.NoError(t, err)
+	require.Greater(t, next.workspace.GetEpoch(), uint64(1<<40))
+	require.ErrorIs(t, f.newReader().CheckCollectionEnabled(), ErrCollectionSuspended)
+	f.requireRefused("", &catalogv1.Collect{ViewIndex: 3}, errcode.FailedPrecondition)
+}
+
+func TestHostIDIsBoundToItsCertificateName(t *testing.T) {
+	mount := newFixture(t).newHost("a").createWorkspace("main")
+	for _, caller := range []string{"b", ""} {
+		mount.requireRefused(caller, mount.startAttempt(), errcode.PermissionDenied)
+		mount.requireRefused(caller, mount.buildReconcile(), errcode.PermissionDenied)
+	}
+}
+
+func TestRemoveHost(t *testing.T) {
+	f := newFixture(t)
+	a, b := f.newHost("a"), f.newHost("b")
+	mount := a.createWorkspace("main")
+	f.requireApplied("a", &controlv1.ReconcileRequest{HostId: "lost-disk"})
+	f.requireApplied("b", &controlv1.RemoveHostRequest{Host: "lost-disk"})
+	f.requireRefused("a", &controlv1.ReconcileRequest{HostId: "lost-disk"}, errcode.PermissionDenied)
+	mount.publish(mount.startAttempt())
+
+	require.EqualValues(t, 1, requireResponse[*controlv1.RemoveHostResponse](f, "b", &controlv1.RemoveHostRequest{Host: "a"}).GetReleasedMountCount())
+	f.requireRefused("a", &controlv1.ReconcileRequest{HostId: "new-id"}, errcode.PermissionDenied)
+	f.requireRefused("a", &controlv1.DeleteWorkspaceRequest{Name: "main"}, errcode.PermissionDenied)
+	f.requireRefused("b", &controlv1.RemoveHostRequest{Host: "a"}, errcode.NotFound)
+	require.Empty(t, f.newReader().findPinnedSequences(mount.workspace.GetId()))
+	_, err := b.acquire(&controlv1.AcquireRequest{Name: "main"})
+	require.NoError(t, err)
+}
+
+func TestMountKeepsItsNewestExtraPins(t *testing.T) {
+	a := newFixture(t).newHost("a")
+	trunk, job := a.createWorkspace("main"), a.createWorkspace("job")
+	for range maxExtraPinCount + 2 {
+		a.requireApplied("a", &controlv1.PinRequest{Mount: job.getIdentity(), Ref: "main"})
+		trunk.publish(trunk.startAttempt())
+	}
+	trunk.release()
+	pinned := a.newReader().findPinnedSequences(trunk.workspace.GetId())
+	require.Len(t, pinned, maxExtraPinCount)
+	require.True(t, pinned[maxExtraPinCount+2] && !pinned[2])
+}

@@ -1,0 +1,102 @@
+package catalog
+
+import (
+	"testing"
+	"time"
+
+	"github.com/google/uuid"
+	"github.com/stretchr/testify/require"
+
+	"github.com/nuvola-labs/tine/api/controlv1"
+	"github.com/nuvola-labs/tine/internal/catalog/catalogv1"
+	"github.com/nuvola-labs/tine/internal/errcode"
+)
+
+func TestRepeatedPublishReturnsItsFirstResult(t *testing.T) {
+	f := newFixture(t)
+	a, b := f.newHost("a"), f.newHost("b")
+	mount, other := a.createWorkspace("main"), a.createWorkspace("other")
+	request := mount.startAttempt()
+	first := mount.publish(request)
+	mount.publish(mount.startAttempt())
+	_, err := b.acquire(&controlv1.AcquireRequest{Name: "main", Force: true})
+	require.NoError(t, err)
+
+	first.Replayed = true
+	requireEqualMessage(t, first, mount.publish(request))
+	confirmed, err := f.newReader().ConfirmLease(&controlv1.ConfirmLeaseRequest{Mount: mount.getIdentity(), RequestId: request.GetRequestId()}, "a")
+	require.NoError(t, err)
+	requireEqualMessage(t, first.GetCheckpoint(), confirmed.GetCheckpoint())
+	found, err := f.newReader().LookupRequest(&controlv1.LookupRequestRequest{RequestId: request.GetRequestId()})
+	require.NoError(t, err)
+	requireEqualMessage(t, first.GetCheckpoint(), found.GetCheckpoint())
+
+	reused := other.startAttempt()
+	reused.RequestId = request.GetRequestId()
+	f.requireRefused("a", reused, errcode.InvalidArgument)
+	f.requireRefused("a", &controlv1.ForkRequest{RequestId: request.GetRequestId(), Ref: "main"}, errcode.InvalidArgument)
+}
+
+func TestRepeatedForkAndDeleteTakeEffectOnce(t *testing.T) {
+	f := newFixture(t)
+	f.newHost("a").createWorkspace("main")
+	fork := &controlv1.ForkRequest{Ref: "main"}
+	first, second := requireResponse[*controlv1.ForkResponse](f, "", fork), requireResponse[*controlv1.ForkResponse](f, "", fork)
+	require.True(t, second.GetReplayed())
+	requireEqualMessage(t, first.GetWorkspace(), second.GetWorkspace())
+
+	name := first.GetWorkspace().GetName()
+	deletion := &controlv1.DeleteWorkspaceRequest{Name: name}
+	f.requireApplied("", deletion)
+	f.requireApplied("", &controlv1.ForkRequest{Ref: "main", Name: name})
+	f.requireApplied("", deletion)
+	f.requireRefused("", &controlv1.DeleteWorkspaceRequest{Name: name, WorkspaceId: first.GetWorkspace().GetId()}, errcode.NotFound)
+	_, err := f.resolve(name)
+	require.NoError(t, err)
+}
+
+func TestRefusalBarsAnEarlierTryButNotANewCall(t *testing.T) {
+	f := newFixture(t)
+	buildTry := func(callID uint64, isInDoubt bool) *catalogv1.Command {
+		command := wrapOperation(&controlv1.ForkRequest{RequestId: "request", Ref: "main", Name: "job"})
+		command.CallId, command.IsInDoubt = callID, isInDoubt
+		return command
+	}
+	_, err := f.applyCommand(buildTry(7, true))
+	require.ErrorIs(t, err, errcode.NotFound)
+	f.newHost("a").createWorkspace("main")
+	_, err = f.applyCommand(buildTry(7, false))
+	require.ErrorIs(t, err, errcode.Unavailable)
+	_, err = f.applyCommand(buildTry(8, false))
+	require.NoError(t, err)
+}
+
+func TestRequestsExpireByTheWatermark(t *testing.T) {
+	f := newFixture(t)
+	mount := f.newHost("a").createWorkspace("main")
+	dated := &controlv1.ForkRequest{RequestId: uuid.Must(uuid.NewV7()).String() + "/fork", Ref: "main"}
+	f.requireApplied("", dated)
+	for range MaxExpiredRequestCount {
+		mount.publish(mount.startAttempt())
+	}
+	f.now = f.now.Add(time.Hour)
+	recent := mount.startAttempt()
+	mount.publish(recent)
+
+	expiry := &catalogv1.ExpireRequests{Watermark: f.now.UnixNano()}
+	require.EqualValues(t, MaxExpiredRequestCount, requireResponse[uint64](f, "", expiry))
+	require.EqualValues(t, 3, requireResponse[uint64](f, "", expiry))
+	require.Zero(t, requireResponse[uint64](f, "", &catalogv1.ExpireRequests{Watermark: 1}))
+	f.requireRefused("", dated, errcode.FailedPrecondition)
+	require.True(t, mount.publish(recent).GetReplayed())
+}
+
+func TestResultOutlivesTheTimeInItsID(t *testing.T) {
+	f := newFixture(t)
+	f.now = f.now.Add(-time.Hour)
+	f.newHost("a").createWorkspace("main")
+	request := &controlv1.ForkRequest{RequestId: uuid.Must(uuid.NewV7()).String(), Ref: "main"}
+	f.requireApplied("", request)
+	f.requireApplied("", &catalogv1.ExpireRequests{Watermark: f.now.Add(time.Minute).UnixNano()})
+	require.True(t, requireResponse[*controlv1.ForkResponse](f, "", request).GetReplayed())
+}
