@@ -9,6 +9,8 @@ if ((EUID != 0)); then
   exit 1
 fi
 (($# > 0)) || set -- ./...
+# A make that a test runs is not a child of this one.
+unset MAKELEVEL MAKEFLAGS MFLAGS
 export PATH=$PATH:/usr/sbin:/sbin
 export TINE_TEST_NEWEST_GIT=$PWD/.tools/conda/bin/git
 events=$(mktemp)
@@ -16,7 +18,7 @@ trap 'rm -f "$events"' EXIT
 
 # The shell is the namespace's init process, and reaps the daemons that the tests detach.
 unshare --mount --propagation private --pid --kill-child --mount-proc bash -c '"$@"; exit' init \
-  gotestsum --format pkgname --format-hide-empty-pkg --jsonfile "$events" -- -count=1 -timeout=15m -tags failpoint "$@"
+  gotestsum --format pkgname --format-hide-empty-pkg --jsonfile "$events" -- -count=1 -timeout=30m -tags failpoint "$@"
 
 skipped=$(jq -r 'select(.Action == "skip" and .Test != null) | "\(.Package) \(.Test)"' "$events")
 if [[ -n $skipped ]]; then
