@@ -74,7 +74,8 @@ func TestLostLogCostsOnlyTheLayer(t *testing.T) {
 
 func TestUnknownTokenResetsTheUntrackedCache(t *testing.T) {
 	runInFork(t, func(t *testing.T, m *mount) {
-		m.run("git status")
+		// Filling in an entry's stat data invalidates its directory too, so that must have happened before.
+		m.run("git -c core.fsmonitor=false status; git status; git status")
 		m.monitor.Detach()
 		m.run(withoutDaemon + "echo 1 >c/a/b/new; echo 1 >>a/x; git add a/x")
 		m.startMonitor()
@@ -90,8 +91,9 @@ func TestSwappedDirectoriesAreListedAgain(t *testing.T) {
 	for _, setIndex := range []string{"", "cp .git/index .git/copy; export GIT_INDEX_FILE=.git/copy"} {
 		t.Run("", func(t *testing.T) {
 			runInFork(t, func(t *testing.T, m *mount) {
-				require.Equal(t, "?? a/a/a/new", m.run(`cp -a a ../other; echo 1 >../other/a/a/new; mv ../other other; git status >/dev/null; `+setIndex+`
-					echo 1 >b/new.o; git status >/dev/null; mv a old; mv other a; rm -r old; git status --porcelain`))
+				require.Equal(t, "?? first/", m.run(setIndex+`
+					mkdir -p first/inner second/inner; echo 1 >second/inner/new; git status >/dev/null
+					mv first old; mv second first; git status --porcelain`))
 			})
 		})
 	}
