@@ -29,20 +29,32 @@ const (
 	dying
 )
 
+// errWorkerDying is a death that wait(2) does not report yet, because a thread is blocked or still frees memory.
+var errWorkerDying = errors.New("worker is dead but has not exited")
+
+func inspectThread(directory string) activity {
+	switch thread, err := procstat.ReadThread(directory); {
+	case err != nil: // The thread has exited.
+		return sleeping
+	case thread.IsKilled, thread.State == 'Z':
+		return dying
+	case thread.State == 'T':
+		return stopped
+	case thread.State == 'S':
+		return sleeping
+	default:
+		return busy
+	}
+}
+
+// isDying looks at the main thread only, which is cheap enough for every check.
+func isDying(pid int) bool { return inspectThread(fmt.Sprintf("/proc/%d", pid)) == dying }
+
 func inspectProcess(pid int) activity {
 	paths, _ := filepath.Glob(fmt.Sprintf("/proc/%d/task/*", pid)) // The pattern is well formed.
 	result := sleeping
 	for _, path := range paths {
-		thread, err := procstat.ReadThread(path)
-		switch {
-		case err != nil: // The thread has exited since the listing.
-		case thread.IsKilled, thread.State == 'Z':
-			return dying
-		case thread.State == 'T':
-			result = stopped
-		case thread.State != 'S':
-			result = max(result, busy)
-		}
+		result = max(result, inspectThread(path))
 	}
 	return result
 }
@@ -61,7 +73,7 @@ func (s *silence) recordCheck(hangTimeout time.Duration, inspect func() activity
 	}
 	switch inspect() {
 	case dying:
-		return errors.New("worker is dead but has a thread blocked in the kernel")
+		return errWorkerDying
 	case stopped:
 		s.stopped += checkInterval
 	case sleeping:

@@ -96,6 +96,10 @@ func (s *supervisor) watchProcess(ctx context.Context, p *process) error {
 				p.sendSignal(syscall.SIGTERM)
 			}
 		case <-ticker.C:
+			// During start-up the exit status is worth waiting for: it tells a bad configuration from a kill.
+			if p.isReady.Load() && isDying(p.command.Process.Pid) {
+				return errWorkerDying
+			}
 			if p.hasHeartbeat.Swap(false) {
 				silent = silence{}
 				continue

@@ -125,7 +125,7 @@ func TestRestartAfterFullCrash(t *testing.T) {
 	h.blockWorkerInMount(oldFork)
 	require.NoError(t, h.supervisor.Process.Kill())
 	require.Error(t, h.supervisor.Wait())
-	waitUntil(t, "the worker dies with the supervisor", func() bool { return inspectProcess(pid) == dying })
+	waitUntil(t, "the worker dies with the supervisor", func() bool { return isDying(pid) })
 	require.NoError(t, os.Remove(h.getPath(stallFileName)))
 
 	h.start()
