@@ -24,7 +24,7 @@ A profile on one core, of 50,000 files, divides the CPU time that the job waits 
 | The kernel allocates and fills pages | 6% | no |
 | Context switches, request handling, the Go runtime | 30% | in part |
 
-So on one core the floor is about twice the warm time, near 65 ms per 1,000 files, and the result below is within about 1.5x of it.
+So on one core the floor is about twice the warm time, near 65 ms per 1,000 files, and the results below are 1.4 to 1.8 times that.
 With idle cores the floor is the warm time, and the result is 3 to 4 times that. What is left there is wake-up latency:
 about 20 µs per round trip when job and server share a core, and 100 to 200 µs when one must wake an idle virtual CPU.
 
@@ -73,13 +73,13 @@ Waiting for one directory costs no time and saves 10 to 16% of the CPU on severa
 
 ## Cost elsewhere
 
-Without population / with it (451aa04, no reply delay), wall ms, at load 41 to 52:
+Without population / with it (451aa04, no reply delay), wall ms, at load 41 to 52. The last two rows' baseline has go-fuse's own loop.
 
 | Job | Requests | 1 core | 2 cores | 32 cores |
 |---|---|---|---|---|
 | One file in each of 1,000 directories | 3,092 / 3,091 | 234 / 236 | 352 / 274 | 548 / 567 |
 | `stat` of 1,000 files | 1,141 / 680 | 67 / 94 | 102 / 67 | 132 / 107 |
-| 50,000 files serially (warm: 1,300 to 1,450) | 105,531 / 22,000 | 6,615 / 4,645 | 9,735 / 4,584 | 17,617 / 4,498 |
+| 50,000 files serially (warm: 1,280 to 1,450) | 105,531 / 22,000 | 6,615 / 4,645 | 9,735 / 4,584 | 17,617 / 4,498 |
 | `rg` over 50,000 files (warm: 1,635, 1,103, 785) | 63,520 / 23,000 | 5,895 / 5,094 | 6,888 / 4,106 | 2,381 / 1,641 |
 
 The first row does the same work either way, so it shows the noise. Triggering on the first read instead made that job store
@@ -94,8 +94,8 @@ a later run at load 55 gave 116 / 109, 108 / 110 and 97 / 119.
   Parallel tasks add wake-ups and gained nothing.
 - With `GOMAXPROCS=1` the task hardly ran: a thread blocked in `getdents` or `epoll_wait` keeps the only processor until the runtime's
   monitor takes it. `Serve` now raises the value to 4.
-- Page faults were 11% of the first profile, most of them in the Go heap and the inode table's 4 MB of buckets. Prefaulting the table showed
-  10 to 17 ms in a quiet run, and is within the noise above.
+- Page faults were 11% of the first profile, and the inode table's buckets alone are 1,024 pages. Prefaulting them gained
+  7 to 17 ms in one run at load 10, but is within the noise above.
 
 Not tried: running the handler on the caller's CPU. Pinning alone makes the job migrate when it wakes, and `SCHED_IDLE`, which would
 prevent that, starves the daemon on a busy host. FUSE over io_uring has per-CPU queues, but it is off by default and go-fuse lacks it.

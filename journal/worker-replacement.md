@@ -9,7 +9,7 @@ Prototype figure: a server killed 51 times under load resumed with no error, 6 m
 
 The worker enters its own mount: to mount an overlay, to restore, and to populate caches. A thread that waits there for a request which the worker has read
 waits uninterruptibly. The process then cannot be reaped, and its descriptors stay open, so neither `wait`, a pidfd nor the end of a socket reports its death.
-This is common: with a kill every quarter second under `diff -r` of Go's source tree, 6 of 14 workers had not exited 150 ms later.
+This is common: with a kill every quarter second under `diff -r` of Go's source tree, 6 of 14 workers had not exited when their missed heartbeat was noticed.
 
 - The supervisor reads the main thread's state from `/proc` every 50 ms. Looking only after a missed heartbeat gave a pause of 201 ms; this gives 54 ms.
 - The new worker starts without waiting, serves FUSE, and only then waits for a lock that the old one holds. The old thread's system call can still take effect until then.
