@@ -65,6 +65,21 @@ func createManyFiles(directory string, count int, data []byte) error {
 	return nil
 }
 
+func (f *fixture) commitCapture(options CaptureOptions) error {
+	captured, err := f.layer.Capture(context.Background(), options)
+	if err == nil {
+		captured.Commit()
+		captured.Close()
+	}
+	return err
+}
+
+func getCPUTime() time.Duration {
+	var usage unix.Rusage
+	_ = unix.Getrusage(unix.RUSAGE_SELF, &usage) // It cannot fail.
+	return time.Duration(usage.Utime.Nano() + usage.Stime.Nano())
+}
+
 func getHeapBytes() float64 {
 	var stats runtime.MemStats
 	runtime.GC()
@@ -101,11 +116,9 @@ func BenchmarkForks(b *testing.B) {
 		}
 		require.NoError(b, forks.Wait())
 		b.ReportMetric((getHeapBytes()-heapBytes)/layerCount, "heap-B/layer")
-		var before, after unix.Rusage
-		require.NoError(b, unix.Getrusage(unix.RUSAGE_SELF, &before))
+		cpuTime := getCPUTime()
 		time.Sleep(2 * time.Second)
-		require.NoError(b, unix.Getrusage(unix.RUSAGE_SELF, &after))
-		b.ReportMetric(float64(after.Utime.Nano()+after.Stime.Nano()-before.Utime.Nano()-before.Stime.Nano())/2e7, "idle-cpu-%")
+		b.ReportMetric((getCPUTime()-cpuTime).Seconds()/2*100, "idle-cpu-%")
 
 		f.stopManager()
 		require.NoError(b, timings.measure("restart", func() error {
@@ -125,6 +138,29 @@ func BenchmarkForks(b *testing.B) {
 	timings.report(b)
 }
 
+// BenchmarkLifecycle runs one short job after another. Its CPU time includes the pool's refill and the deletion.
+func BenchmarkLifecycle(b *testing.B) {
+	ctx := context.Background()
+	f := newFixture(b, nil)
+	f.config.PoolSize = 0
+	f.startManager()
+	var timings latencies
+	cpuTime := getCPUTime()
+	for b.Loop() {
+		time.Sleep(20 * time.Millisecond)
+		require.NoError(b, timings.measure("create", func() (err error) {
+			f.layer, err = f.manager.Create(ctx, rand.Text(), CreateOptions{})
+			return err
+		}))
+		require.NoError(b, timings.measure("mount", func() error { return f.mount(false) }))
+		f.writeFile("file", "data")
+		require.NoError(b, timings.measure("unmount", func() error { return f.layer.Unmount(ctx) }))
+		require.NoError(b, timings.measure("destroy", f.layer.Destroy))
+	}
+	b.ReportMetric((getCPUTime()-cpuTime).Seconds()*1000/float64(b.N), "cpu-ms/job")
+	timings.report(b)
+}
+
 // BenchmarkCapture captures three edited files in a layer that holds many saved ones.
 func BenchmarkCapture(b *testing.B) {
 	for _, fileCount := range []int{20, 200000} {
@@ -132,14 +168,7 @@ func BenchmarkCapture(b *testing.B) {
 			f := startFixture(b, nil)
 			var timings latencies
 			takeCapture := func(name string, options CaptureOptions) {
-				require.NoError(b, timings.measure(name, func() error {
-					captured, err := f.layer.Capture(context.Background(), options)
-					if err == nil {
-						captured.Commit()
-						captured.Close()
-					}
-					return err
-				}))
+				require.NoError(b, timings.measure(name, func() error { return f.commitCapture(options) }))
 			}
 			require.NoError(b, createManyFiles(f.root, fileCount, nil))
 			heapBytes := getHeapBytes()
@@ -159,12 +188,19 @@ func BenchmarkCapture(b *testing.B) {
 	}
 }
 
-// BenchmarkWriterStall reports the longest write of a busy logger during each capture.
+// BenchmarkWriterStall reports the longest write of a logger during each capture.
 func BenchmarkWriterStall(b *testing.B) {
+	for _, interval := range []time.Duration{10 * time.Millisecond, 0} {
+		b.Run(fmt.Sprint("interval=", interval), func(b *testing.B) { measureWriterStall(b, interval) })
+	}
+}
+
+func measureWriterStall(b *testing.B, interval time.Duration) {
 	f := startFixture(b, nil)
 	log := f.openFile("log", os.O_WRONLY|os.O_CREATE)
 	var longest atomic.Int64
 	lastValue := startWriter(b, func(value int64) error {
+		time.Sleep(interval)
 		start := time.Now()
 		_, err := log.WriteAt(fillBlock[:128], value%8192*128)
 		longest.Store(max(longest.Load(), int64(time.Since(start))))
@@ -172,13 +208,11 @@ func BenchmarkWriterStall(b *testing.B) {
 	})
 	var timings latencies
 	for b.Loop() {
+		time.Sleep(200 * time.Millisecond) // A freeze soon after another skips the kernel's RCU grace periods.
 		f.writeFile("edited", rand.Text())
 		longest.Store(0)
 		require.NoError(b, timings.measure("capture", func() error {
-			captured := f.takeCapture(CaptureOptions{})
-			captured.Commit()
-			captured.Close()
-			return nil
+			return f.commitCapture(CaptureOptions{})
 		}))
 		waitForProgress(b, lastValue)
 		timings.add("stall", time.Duration(longest.Load()))

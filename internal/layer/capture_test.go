@@ -93,20 +93,23 @@ func TestWriteThroughHardLinkChangesEveryName(t *testing.T) {
 }
 
 func TestStoresThroughMappingAreSaved(t *testing.T) {
-	f := startFixture(t, nil)
-	f.writeFile("mapped", "0")
-	f.saveCheckpoint()
-	memory := f.mapFile("mapped", 1)
-	f.saveCheckpoint()
-	for _, value := range "123" {
-		memory[0] = byte(value)
-		require.True(t, f.saveCheckpoint().WasFrozen)
-		require.Equal(t, string(value), f.readHead()["mapped"].Data)
+	for _, size := range []int{1, 8 << 20} {
+		f := startFixture(t, nil)
+		f.writeFile("mapped", strings.Repeat("0", size))
+		f.saveCheckpoint()
+		memory := f.mapFile("mapped", size)
+		f.saveCheckpoint()
+		needsFreeze := size > 1 || f.manager.features.clock.Resolution != 0
+		for _, value := range []byte("123") {
+			memory[0] = value
+			require.Equal(t, needsFreeze, f.saveCheckpoint().WasFrozen)
+			require.Equal(t, value, f.readHead()["mapped"].Data[0])
+		}
+		// While it is idle, a small file is copied each time, and a large one is known to be unchanged.
+		captured := f.takeCapture(CaptureOptions{})
+		require.Equal(t, needsFreeze, captured.Change == nil)
+		require.False(t, captured.WasFrozen)
 	}
-	// An idle mapping is not a change, and costs no freeze.
-	captured := f.takeCapture(CaptureOptions{})
-	require.Nil(t, captured.Change)
-	require.False(t, captured.WasFrozen)
 }
 
 func TestLargeChangeIsReadInPlaceAndValidated(t *testing.T) {

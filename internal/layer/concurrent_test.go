@@ -166,6 +166,11 @@ func TestSQLiteIsConsistentInEveryCheckpoint(t *testing.T) {
 	}
 }
 
+// openLargeFile makes the next capture need a freeze.
+func (f *fixture) openLargeFile() {
+	require.NoError(f, f.openFile("large", os.O_WRONLY|os.O_CREATE).Truncate(8<<20))
+}
+
 // stallingContext calls stall in each check for cancellation, which gives a test control inside a capture.
 type stallingContext struct {
 	context.Context
@@ -187,9 +192,8 @@ func TestCaptureFailsIfAnotherProcessThaws(t *testing.T) {
 		return nil
 	}
 	f.start(CreateOptions{})
-	_, err := f.openFile("log", os.O_WRONLY|os.O_CREATE).WriteString("line")
-	require.NoError(t, err)
-	_, err = f.layer.Capture(stallingContext{context.Background(), func() {
+	f.openLargeFile()
+	_, err := f.layer.Capture(stallingContext{context.Background(), func() {
 		if path := frozenPath.Load(); path != nil {
 			require.NoError(t, Thaw(context.Background(), *path))
 		}
@@ -203,7 +207,7 @@ func TestNoFreezeHappensUnannounced(t *testing.T) {
 	f := newFixture(t, nil)
 	f.config.ReportFreeze = func(string, bool) error { return io.ErrClosedPipe }
 	f.start(CreateOptions{})
-	f.openFile("log", os.O_WRONLY|os.O_CREATE)
+	f.openLargeFile()
 	require.NotNil(t, f.takeCapture(CaptureOptions{NeverFreeze: true}).Change)
 	_, err := f.layer.Capture(context.Background(), CaptureOptions{})
 	require.ErrorIs(t, err, io.ErrClosedPipe)

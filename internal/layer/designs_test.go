@@ -55,8 +55,9 @@ func startSharedDesign(f *fixture) design {
 	}
 }
 
-// BenchmarkDesigns starts 20 agent jobs a second. Each edits three files and checkpoints, four times, and one in four
-// keeps a log open. Beside them run either no build jobs, or two that write 10,000 files of 16 KiB again and again.
+// BenchmarkDesigns starts 20 agent jobs a second. Each edits three files and checkpoints, four times. One in eight
+// also keeps a database of 8 MiB open, which makes its checkpoints freeze. Beside them run either no build jobs,
+// or two that write 10,000 files of 16 KiB again and again.
 func BenchmarkDesigns(b *testing.B) {
 	for _, buildCount := range []int{0, 2} {
 		for _, name := range []string{"volume", "shared"} {
@@ -97,7 +98,7 @@ func (r *designRun) runJobs(buildCount int) {
 	for index := range 160 {
 		<-arrivals.C
 		agents.Go(func() error {
-			return r.runJob("agent", func(started *job) error { return r.runAgent(started, index%4 == 0) })
+			return r.runJob("agent", func(started *job) error { return r.runAgent(started, index%8 == 0) })
 		})
 	}
 	err := agents.Wait()
@@ -121,16 +122,16 @@ func (r *designRun) runJob(kind string, run func(*job) error) error {
 	return errors.Join(run(started), r.timings.measure(kind+"-discard", started.destroy))
 }
 
-func (r *designRun) runAgent(started *job, hasOpenLog bool) error {
-	paths := []string{"src/0", "src/1", "src/2", "log"}
-	log, err := os.Create(started.root + "/log")
+func (r *designRun) runAgent(started *job, hasDatabase bool) error {
+	paths := []string{"src/0", "src/1", "src/2"}
+	database, err := os.Create(started.root + "/database")
 	if err != nil {
 		return err
 	}
-	defer log.Close() //nolint:errcheck // The layer is discarded.
-	name := "checkpoint-open"
-	if !hasOpenLog {
-		name, err = "checkpoint", log.Close()
+	defer database.Close() //nolint:errcheck // The layer is discarded.
+	name, syncedPaths := "checkpoint", paths
+	if hasDatabase {
+		name, syncedPaths, err = "checkpoint-database", append(paths, "database"), database.Truncate(8<<20)
 	}
 	for attempt := uint64(1); attempt <= 4 && err == nil; attempt++ {
 		time.Sleep(100 * time.Millisecond)
@@ -138,17 +139,19 @@ func (r *designRun) runAgent(started *job, hasOpenLog bool) error {
 			for _, path := range paths {
 				err = errors.Join(err, os.WriteFile(started.root+"/"+path, fillBlock[:4096], 0o644))
 			}
+			if hasDatabase && err == nil {
+				_, err = database.WriteAt(fillBlock, 0)
+			}
 			return err
 		})
 		err = errors.Join(editErr, r.timings.measure(name, func() error {
-			// The shared design has no hints of its own, so neither design's validation may force a freeze.
-			captured, err := started.capture(context.Background(), CaptureOptions{NeverFreeze: !hasOpenLog})
+			captured, err := started.capture(context.Background(), CaptureOptions{})
 			if err != nil {
 				return err
 			}
 			captured.Commit()
 			captured.Close()
-			return started.sync(attempt, paths)
+			return started.sync(attempt, syncedPaths)
 		}))
 	}
 	return err

@@ -17,6 +17,8 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/nuvola-labs/tine/internal/caller"
+	"github.com/nuvola-labs/tine/internal/layer/fd"
+	"github.com/nuvola-labs/tine/internal/layer/overlay"
 	"github.com/nuvola-labs/tine/internal/localdir"
 	"github.com/nuvola-labs/tine/internal/snapshot"
 	"github.com/nuvola-labs/tine/internal/snapshot/snapshottest"
@@ -225,8 +227,27 @@ func (f *fixture) requireHeadEqualsMount() {
 func (f *fixture) verifyCheckpoint() *Capture {
 	captured := f.saveCheckpoint()
 	f.requireHeadEqualsMount()
-	f.requireNoChange()
+	// Only a file that is open for writing may be listed again.
+	if again := f.takeCapture(CaptureOptions{NeverFreeze: true}); again.Change != nil {
+		f.requireOnlyOpenFiles(*again.Change, "")
+	}
 	return captured
+}
+
+func (f *fixture) requireOnlyOpenFiles(change snapshot.Change, path string) {
+	if change.Type == tree.Directory {
+		children, err := change.List()
+		require.NoError(f, err)
+		require.NotEmpty(f, children, path)
+		for _, child := range children {
+			f.requireOnlyOpenFiles(child, path+"/"+child.Name)
+		}
+		return
+	}
+	file, err := fd.OpenBeneath(f.layer.volume.Root(), overlay.UpperDirectory+path)
+	require.NoError(f, err)
+	defer fd.Close(file)
+	require.False(f, fd.ExcludeWriters(file), "%s is listed as changed after a checkpoint", path)
 }
 
 func (f *fixture) requireNoChange() {

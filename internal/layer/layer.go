@@ -207,8 +207,12 @@ func (l *Layer) Destroy() error {
 		return errcode.NotFound.Errorf("layer %s is closed or destroyed", l.id)
 	}
 	defer m.setLayer(l.id, nil)
-	// The shutdown spares the unmount the writeback of data that nobody needs.
-	err := l.volume.Shutdown()
+	// The shutdown stops the overlay's users, and spares its unmount the writeback of data that nobody needs.
+	// It writes to the kernel's console, so it is left out after Unmount.
+	var err error
+	if l.mayHaveOverlay {
+		err = l.volume.Shutdown()
+	}
 	if err == nil && l.mount.IsOpen() {
 		err = l.mount.Detach()
 	}

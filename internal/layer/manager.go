@@ -29,7 +29,7 @@ import (
 // Defaults of Config.
 const (
 	DefaultPoolSize      = 8
-	DefaultCapacityBytes = 128 << 30
+	DefaultCapacityBytes = 64 << 30
 )
 
 const (

@@ -89,9 +89,11 @@ func (l *Layer) Unmount(ctx context.Context) error {
 	return l.useMount(func() error {
 		return retryWhileBusy(ctx, func() error {
 			if l.mount.IsOpen() {
+				superblock := l.mount.GetSuperblock()
 				if err := l.mount.Unmount(); err != nil {
 					return err
 				}
+				l.mayHaveOverlay = !superblock.IsKnownGone()
 			}
 			return l.checkOverlayGone()
 		})

@@ -78,12 +78,11 @@ func (m *Manager) takeReadyVolume(ctx context.Context) (*readyVolume, error) {
 	}
 }
 
-// deleteVolume closes a volume whose content is not needed, and deletes its image.
+// deleteVolume closes a volume that is shut down or has no overlay, and deletes its image.
 func (m *Manager) deleteVolume(opened *volume.Volume, path string) {
-	err := opened.Shutdown()
 	opened.Close()
 	// A process that still holds the volume would keep an unlinked image's blocks.
-	if err = errors.Join(err, os.Truncate(path, 0), os.Remove(path)); err != nil {
+	if err := errors.Join(os.Truncate(path, 0), os.Remove(path)); err != nil {
 		m.config.Logger.Warn("cannot delete a layer volume", "path", path, "error", err)
 	}
 }

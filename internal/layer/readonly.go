@@ -12,11 +12,11 @@ import (
 	"github.com/nuvola-labs/tine/internal/layer/overlay"
 )
 
-// The costs in EstimateReadOnlyDuration, which are several times those in journal/read-only-switch.md.
+// The costs in EstimateReadOnlyDuration, with slack over those on an overloaded machine in journal/read-only-switch.md.
 const (
-	switchBaseCost          = 20 * time.Millisecond
-	switchCostPerInode      = 50 * time.Microsecond
-	writebackBytesPerSecond = 50 << 20
+	switchBaseCost          = 50 * time.Millisecond
+	switchCostPerInode      = 100 * time.Microsecond
+	writebackBytesPerSecond = 25 << 20
 )
 
 // SetReadOnly stops all writes, also those through open descriptors and in other mount namespaces. They fail with

@@ -22,7 +22,9 @@ const (
 	smallChangeFileCount = 256
 	// frozenCopyBytes bounds the copying under a freeze, to about 10 ms, unless Options.CopyAll is set.
 	frozenCopyBytes = 16 << 20
-	copierCount     = 4
+	// optimisticTimeout is how long a small capture looks for a pause in the writes. A freeze takes longer.
+	optimisticTimeout = 15 * time.Millisecond
+	copierCount       = 4
 )
 
 // Options modify one capture.
@@ -38,7 +40,7 @@ type Options struct {
 
 // Capture is an image of the changes in a layer. It must be closed, before the layer is.
 type Capture struct {
-	// Change is nil if the layer equals the last committed capture.
+	// Change is nil only if the layer equals the last committed capture. It may list files that did not change.
 	Change *snapshot.Change
 	// IsRelativeToBase is true if there was no committed capture. Change is then never nil, and may equal the head.
 	IsRelativeToBase bool
@@ -54,6 +56,8 @@ type Capture struct {
 	root    *node
 	files   []changedFile
 	spool   spool
+	// openCopies has, by path, the content of files that were copied while open for writing and not frozen.
+	openCopies map[string][]byte
 }
 
 // Capture returns the changes since the last committed capture. It has every write that completed before the call,
@@ -66,7 +70,11 @@ func (t *Tracker) Capture(ctx context.Context, options Options) (*Capture, error
 	t.needsFullScan = t.needsFullScan || options.FullScan || t.committed.Load() == nil
 	capture := &Capture{tracker: t, options: options}
 	capture.spool.directory, capture.spool.copies = t.config.SpoolDirectory, map[signature]func() (snapshot.Content, error){}
+	deadline := time.Now().Add(optimisticTimeout)
 	isComplete, err := capture.takeOptimistically(ctx)
+	for err == nil && !isComplete && capture.isSmall() && time.Now().Before(deadline) {
+		isComplete, err = capture.takeOptimistically(ctx)
+	}
 	if err == nil && !isComplete {
 		err = capture.takeFrozen(ctx)
 	}
@@ -81,7 +89,11 @@ func (t *Tracker) Capture(ctx context.Context, options Options) (*Capture, error
 // Commit makes later captures relative to this one. Call it once the head is the snapshot that was built from it.
 func (c *Capture) Commit() {
 	if !c.options.NeverFreeze {
-		c.tracker.committed.Store(c.root)
+		root := c.root
+		for path := range c.openCopies {
+			root = markUnsaved(root, path)
+		}
+		c.tracker.committed.Store(root)
 	}
 }
 
@@ -99,7 +111,7 @@ func (c *Capture) findChanges(ctx context.Context, isFrozen bool) error {
 		openFile: c.openFile,
 	}
 	c.Change, c.IsRelativeToBase = differ.diffRoots(), committed == nil
-	c.files, c.ContentBytes = differ.files, 0
+	c.files, c.ContentBytes, c.openCopies = differ.files, 0, map[string][]byte{}
 	for _, file := range c.files {
 		c.ContentBytes += file.node.size
 	}
@@ -107,6 +119,9 @@ func (c *Capture) findChanges(ctx context.Context, isFrozen bool) error {
 }
 
 func (c *Capture) openFile(file changedFile) (snapshot.Content, error) {
+	if data, isCopied := c.openCopies[file.path]; isCopied {
+		return snapshot.OpenBytes(data)()
+	}
 	if open := c.spool.findCopy(file.node.signature); open != nil {
 		return open()
 	}
@@ -117,35 +132,46 @@ func (c *Capture) openFile(file changedFile) (snapshot.Content, error) {
 	return content, nil
 }
 
-func (c *Capture) shouldCopyAll() bool {
-	return c.options.CopyAll || c.ContentBytes <= smallChangeBytes && len(c.files) <= smallChangeFileCount
+func (c *Capture) isSmall() bool {
+	return c.ContentBytes <= smallChangeBytes && len(c.files) <= smallChangeFileCount
 }
 
+func (c *Capture) shouldCopyAll() bool { return c.options.CopyAll || c.isSmall() }
+
 // takeOptimistically succeeds if no writer interferes. Otherwise its copies shorten the freeze.
+//
+// Signatures never repeat, so if a second scan equals the first, nothing changed in between.
 func (c *Capture) takeOptimistically(ctx context.Context) (isComplete bool, err error) {
 	if err := c.findChanges(ctx, false); err != nil || c.options.NeverFreeze {
 		return true, err
 	}
-	isQuiet := !c.tracker.config.Subscription.IsModified()
-	if c.tracker.config.Subscription == nil && c.Change == nil {
-		// With no events, a second scan that agrees shows that no rename hid a change from the first.
-		first := c.root
-		if err := c.findChanges(ctx, false); err != nil {
-			return false, err
-		}
-		isQuiet = c.root == first
-	}
-	var settled []changedFile
+	var settled, unsettled []changedFile
 	for _, file := range c.files {
-		if !file.node.isUnsettled {
+		if file.node.isUnsettled {
+			unsettled = append(unsettled, file)
+		} else {
 			settled = append(settled, file)
 		}
 	}
-	isCopied := true
-	if c.shouldCopyAll() {
-		isCopied, err = c.copyFiles(ctx, settled)
+	config := &c.tracker.config
+	// With a coarse clock signatures can repeat, so only the absence of events shows that a change is whole.
+	isComplete = config.Clock.Resolution == 0 || c.Change == nil || len(unsettled) == 0 && !config.Subscription.IsModified()
+	if isComplete {
+		if isComplete, err = c.copyOpenFiles(unsettled); err != nil {
+			return false, err
+		}
 	}
-	return isQuiet && isCopied && len(settled) == len(c.files), err
+	if isComplete {
+		if err := c.tracker.scan(ctx, false); err != nil {
+			return false, err
+		}
+		isComplete = c.tracker.index.root == c.root
+	}
+	if c.shouldCopyAll() {
+		isCopied, err := c.copyFiles(ctx, settled)
+		return isComplete && isCopied, err
+	}
+	return isComplete, nil
 }
 
 func (c *Capture) takeFrozen(ctx context.Context) (err error) {
@@ -155,10 +181,8 @@ func (c *Capture) takeFrozen(ctx context.Context) (err error) {
 	if err := config.Volume.Sync(); err != nil {
 		return err
 	}
-	if config.Subscription != nil {
-		if _, err := c.takeOptimistically(ctx); err != nil {
-			return err
-		}
+	if isComplete, err := c.takeOptimistically(ctx); isComplete || err != nil {
+		return err
 	}
 	idle := make(map[signature]bool, len(c.files))
 	for _, file := range c.files {

@@ -55,6 +55,24 @@ func (m *Mount) cloneMount() (int, error) {
 	return clone, os.NewSyscallError("open_tree", err)
 }
 
+// Superblock is the device number of an overlay, or 0 if that is unknown.
+type Superblock uint64
+
+// GetSuperblock returns the number by which the superblock can be looked for after m is closed.
+func (m *Mount) GetSuperblock() Superblock {
+	var stat unix.Statx_t
+	if unix.Statx(m.root, "", unix.AT_EMPTY_PATH|unix.AT_STATX_DONT_SYNC, 0, &stat) != nil {
+		return 0
+	}
+	return Superblock(unix.Mkdev(stat.Dev_major, stat.Dev_minor))
+}
+
+// IsKnownGone is a shortcut for Upper.IsAlive, which writes to the kernel's console.
+// False proves nothing: numbers are reused, and some architectures have no ustat.
+func (s Superblock) IsKnownGone() bool {
+	return s != 0 && errors.Is(unix.Ustat(int(s), &unix.Ustat_t{}), unix.EINVAL)
+}
+
 // IsReadOnly reports whether the superblock is read-only.
 func (m *Mount) IsReadOnly() (bool, error) {
 	var stat unix.Statfs_t
