@@ -73,11 +73,13 @@ func (Purpose) EnumDescriptor() ([]byte, []int) {
 	return file_tine_control_v1_types_proto_rawDescGZIP(), []int{0}
 }
 
-// CheckpointID identifies a checkpoint for the life of the cluster. Workspace ids are never reused.
+// CheckpointID identifies a checkpoint. Workspace ids are never reused.
 type CheckpointID struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	WorkspaceId   uint64                 `protobuf:"varint,1,opt,name=workspace_id,json=workspaceId,proto3" json:"workspace_id,omitempty"`
-	Sequence      uint64                 `protobuf:"varint,2,opt,name=sequence,proto3" json:"sequence,omitempty"`
+	state       protoimpl.MessageState `protogen:"open.v1"`
+	WorkspaceId uint64                 `protobuf:"varint,1,opt,name=workspace_id,json=workspaceId,proto3" json:"workspace_id,omitempty"`
+	Sequence    uint64                 `protobuf:"varint,2,opt,name=sequence,proto3" json:"sequence,omitempty"`
+	// The checkpoint's epoch, in a source of Publish. A restored catalog reuses sequences, but no epoch.
+	Epoch         uint64 `protobuf:"varint,3,opt,name=epoch,proto3" json:"epoch,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -122,6 +124,13 @@ func (x *CheckpointID) GetWorkspaceId() uint64 {
 func (x *CheckpointID) GetSequence() uint64 {
 	if x != nil {
 		return x.Sequence
+	}
+	return 0
+}
+
+func (x *CheckpointID) GetEpoch() uint64 {
+	if x != nil {
+		return x.Epoch
 	}
 	return 0
 }
@@ -800,10 +809,11 @@ var File_tine_control_v1_types_proto protoreflect.FileDescriptor
 
 const file_tine_control_v1_types_proto_rawDesc = "" +
 	"\n" +
-	"\x1btine/control/v1/types.proto\x12\x0ftine.control.v1\x1a\x1egoogle/protobuf/duration.proto\x1a\x1fgoogle/protobuf/timestamp.proto\"M\n" +
+	"\x1btine/control/v1/types.proto\x12\x0ftine.control.v1\x1a\x1egoogle/protobuf/duration.proto\x1a\x1fgoogle/protobuf/timestamp.proto\"c\n" +
 	"\fCheckpointID\x12!\n" +
 	"\fworkspace_id\x18\x01 \x01(\x04R\vworkspaceId\x12\x1a\n" +
-	"\bsequence\x18\x02 \x01(\x04R\bsequence\"\xc0\x02\n" +
+	"\bsequence\x18\x02 \x01(\x04R\bsequence\x12\x14\n" +
+	"\x05epoch\x18\x03 \x01(\x04R\x05epoch\"\xc0\x02\n" +
 	"\n" +
 	"Checkpoint\x12!\n" +
 	"\fworkspace_id\x18\x01 \x01(\x04R\vworkspaceId\x12\x1c\n" +

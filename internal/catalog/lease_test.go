@@ -153,6 +153,12 @@ func TestFenceVoidsEveryLeaseAndSkipsEpochs(t *testing.T) {
 	next, err := a.acquire(&controlv1.AcquireRequest{Name: "main"})
 	require.NoError(t, err)
 	require.Greater(t, next.workspace.GetEpoch(), uint64(1<<40))
+	reused := next.publish(next.startAttempt()).GetCheckpoint()
+	rescue := a.startImport("rescued").startAttempt()
+	rescue.Sources = []*controlv1.CheckpointID{{WorkspaceId: reused.GetWorkspaceId(), Sequence: reused.GetSequence(), Epoch: mount.workspace.GetEpoch()}}
+	f.requireRefused("a", rescue, errcode.SourceGone)
+	rescue.Sources[0].Epoch = reused.GetEpoch()
+	f.requireApplied("a", rescue)
 	require.ErrorIs(t, f.newReader().CheckCollectionEnabled(), ErrCollectionSuspended)
 	f.requireRefused("", &catalogv1.Collect{ViewIndex: 3}, errcode.FailedPrecondition)
 }

@@ -4,8 +4,6 @@ import (
 	"bytes"
 	"slices"
 
-	"google.golang.org/protobuf/proto"
-
 	"github.com/nuvola-labs/tine/api/controlv1"
 	"github.com/nuvola-labs/tine/internal/catalog/catalogv1"
 )
@@ -28,7 +26,11 @@ func listPins(mount *catalogv1.Mount) []*controlv1.CheckpointID {
 }
 
 func hasPin(mount *catalogv1.Mount, id *controlv1.CheckpointID) bool {
-	return slices.ContainsFunc(listPins(mount), func(pin *controlv1.CheckpointID) bool { return proto.Equal(pin, id) })
+	return slices.ContainsFunc(listPins(mount), func(pin *controlv1.CheckpointID) bool { return isSameCheckpoint(pin, id) })
+}
+
+func isSameCheckpoint(a, b *controlv1.CheckpointID) bool {
+	return a.GetWorkspaceId() == b.GetWorkspaceId() && a.GetSequence() == b.GetSequence()
 }
 
 // listPinningMounts returns the mounts that have or had the lease of a workspace, or pin one of its checkpoints.
@@ -132,7 +134,7 @@ func (t *transaction) addPin(mount *catalogv1.Mount, id *controlv1.CheckpointID)
 	if mount.GetBase() == nil && mount.GetWorkspaceId() == 0 {
 		mount.Base = id
 	} else {
-		mount.ExtraPins = append(slices.DeleteFunc(mount.ExtraPins, func(pin *controlv1.CheckpointID) bool { return proto.Equal(pin, id) }), id)
+		mount.ExtraPins = append(slices.DeleteFunc(mount.ExtraPins, func(pin *controlv1.CheckpointID) bool { return isSameCheckpoint(pin, id) }), id)
 	}
 	if len(mount.ExtraPins) > maxExtraPinCount {
 		dropped := mount.ExtraPins[0]

@@ -86,6 +86,11 @@ func (r *Reader) checkSources(workspace *catalogv1.Workspace, mount *catalogv1.M
 			return errcode.SourceGone.Errorf("source checkpoint %d of workspace id %d is neither retained nor pinned",
 				source.GetSequence(), source.GetWorkspaceId())
 		}
+		// A host may remember a checkpoint that a restore has lost, and whose sequence has been used again.
+		if r.cluster.GetFenceIndex() != 0 && r.getCheckpoint(owner, source.GetSequence()).GetEpoch() != source.GetEpoch() {
+			return errcode.SourceGone.Errorf("source checkpoint %d of workspace id %d, of epoch %d, was lost in a restore of the catalog",
+				source.GetSequence(), source.GetWorkspaceId(), source.GetEpoch())
+		}
 	}
 	return nil
 }

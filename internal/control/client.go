@@ -1,7 +1,8 @@
 // Package control is the client of the control service. It finds the leader, and is the only layer that retries.
 //
 // The class of a call's error says what happened. After errcode.OutcomeUnknown the call may have committed, or may yet.
-// After any other error, errcode.Unavailable included, no try of it has committed and none ever will.
+// After any other error, errcode.Unavailable included, no try of it has committed and none ever will. Release and
+// Reconcile, which are idempotent, may have committed before an errcode.StaleSession.
 package control
 
 import (

@@ -3,9 +3,12 @@ package gc_test
 import (
 	"context"
 	"fmt"
+	"iter"
 	"math/rand/v2"
 	"slices"
+	"sort"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -26,9 +29,40 @@ const (
 	storeLatency      = 25 * time.Millisecond
 )
 
+// indexedStore lists from an index that is built once. The store in memory sorts all keys for each listing, as no real one does.
+type indexedStore struct {
+	store.Store
+	index atomic.Pointer[[]store.Object]
+}
+
+func (s *indexedStore) List(ctx context.Context, prefix, startAfter string) iter.Seq2[store.Object, error] {
+	index := s.index.Load()
+	if index == nil {
+		return s.Store.List(ctx, prefix, startAfter)
+	}
+	start := sort.Search(len(*index), func(position int) bool { return (*index)[position].Key > startAfter })
+	return func(yield func(store.Object, error) bool) {
+		for _, object := range (*index)[start:] {
+			if !yield(object, nil) {
+				return
+			}
+		}
+	}
+}
+
+func (f *fixture) buildListingIndex() {
+	var index []store.Object
+	indexed := f.store.(*indexedStore)
+	for object, err := range indexed.Store.List(context.Background(), "", "") {
+		require.NoError(f.t, err)
+		index = append(index, object)
+	}
+	indexed.index.Store(&index)
+}
+
 // newBenchmarkFixture has a trunk, and a store in memory that answers the servers as slowly as S3.
 func newBenchmarkFixture(b *testing.B, size int, configure func(int, *server.Config)) (*fixture, *writer) {
-	f := newFixture(b, servertest.Options{Size: size, Store: memory.New(), Configure: configure})
+	f := newFixture(b, servertest.Options{Size: size, Store: &indexedStore{Store: memory.New()}, Configure: configure})
 	f.setInterceptor(func(_ context.Context, _ store.Operation, _ string, proceed func() error) error {
 		time.Sleep(storeLatency)
 		return proceed()
@@ -121,6 +155,7 @@ func BenchmarkSmallCycle(b *testing.B) {
 		b.Run(fmt.Sprintf("retained=%d", retainedCount), func(b *testing.B) {
 			f, trunk := newBenchmarkFixture(b, 1, nil)
 			f.addJobs("retained", retainedCount, f.publishPlaceholder)
+			f.buildListingIndex()
 			f.setKeepLast("main", 1)
 			var durations []time.Duration
 			for round := range uint64(9) {
@@ -170,6 +205,7 @@ func BenchmarkPublishDuringCollection(b *testing.B) {
 	for index := range cap(mounts) {
 		mounts <- trunk.fork(fmt.Sprintf("job%d", index)).Mount
 	}
+	f.buildListingIndex()
 	var idle, collecting []time.Duration
 	for range 4 {
 		f.addJobs("garbage", 20_000, f.publishPlaceholder)

@@ -236,7 +236,7 @@ func (w *writer) upload(edits contents, sources ...*controlv1.Checkpoint) (*cont
 			return nil, err
 		}
 		config.References = append(config.References, root)
-		request.Sources = append(request.Sources, &controlv1.CheckpointID{WorkspaceId: source.GetWorkspaceId(), Sequence: source.GetSequence()})
+		request.Sources = append(request.Sources, &controlv1.CheckpointID{WorkspaceId: source.GetWorkspaceId(), Sequence: source.GetSequence(), Epoch: source.GetEpoch()})
 	}
 	for _, id := range w.RewriteHint.GetPacks() {
 		config.Rewrite.Packs = append(config.Rewrite.Packs, catalog.DecodePackID(id))
