@@ -141,6 +141,7 @@ func (d *daemon) attachNewMount(ctx context.Context, o *opening, held *lease.Lea
 		m.cancel()
 		return d.lower.Detach(m.lowerPath)
 	})
+	d.prefetcher.ObserveMount(*m.base)
 	created, err := d.createLayer(ctx, m)
 	if err != nil {
 		return nil, err

@@ -1,4 +1,7 @@
 // Package prefetch predicts what jobs will read from what they have just read. See journal/prefetch.md.
+//
+// A directory is small if its layout is complete, and large otherwise. The aim is one round trip to the store for each
+// package that a job reads, whatever the package's size.
 package prefetch
 
 import (
@@ -15,28 +18,17 @@ import (
 )
 
 const (
-	// maxLookupDataBytes is the most file data that entering a directory fetches, before any file in it is read.
-	maxLookupDataBytes = 128 << 10
-	// maxLookupTreeBytes is the same bound for the nodes below a large directory.
-	maxLookupTreeBytes = 128 << 10
-	// maxUnreadCount is how many subtrees may be entered with no read before a snapshot's jobs count as reading no data.
-	maxUnreadCount = 16
-	// crawlListingCount listings of large directories within crawlWindow are a crawl.
-	crawlListingCount = 4
-	crawlWindow       = 2 * time.Second
-	// maxExpansionBytes bounds what one directory's expansion fetches.
-	maxExpansionBytes = 16 << 20
-
 	trackedSnapshotCount  = 256
-	trackedDirectoryCount = 16384
+	trackedDirectoryCount = 32768
 	queueLength           = 256
-	workerCount           = 8
-	nodeReadTimeout       = 5 * time.Second
+	workerCount           = 16
+	taskTimeout           = 5 * time.Second
 )
 
-// Prefetcher implements lowerfs.Observer.
+// Prefetcher implements lowerfs.Observer. Everything that it does is a hint, so it ignores errors and drops work under load.
 type Prefetcher struct {
 	reader *snapshot.Reader
+	warm   func(...pack.Extent)
 	tasks  chan func(context.Context)
 
 	mutex       sync.Mutex
@@ -47,20 +39,25 @@ type Prefetcher struct {
 type snapshotState struct {
 	// unreadCount is the number of small subtrees entered since the last read of a file.
 	unreadCount int
-	// listingCount is the number of large directories listed with no pause of crawlWindow.
+	// listingCount is the number of large directories listed with no long pause between them.
 	listingCount  int
 	lastListingAt time.Time
 }
 
 type directoryState struct {
-	isEntered, isRead bool
-	// The Prefetcher has fetched the nodes, or the nodes and data, of the directory's children.
-	hasExpandedTrees, hasExpandedData bool
+	isEntered bool
+	// ownReadCount counts the reads of files directly in the directory, and lastReadAt is that of any file below it.
+	ownReadCount int
+	lastReadAt   time.Time
+	// window is how many bytes were read ahead when a job reached the directory from the one before it.
+	window int64
+	// A crawl has fetched the nodes, or the nodes and data, below the directory.
+	hasCrawledTrees, hasCrawledData bool
 }
 
-// New returns a Prefetcher that hints to reader's source. Call Run.
-func New(reader *snapshot.Reader) *Prefetcher {
-	p := &Prefetcher{reader: reader.WithRetryTimeout(0), tasks: make(chan func(context.Context), queueLength)}
+// New returns a Prefetcher that hints to reader's source. warm asks other hosts to cache extents. Call Run.
+func New(reader *snapshot.Reader, warm func(...pack.Extent)) *Prefetcher {
+	p := &Prefetcher{reader: reader.WithRetryTimeout(0), warm: warm, tasks: make(chan func(context.Context), queueLength)}
 	// NewLRU fails only if its size is not positive.
 	p.snapshots, _ = simplelru.NewLRU[tree.Ref, *snapshotState](trackedSnapshotCount, nil)
 	p.directories, _ = simplelru.NewLRU[tree.Ref, *directoryState](trackedDirectoryCount, nil)
@@ -75,7 +72,7 @@ func (p *Prefetcher) Run(ctx context.Context) {
 			for {
 				select {
 				case task := <-p.tasks:
-					taskCtx, cancel := context.WithTimeout(ctx, nodeReadTimeout)
+					taskCtx, cancel := context.WithTimeout(ctx, taskTimeout)
 					task(taskCtx)
 					cancel()
 				case <-ctx.Done():
@@ -94,111 +91,16 @@ func (p *Prefetcher) submit(task func(context.Context)) {
 	}
 }
 
-func getState[V any](states *simplelru.LRU[tree.Ref, *V], directory *lowerfs.Directory) *V {
-	state, isTracked := states.Get(directory.Entry.Ref)
+// getState needs the Prefetcher's mutex.
+func getState[V any](states *simplelru.LRU[tree.Ref, *V], directory tree.Ref) *V {
+	state, isTracked := states.Get(directory)
 	if !isTracked {
 		state = new(V)
-		states.Add(directory.Entry.Ref, state)
+		states.Add(directory, state)
 	}
 	return state
 }
 
-// ObserveDirectory fetches a small subtree whole, in the round trip that its own node needs anyway.
-func (p *Prefetcher) ObserveDirectory(directory *lowerfs.Directory, isListing bool) {
-	layout := directory.Entry.Layout
-	if layout == nil {
-		return
-	}
-	p.mutex.Lock()
-	defer p.mutex.Unlock()
-	job, state := getState(p.snapshots, directory.GetRoot()), getState(p.directories, directory)
-	if !state.isEntered {
-		state.isEntered = true
-		p.enter(directory, job)
-	}
-	if isListing && !layout.Complete {
-		if time.Since(job.lastListingAt) > crawlWindow {
-			job.listingCount = 0
-		}
-		job.listingCount++
-		if job.lastListingAt = time.Now(); job.listingCount >= crawlListingCount {
-			p.expand(directory, state, job.unreadCount <= maxUnreadCount)
-		}
-	}
-}
-
-func (p *Prefetcher) enter(directory *lowerfs.Directory, job *snapshotState) {
-	layout := directory.Entry.Layout
-	var extents []pack.Extent
-	if layout.Complete || pack.SumLengths(layout.Trees) <= maxLookupTreeBytes {
-		extents = append(extents, layout.Trees...)
-	}
-	if layout.Complete && pack.SumLengths(layout.Data) <= maxLookupDataBytes {
-		if job.unreadCount++; job.unreadCount <= maxUnreadCount {
-			extents = append(extents, layout.Data...)
-		}
-	}
-	p.reader.Prefetch(extents...)
-}
-
-// ObserveRead fetches the rest of the files in the directory, and its subtree if that is small.
-func (p *Prefetcher) ObserveRead(directory *lowerfs.Directory, _ tree.Ref) {
-	if directory == nil || directory.Entry.Layout == nil {
-		return
-	}
-	p.mutex.Lock()
-	defer p.mutex.Unlock()
-	getState(p.snapshots, directory.GetRoot()).unreadCount = 0
-	state := getState(p.directories, directory)
-	if state.isRead {
-		return
-	}
-	state.isRead = true
-	if layout := directory.Entry.Layout; layout.Complete {
-		p.reader.Prefetch(layout.Data...)
-		return
-	}
-	p.submit(func(ctx context.Context) {
-		if entries, err := p.reader.ReadEntries(ctx, directory.Entry.Ref, 0); err == nil {
-			p.reader.Prefetch(limitExtents(snapshot.ListFileExtents(entries), maxExpansionBytes/16)...)
-		}
-	})
-}
-
-// expand fetches what the children of a large directory will need. It needs p.mutex.
-func (p *Prefetcher) expand(directory *lowerfs.Directory, state *directoryState, includesData bool) {
-	if state.hasExpandedData || (state.hasExpandedTrees && !includesData) {
-		return
-	}
-	state.hasExpandedTrees, state.hasExpandedData = true, includesData
-	p.submit(func(ctx context.Context) {
-		var trees, data []pack.Extent
-		for entry, err := range p.reader.ListEntries(ctx, directory.Entry.Ref) {
-			if err != nil || len(trees)+len(data) > maxExpansionBytes/(4<<10) {
-				break
-			}
-			if entry.Layout != nil {
-				trees, data = append(trees, entry.Layout.Trees...), append(data, entry.Layout.Data...)
-			} else if entry.Ref.Locator.IsStored() {
-				data = append(data, entry.Ref.Locator.Extent)
-			}
-		}
-		extents := pack.Coalesce(trees, 0)
-		if includesData {
-			extents = append(extents, pack.Coalesce(data, 0)...)
-		}
-		p.reader.Prefetch(limitExtents(extents, maxExpansionBytes)...)
-	})
-}
-
-// limitExtents returns the first byteCount bytes of extents, which it may modify.
-func limitExtents(extents []pack.Extent, byteCount uint32) []pack.Extent {
-	for index := range extents {
-		if extents[index].Length >= byteCount {
-			extents[index].Length = byteCount
-			return extents[:index+1]
-		}
-		byteCount -= extents[index].Length
-	}
-	return extents
+func isSmall(directory *lowerfs.Directory) bool {
+	return directory != nil && directory.Entry.Layout != nil && directory.Entry.Layout.Complete
 }

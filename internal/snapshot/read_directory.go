@@ -12,17 +12,22 @@ import (
 
 // Lookup returns the entry called name in directory, or nil if there is none.
 func (r *Reader) Lookup(ctx context.Context, directory tree.Ref, name string) (*tree.Entry, error) {
+	entries, index, err := r.searchLeaf(ctx, directory, name)
+	if index == len(entries) || entries[index].Name != name {
+		return nil, err
+	}
+	return &entries[index], nil
+}
+
+// searchLeaf returns the entries of the leaf in which name belongs, and the index of the first that is not less than name.
+func (r *Reader) searchLeaf(ctx context.Context, directory tree.Ref, name string) ([]tree.Entry, int, error) {
 	for {
 		node, err := r.ReadNode(ctx, directory, tree.Directory)
 		if err != nil {
-			return nil, err
+			return nil, 0, err
 		}
 		if node.Level == 0 {
-			index := sort.Search(len(node.Entries), func(i int) bool { return node.Entries[i].Name >= name })
-			if index == len(node.Entries) || node.Entries[index].Name != name {
-				return nil, nil
-			}
-			return &node.Entries[index], nil
+			return node.Entries, sort.Search(len(node.Entries), func(i int) bool { return node.Entries[i].Name >= name }), nil
 		}
 		index := sort.Search(len(node.Children), func(i int) bool { return node.Children[i].FirstName > name })
 		directory = node.Children[max(index-1, 0)].Ref
@@ -82,4 +87,13 @@ func (r *Reader) ListEntries(ctx context.Context, directory tree.Ref) iter.Seq2[
 			start, previousName = start+uint64(len(entries)), entries[len(entries)-1].Name
 		}
 	}
+}
+
+// ReadSiblings returns the entries before and after name in the leaf of directory where that name belongs.
+func (r *Reader) ReadSiblings(ctx context.Context, directory tree.Ref, name string) (before, after []tree.Entry, err error) {
+	entries, index, err := r.searchLeaf(ctx, directory, name)
+	if index < len(entries) && entries[index].Name == name {
+		return entries[:index], entries[index+1:], err
+	}
+	return entries[:index], entries[index:], err
 }

@@ -9,9 +9,10 @@ import (
 )
 
 const (
-	// Read-ahead in a large file or directory starts at minReadAhead stored bytes and grows with the position.
-	minReadAhead = 512 << 10
-	maxReadAhead = 4 << 20
+	// Read-ahead in a large file or directory starts at minReadAhead stored bytes, and grows with the position.
+	minReadAhead    = 512 << 10
+	maxReadAhead    = 8 << 20
+	readAheadGrowth = 8
 	// readAheadInterval is the number of parts between two read-ahead hints.
 	readAheadInterval = 4
 )
@@ -19,7 +20,7 @@ const (
 // findPart returns the blob or leaf of content that holds position, which is less than content.Size,
 // and the position within that part. It prefetches the parts that follow.
 func (r *Reader) findPart(ctx context.Context, content tree.Ref, entryType tree.Type, position uint64) (tree.Ref, uint64, error) {
-	readAhead := int64(min(minReadAhead+position, maxReadAhead))
+	readAhead := int64(min(minReadAhead+readAheadGrowth*position, maxReadAhead))
 	for content.Level > 0 {
 		node, err := r.ReadNode(ctx, content, entryType)
 		if err != nil {
@@ -45,6 +46,12 @@ func (r *Reader) prefetchParts(parts []tree.Child, byteBudget int64) {
 		}
 	}
 	r.source.Prefetch(pack.Coalesce(extents, 0)...)
+}
+
+// PrefetchFile reads the index of a file of several chunks, and prefetches its first chunks.
+func (r *Reader) PrefetchFile(ctx context.Context, file tree.Ref) error {
+	_, _, err := r.findPart(ctx, file, tree.File, 0)
+	return err
 }
 
 // ReadAt fills buffer from offset of file. It returns fewer bytes only at the end of the file, with no error.

@@ -1,0 +1,99 @@
+package prefetch
+
+import (
+	"context"
+	"slices"
+	"time"
+
+	"github.com/nuvola-labs/tine/internal/lowerfs"
+	"github.com/nuvola-labs/tine/internal/pack"
+	"github.com/nuvola-labs/tine/internal/tree"
+)
+
+const (
+	// maxLargeTreeBytes is the most that entering a large directory fetches of the large directories below it.
+	maxLargeTreeBytes = 256 << 10
+	// maxWarmBytes bounds what the first mount of a snapshot on a host makes the fleet load.
+	maxWarmBytes = 64 << 20
+	// maxUnreadCount is how many subtrees may be entered with no read before a snapshot's jobs count as reading no data.
+	maxUnreadCount = 16
+	// crawlListingCount listings of large directories, each within crawlPause of the last, are a crawl.
+	crawlListingCount = 4
+	crawlPause        = 2 * time.Second
+	crawlWindowBytes  = 16 << 20
+)
+
+// ObserveMount starts to load a snapshot's large directories, which are on the way to every package, before its job runs.
+func (p *Prefetcher) ObserveMount(root tree.Entry) {
+	if root.Layout == nil {
+		return
+	}
+	p.mutex.Lock()
+	isKnown := p.snapshots.Contains(root.Ref)
+	getState(p.snapshots, root.Ref)
+	p.mutex.Unlock()
+	switch size := pack.SumLengths(root.Layout.Trees); {
+	case isKnown:
+	case size <= maxLargeTreeBytes:
+		p.reader.Prefetch(root.Layout.Trees...)
+	default:
+		p.reader.Prefetch(root.Ref.Locator.Extent)
+		p.warm(limitExtents(slices.Clone(root.Layout.Trees), maxWarmBytes)...)
+	}
+}
+
+// ObserveDirectory fetches a small subtree whole, in the round trip that its own node needs anyway.
+func (p *Prefetcher) ObserveDirectory(directory *lowerfs.Directory, isListing bool) {
+	layout := directory.Entry.Layout
+	if layout == nil || isSmall(directory.Parent) {
+		return
+	}
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	jobs, state := getState(p.snapshots, directory.GetRoot().Entry.Ref), getState(p.directories, directory.Entry.Ref)
+	if !state.isEntered {
+		state.isEntered = true
+		if layout.Complete {
+			jobs.unreadCount++
+		}
+		if layout.Complete && jobs.unreadCount <= maxUnreadCount {
+			p.reader.Prefetch(slices.Concat(layout.Trees, layout.Data)...)
+		} else if pack.SumLengths(layout.Trees) <= maxLargeTreeBytes {
+			p.reader.Prefetch(layout.Trees...)
+		}
+	}
+	if isListing && !layout.Complete {
+		p.observeListing(directory, jobs, state)
+	}
+}
+
+// observeListing fetches what is below a large directory once its snapshot is being crawled. It needs p.mutex.
+func (p *Prefetcher) observeListing(directory *lowerfs.Directory, jobs *snapshotState, state *directoryState) {
+	if time.Since(jobs.lastListingAt) > crawlPause {
+		jobs.listingCount = 0
+	}
+	jobs.listingCount++
+	jobs.lastListingAt = time.Now()
+	includesData := jobs.unreadCount <= maxUnreadCount
+	if jobs.listingCount < crawlListingCount || state.hasCrawledData || (state.hasCrawledTrees && !includesData) {
+		return
+	}
+	state.hasCrawledTrees, state.hasCrawledData = true, includesData
+	p.submit(func(ctx context.Context) {
+		w := &walker{reader: p.reader, remainingBytes: crawlWindowBytes, includesData: includesData}
+		w.walkDirectory(ctx, directory.Entry.Ref)
+		w.flush()
+	})
+}
+
+// limitExtents returns the first byteCount bytes of extents, which it may modify.
+func limitExtents(extents []pack.Extent, byteCount uint32) []pack.Extent {
+	for index := range extents {
+		if extents[index].Length >= byteCount {
+			extents[index].Length = byteCount
+			return extents[:index+1]
+		}
+		byteCount -= extents[index].Length
+	}
+	return extents
+}

@@ -1,0 +1,67 @@
+package prefetch
+
+import (
+	"context"
+
+	"github.com/nuvola-labs/tine/internal/pack"
+	"github.com/nuvola-labs/tine/internal/snapshot"
+	"github.com/nuvola-labs/tine/internal/tree"
+)
+
+// minEntryCost makes the byte budget bound a walk over empty entries too.
+const minEntryCost = 64
+
+// walker prefetches entries in path order until its budget is spent.
+type walker struct {
+	reader         *snapshot.Reader
+	remainingBytes int64
+	includesData   bool
+	// isRecursive descends into large directories. A crawl does not need that, since it will list each of them.
+	isRecursive bool
+	extents     []pack.Extent
+}
+
+func (w *walker) add(extents ...pack.Extent) {
+	for _, extent := range extents {
+		if len(w.extents) == 0 || w.extents[len(w.extents)-1] != extent {
+			w.extents = append(w.extents, extent)
+			w.remainingBytes -= int64(extent.Length)
+		}
+	}
+}
+
+func (w *walker) flush() {
+	w.reader.Prefetch(pack.Coalesce(w.extents, 0)...)
+	w.extents = nil
+}
+
+func (w *walker) walkDirectory(ctx context.Context, directory tree.Ref) {
+	for start := uint64(0); start < directory.Size && w.remainingBytes > 0; {
+		entries, err := w.reader.ReadEntries(ctx, directory, start)
+		if err != nil {
+			return
+		}
+		w.walkEntries(ctx, entries)
+		start += uint64(len(entries))
+	}
+}
+
+func (w *walker) walkEntries(ctx context.Context, entries []tree.Entry) {
+	for index := 0; index < len(entries) && w.remainingBytes > 0; index++ {
+		w.remainingBytes -= minEntryCost
+		switch entry := &entries[index]; {
+		case entry.Layout == nil:
+			if w.includesData && entry.Ref.Locator.IsStored() {
+				w.add(entry.Ref.Locator.Extent)
+			}
+		case entry.Layout.Complete || !w.isRecursive:
+			if w.add(entry.Layout.Trees...); w.includesData {
+				w.add(entry.Layout.Data...)
+			}
+		default:
+			// Reading the node may wait, so what is known goes out first.
+			w.flush()
+			w.walkDirectory(ctx, entry.Ref)
+		}
+	}
+}
