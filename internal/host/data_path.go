@@ -1,10 +1,12 @@
 package host
 
 import (
+	"crypto/tls"
 	"errors"
 	"net"
 	"os"
 	"path/filepath"
+	"slices"
 	"sync/atomic"
 	"time"
 
@@ -12,6 +14,7 @@ import (
 
 	"github.com/nuvola-labs/tine/api/controlv1"
 	"github.com/nuvola-labs/tine/internal/cache"
+	"github.com/nuvola-labs/tine/internal/errcode"
 	"github.com/nuvola-labs/tine/internal/lowerfs"
 	"github.com/nuvola-labs/tine/internal/peer"
 	"github.com/nuvola-labs/tine/internal/pki"
@@ -40,6 +43,8 @@ type dataPath struct {
 	prefetcher *prefetch.Prefetcher
 	lower      *lowerfs.Filesystem
 	peerCount  atomic.Uint64
+	// removedNames is sorted.
+	removedNames atomic.Pointer[[]string]
 }
 
 func openDataPath(config *Config, worker *supervisor.Worker, hostID string, credentials *pki.Credentials, registerer prometheus.Registerer) (*dataPath, error) {
@@ -58,7 +63,8 @@ func openDataPath(config *Config, worker *supervisor.Worker, hostID string, cred
 	}
 	p.peers = peer.New(peer.Config{
 		ID: hostID, Disk: p.disk, Store: cache.NewStoreUpstream(p.store, credentials.Identity().ClusterID), Listener: worker.Listeners[peerListenerName],
-		ServerTLS: credentials.NewServerConfig(pki.RoleHost), ClientTLS: credentials.NewClientConfig(pki.RoleHost), Logger: config.Logger, Registerer: registerer,
+		ServerTLS: credentials.NewServerConfig(pki.RoleHost), ClientTLS: credentials.NewClientConfig(pki.RoleHost),
+		Authorize: p.authorizePeer, Logger: config.Logger, Registerer: registerer,
 	})
 	p.blocks = cache.New(cache.Config{Disk: p.disk, Upstream: p.peers, Registerer: registerer})
 	p.reader = snapshot.NewReader(p.blocks, snapshot.ReaderConfig{RetryTimeout: apiRetryTimeout})
@@ -70,13 +76,26 @@ func openDataPath(config *Config, worker *supervisor.Worker, hostID string, cred
 	return p, err
 }
 
-func (p *dataPath) setPeers(listed []*controlv1.Peer) {
+func (p *dataPath) setPeers(listed []*controlv1.Peer, removedNames []string) {
+	slices.Sort(removedNames)
+	p.removedNames.Store(&removedNames)
 	peers := make([]peer.Peer, len(listed))
 	for index, host := range listed {
 		peers[index] = peer.Peer{ID: host.GetHostId(), Address: host.GetAddress()}
 	}
 	p.peers.SetPeers(peers)
 	p.peerCount.Store(uint64(len(peers)))
+}
+
+// authorizePeer refuses a host that an operator has removed, whose certificate is still valid.
+func (p *dataPath) authorizePeer(state *tls.ConnectionState) error {
+	identity, err := pki.GetPeerIdentity(state)
+	if names := p.removedNames.Load(); err == nil && names != nil {
+		if _, isRemoved := slices.BinarySearch(*names, identity.Name); isRemoved {
+			return errcode.PermissionDenied.Errorf("host %q has been removed from the cluster", identity.Name)
+		}
+	}
+	return err
 }
 
 // getPeerAddress returns the address that other hosts dial to reach listener.

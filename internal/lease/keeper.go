@@ -45,8 +45,8 @@ type Config struct {
 	OnRenewal func(deadline Instant, grace time.Duration)
 	// OnChange reports that the State of some leases may have changed.
 	OnChange func()
-	// OnPeers reports a new list of live hosts.
-	OnPeers func(peers []*controlv1.Peer)
+	// OnPeers reports a new list of live hosts, and the certificate names of the removed ones.
+	OnPeers func(peers []*controlv1.Peer, removedNames []string)
 	Logger  *slog.Logger
 }
 
@@ -64,8 +64,9 @@ type Keeper struct {
 	// mutex guards the fields below and those of every Lease.
 	mutex  sync.Mutex
 	leases map[string]*Lease
-	// session is 0 while a reconciliation is needed.
+	// session is the one that the last reconciliation started. Calls may use it only while isReconciled.
 	session      uint64
+	isReconciled bool
 	renewalError error
 	deadline     Instant
 	grace        time.Duration
@@ -120,7 +121,7 @@ func (k *Keeper) GetStatus() Status {
 var errNoSession = errors.New("the host has not reconciled its leases yet")
 
 func (k *Keeper) checkConnected() error {
-	if k.renewalError == nil && k.session == 0 {
+	if k.renewalError == nil && !k.isReconciled {
 		return errNoSession
 	}
 	return k.renewalError

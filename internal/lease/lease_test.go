@@ -24,7 +24,14 @@ const (
 // faultyService loses renewals, and the replies of committed calls, on demand.
 type faultyService struct {
 	lease.Service
-	isRenewalLost, isReplyLost atomic.Bool
+	isRenewalLost, isReplyLost, isOverloaded atomic.Bool
+}
+
+func (s *faultyService) Reconcile(ctx context.Context, request *controlv1.ReconcileRequest) (*controlv1.ReconcileResponse, error) {
+	if s.isOverloaded.Load() {
+		return nil, errcode.Unavailable
+	}
+	return s.Service.Reconcile(ctx, request)
 }
 
 func (s *faultyService) Renew(ctx context.Context, request *controlv1.RenewRequest) (*controlv1.RenewResponse, error) {
@@ -181,4 +188,18 @@ func TestRestartKeepsOnlyLeasesWithCurrentLocalState(t *testing.T) {
 		require.Equal(t, step.expected, held.GetState().Phase)
 		require.EqualValues(t, 1, held.GetState().Head.GetSequence())
 	}
+}
+
+func TestRenewalsContinueWhileAReconciliationIsRefused(t *testing.T) {
+	t.Parallel()
+	h := startHost(t, servertest.Start(t, servertest.Options{Size: 1}), "a", nil)
+	held, _ := h.createMain(t)
+	h.service.isOverloaded.Store(true)
+	h.service.isReplyLost.Store(true)
+	_, _, err := publishAttempt(t, held, beginAttempt(t, held), "")
+	require.ErrorIs(t, err, errcode.OutcomeUnknown)
+
+	before := h.GetStatus()
+	require.Error(t, before.Err)
+	require.Eventually(t, func() bool { return h.GetStatus().Deadline > before.Deadline+lease.Instant(time.Second) }, waitTimeout, pollInterval)
 }

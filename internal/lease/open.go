@@ -16,6 +16,7 @@ func (k *Keeper) Fork(ctx context.Context, request *controlv1.ForkRequest) (l *L
 		if err != nil {
 			return err
 		}
+		l.hint = response.GetRewriteHint()
 		isReplayed = response.GetWorkspace().GetHolder().GetMountId() != l.mountID && response.GetReplayed()
 		return k.holdOrAcquire(ctx, l, identity, response.GetWorkspace(), controlv1.Purpose_PURPOSE_MOUNT, isReplayed)
 	})

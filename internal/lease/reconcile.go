@@ -13,11 +13,12 @@ const (
 	maxReconcileDelay = time.Second
 )
 
-// requestReconciliation ends the session. Calls wait for the next one.
+// requestReconciliation makes calls wait for the next session. Renewals go on in the present one,
+// so a service that is too busy to commit costs no host its grace window.
 func (k *Keeper) requestReconciliation() {
 	k.mutex.Lock()
 	defer k.mutex.Unlock()
-	k.session = 0
+	k.isReconciled = false
 	select {
 	case k.reconcileSignal <- struct{}{}:
 	default:
@@ -84,7 +85,7 @@ func (k *Keeper) reconcile(ctx context.Context) error {
 	for index, result := range response.GetResults() {
 		claimed[index].applyClaimResult(result)
 	}
-	k.session = response.GetSession()
+	k.session, k.isReconciled = response.GetSession(), true
 	k.extendDeadline(sentAt, response.GetGraceNanoseconds())
 	k.setRenewalError(nil)
 	k.wakeCalls()

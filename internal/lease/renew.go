@@ -21,7 +21,7 @@ func (k *Keeper) runRenewals(ctx context.Context) {
 		delay := retryDelay
 		if response := k.renew(ctx, peerListVersion); response != nil {
 			if response.GetPeerListVersion() != peerListVersion && k.config.OnPeers != nil {
-				k.config.OnPeers(response.GetPeers())
+				k.config.OnPeers(response.GetPeers(), response.GetRemovedNames())
 			}
 			if peerListVersion = response.GetPeerListVersion(); !response.GetMustReconcile() {
 				delay = min(maxRenewalInterval, time.Duration(response.GetGraceNanoseconds())/renewalsPerGrace)
@@ -59,9 +59,10 @@ func (k *Keeper) renew(ctx context.Context, peerListVersion uint64) *controlv1.R
 	if isRenewed {
 		k.extendDeadline(sentAt, response.GetGraceNanoseconds())
 	}
+	hasEnded := isCurrent && !isRenewed && k.isReconciled
 	k.mutex.Unlock()
 
-	if isCurrent && !isRenewed {
+	if hasEnded {
 		k.config.Logger.Warn("the control service ended this host's session", "session", session, "current_session", response.GetSession())
 		k.requestReconciliation()
 	}

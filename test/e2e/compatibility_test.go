@@ -17,7 +17,9 @@ import (
 // enter returns the host through which scripts run in a directory.
 func runCase(first, second host, c compatibilityCase, owner string, enter func(h host, directory string) host) {
 	first.Helper()
-	run := func(directory, script string) string { return enter(first, directory).runScript(directory, scriptPrelude+script) }
+	run := func(directory, script string) string {
+		return enter(first, directory).runScript(directory, scriptPrelude+script)
+	}
 	local := first.importScript("base-"+c.name, c.setup)
 	first.runScript(local, "chown -hR "+owner+" .")
 	mount := first.runTine("fork", "base-"+c.name, "--name", c.name, "--owner", owner)
