@@ -69,7 +69,7 @@ func formatRef(checkpoint *controlv1.Checkpoint) string {
 }
 
 func getCheckpointID(checkpoint *controlv1.Checkpoint) *controlv1.CheckpointID {
-	return &controlv1.CheckpointID{WorkspaceId: checkpoint.GetWorkspaceId(), Sequence: checkpoint.GetSequence()}
+	return &controlv1.CheckpointID{WorkspaceId: checkpoint.GetWorkspaceId(), Sequence: checkpoint.GetSequence(), Epoch: checkpoint.GetEpoch()}
 }
 
 // isSameCheckpoint compares the roots too, because a restored catalog may reuse a sequence.
