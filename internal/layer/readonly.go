@@ -14,7 +14,7 @@ import (
 
 // The costs in EstimateReadOnlyDuration, with slack over those on an overloaded machine in journal/read-only-switch.md.
 const (
-	switchBaseCost          = 50 * time.Millisecond
+	switchBaseCost          = 20 * time.Millisecond
 	switchCostPerInode      = 100 * time.Microsecond
 	writebackBytesPerSecond = 25 << 20
 )
