@@ -147,17 +147,13 @@ func (c *call) sendTry(ctx context.Context, r *route, send func(context.Context,
 }
 
 // findFinalRefusal returns the error for the caller if no further try can change the outcome, or else nil.
+// It trusts only a handler's complete answer: Connect reports a not_found whose body was cut off as unimplemented.
 func findFinalRefusal(err error) error {
-	if answer := errcode.FromConnect(err); answer != nil {
-		if code := errcode.Classify(answer); code != errcode.Unavailable && code != errcode.OutcomeUnknown {
-			return answer
-		}
+	answer := errcode.FromConnect(err)
+	if code := errcode.Classify(answer); code == errcode.Unavailable || code == errcode.OutcomeUnknown {
 		return nil
 	}
-	if connect.CodeOf(err) == connect.CodeUnimplemented {
-		return errcode.Unsupported.Errorf("the server does not have this call; upgrade the servers: %w", err)
-	}
-	return nil
+	return answer
 }
 
 // prepareRetry records a failed try, waits as long as it calls for, and reports whether another is allowed.
