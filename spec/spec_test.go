@@ -11,7 +11,7 @@ import (
 	"testing"
 )
 
-var isLong = flag.Bool("long", false, "also check larger bounds, which takes minutes and up to 16 GB")
+var isLong = flag.Bool("long", false, "also check larger bounds, which takes minutes and several GB")
 
 var (
 	// A mutant is a macro that a model tests and that is not one of its bounds.

@@ -230,9 +230,12 @@ func BenchmarkLargeState(b *testing.B) {
 	for _, disk := range []string{"crashed", "kept", "empty"} {
 		if disk == "crashed" {
 			crashingServer.Store(int64(follower))
+			if err := cluster.Detach(follower).Close(); err == nil {
+				b.Fatal("the server flushed its state, so it has nothing to apply again")
+			}
+			crashingServer.Store(-1)
 		}
 		cluster.Stop(follower)
-		crashingServer.Store(-1)
 		if disk == "empty" {
 			requireNoError(b, os.RemoveAll(cluster.BuildConfig(follower).Directory))
 		}

@@ -123,10 +123,13 @@ func (c *Cluster) Start(index int) {
 	c.servers[index].node.Store(node)
 }
 
+// Detach returns the node of the running server at index, for the caller to close. The server counts as stopped.
+func (c *Cluster) Detach(index int) *consensus.Node { return c.servers[index].node.Swap(nil) }
+
 // Stop closes the server at index, if it runs. Close may fail only for a node that an error has stopped.
 func (c *Cluster) Stop(index int) {
 	c.t.Helper()
-	if node := c.servers[index].node.Swap(nil); node != nil {
+	if node := c.Detach(index); node != nil {
 		if err := node.Close(); err != nil && node.Err() == nil {
 			c.t.Errorf("close server %d: %v", index, err)
 		}
