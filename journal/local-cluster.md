@@ -44,4 +44,6 @@ Wall time of the command on a shared 32-core machine with a load average of 33; 
 | 3 servers, 2 hosts | 0.59–0.64 s | 0.32–0.35 s | 0.21–0.33 s |
 | 3 servers, 50 hosts | 4.6 s | 2.1 s | 1.0 s |
 
-All nodes start at once, and readiness is polled from 2 ms up.
+All nodes start at once, and readiness is polled from 2 ms up. Each figure includes about 21 ms in which the binary starts
+(`tine version`, mean of 30 runs), as every command does: one binary initializes the servers' libraries too. Those are many
+small costs, the largest about 1 ms, so I left them. A program that needs the last milliseconds uses the Go client.

@@ -57,6 +57,13 @@ func TestRunKeepsMountThatCannotBeUnmounted(t *testing.T) {
 	require.Contains(t, decoded.Error.Message, "tine unmount job --checkpoint")
 }
 
+func TestRunDoesNotAdviseRunningCommandAgain(t *testing.T) {
+	outcome := startRunHost(t, errcode.OutcomeUnknown).runTine("run", "main", "--request-id", "id", "--", "true")
+	require.Equal(t, 125, outcome.status)
+	require.Contains(t, outcome.stderr, "tine unmount job --checkpoint --request-id id-unmount")
+	require.NotContains(t, outcome.stderr, "Repeat the command")
+}
+
 func TestRunReportsOwnFailuresAs125(t *testing.T) {
 	host := startFakeHost(t, map[string][]any{"Fork": {errcode.NotFound}})
 	for _, line := range []string{"run main true", "run main --result-file absent/result -- true", "run main -- true"} {

@@ -104,7 +104,8 @@ func (a *application) reportError(err error) int {
 	withResult, _ := errors.AsType[resultError](err)
 	if !a.printsJSON || output.WriteJSON(a.stdout, append(withResult.result, output.Field{Name: "error", Value: description})) != nil {
 		a.printNotice("tine: %s: %s", description.Code, description.Message)
-		if description.RequestID != "" {
+		// A command that got as far as a result must not be repeated as a whole. Its message names the remedy.
+		if description.RequestID != "" && withResult.result == nil {
 			a.printNotice("Repeat the command with --request-id %s to resolve the outcome.", description.RequestID)
 		}
 	}

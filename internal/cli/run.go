@@ -143,8 +143,9 @@ func (r *runCommand) saveFork(ctx context.Context, mount *tinev1.Mount) (*tinev1
 		}
 	}
 	if err != nil {
-		return nil, fmt.Errorf("the command exited with status %d, and its changes are kept at %s; finish with `tine unmount %s --checkpoint`: %w",
-			r.exitStatus, mount.GetPath(), mount.GetCheckpoint().GetWorkspace(), err)
+		return nil, fmt.Errorf("the command exited with status %d, and its changes are kept at %s; "+
+			"finish with `tine unmount %s --checkpoint --request-id %s`: %w",
+			r.exitStatus, mount.GetPath(), mount.GetCheckpoint().GetWorkspace(), r.unmount.RequestId, err)
 	}
 	if !r.printsJSON {
 		r.printNotice("tine: saved %s", formatRef(saved.GetCheckpoint()))
