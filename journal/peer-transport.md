@@ -16,7 +16,7 @@ CPU time of both ends for one serial read, in µs: the range of three or more ru
 | 256 KiB | 2 | 1,253–1,495 | 927–1,063 | 809–1,001 |
 
 The binary protocol takes 35–65% of the CPU for the usual 16–64 KiB, with 12 allocations against 75. It also shows when the last
-byte came from each peer, which the failure detector needs. It costs about 550 lines.
+byte came from each peer, which the failure detector needs. It costs about 600 lines.
 
 A wrong guess: `crypto/tls` makes one system call for each 16 KiB record, so joining a frame's records into one write should gain
 a lot. It gains a little on one thread and loses a little on two, where the receiver otherwise decrypts while the sender encrypts.

@@ -28,8 +28,11 @@ discards the older versions. A PUT whose connection closes marks its own version
 | Cancel, wait, and only then send again | Chosen (19ffe4a) |
 
 Giving up an attempt wastes its work, so it needs better evidence than lateness. After 100 ms of silence the client probes the
-endpoint with a GET, and it moves on only if nothing at all has come back for 500 ms. The cost is that a slow PUT on a live node
+endpoint, and it moves on only if nothing at all has come back for 500 ms. The cost is that a slow PUT on a live node
 is not hedged.
+
+The probe was a GET at first, and the test that pauses a node failed once in 50 runs under load. A GET needs a quorum, so it
+stalled on the live nodes too, and the client kept abandoning PUTs that would have finished. HeadBucket is answered by one node.
 
 One window remains: a cancelled PUT that the network delays past its retry, and that Garage then interrupts in its last step.
 A client cannot close it without a new key.

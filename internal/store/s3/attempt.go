@@ -86,7 +86,10 @@ func (c *call[Result]) checkProgress(ctx context.Context) {
 	if len(s.endpoints) > 1 && silence >= silenceTimeout {
 		s.markUnhealthy(latest.endpoint, errSilent)
 	}
-	isStuck := age >= c.timeout/2 || (silence >= silenceTimeout && s.countHealthyEndpoints() > 0 && latest.endpoint.isAvoided.Load())
+	isStuck := silence >= silenceTimeout && c.hasHealthyAlternative(latest.endpoint)
+	if len(s.endpoints) == 1 || !c.isExclusive { // One name may stand for many servers, and a new connection reach another.
+		isStuck = isStuck || age >= c.timeout/2
+	}
 	switch {
 	case isStuck && c.isExclusive:
 		latest.isAbandoned = true
@@ -95,6 +98,19 @@ func (c *call[Result]) checkProgress(ctx context.Context) {
 		s.hedges.Inc()
 		c.startAttempt(ctx)
 	}
+}
+
+// hasHealthyAlternative reports whether an endpoint other than silent is healthy. It probes those that are not,
+// so that a call that waits on silent notices their recovery.
+func (c *call[Result]) hasHealthyAlternative(silent *endpoint) (exists bool) {
+	for _, e := range c.store.endpoints {
+		if e.isAvoided.Load() {
+			c.store.startProbe(e)
+		} else if e != silent {
+			exists = true
+		}
+	}
+	return exists
 }
 
 func (c *call[Result]) isLate(age time.Duration) bool {

@@ -59,15 +59,6 @@ func (s *Store) pickEndpoint(attemptCounts []int) (bestIndex int) {
 	return bestIndex
 }
 
-func (s *Store) countHealthyEndpoints() (count int) {
-	for _, e := range s.endpoints {
-		if !e.isAvoided.Load() {
-			count++
-		}
-	}
-	return count
-}
-
 func (s *Store) markHealthy(e *endpoint) {
 	if e.isAvoided.CompareAndSwap(true, false) {
 		e.healthGauge.Set(1)
@@ -96,11 +87,22 @@ func (s *Store) startProbe(e *endpoint) {
 		defer e.probing.Unlock()
 		ctx, cancel := context.WithTimeout(context.Background(), probeTimeout)
 		defer cancel()
-		_, err := s.getRange(ctx, e.client, probeKey, 0, 1)
-		e.recordOutcome(err)
-		if err == nil || classifyError(err) == errcode.NotFound {
-			s.markHealthy(e)
-		}
+		s.runProbe(ctx, e)
 		e.nextProbeAt = time.Now().Add(probeInterval)
 	}()
+}
+
+// runProbe asks an endpoint in use only whether it is alive, with a request that a node answers without its peers:
+// while one Garage node is paused, a GET may take seconds on the others. An avoided endpoint must serve a GET.
+func (s *Store) runProbe(ctx context.Context, e *endpoint) {
+	if !e.isAvoided.Load() {
+		_, err := e.client.BucketExists(ctx, s.bucket)
+		e.recordOutcome(err)
+		return
+	}
+	_, err := s.getRange(ctx, e.client, probeKey, 0, 1)
+	e.recordOutcome(err)
+	if err == nil || classifyError(err) == errcode.NotFound {
+		s.markHealthy(e)
+	}
 }

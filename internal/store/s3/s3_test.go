@@ -36,7 +36,7 @@ type fakeEndpoints struct {
 func (f *fakeEndpoints) RoundTrip(request *http.Request) (*http.Response, error) {
 	f.mutex.Lock()
 	respond := f.responders[request.URL.Hostname()]
-	if !strings.HasSuffix(request.URL.Path, probeKey) {
+	if request.Method != http.MethodHead && !strings.HasSuffix(request.URL.Path, probeKey) {
 		f.requests = append(f.requests, request)
 	}
 	if request.Method == http.MethodPut {
@@ -154,7 +154,7 @@ func TestFaultyEndpointIsAvoidedUntilItRecovers(t *testing.T) {
 
 					fake.setResponder(respondNormally, 0)
 					repeatCall(t, s, 100, call)
-					require.Equal(t, 3, s.countHealthyEndpoints())
+					require.False(t, s.endpoints[0].isAvoided.Load())
 				})
 			})
 		}
@@ -166,8 +166,8 @@ func TestSlowPutOnALiveEndpointIsSentOnce(t *testing.T) {
 		repeatCall(t, s, 20, putObject)
 		fake.takeRequests()
 		fake.setResponder(func(request *http.Request) (*http.Response, error) {
-			if request.Method == http.MethodPut {
-				return respondAfter(3*time.Second, http.StatusOK, "")(request)
+			if request.Method != http.MethodHead {
+				return respondAfter(7*time.Second, http.StatusOK, "")(request)
 			}
 			return respondNormally(request)
 		}, 0, 1, 2)
