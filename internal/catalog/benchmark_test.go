@@ -11,6 +11,7 @@ import (
 	"github.com/google/uuid"
 	"github.com/stretchr/testify/require"
 
+	"github.com/nuvola-labs/tine/api/controlv1"
 	"github.com/nuvola-labs/tine/internal/catalog/catalogv1"
 )
 
@@ -55,9 +56,16 @@ func BenchmarkApply(b *testing.B) {
 	b.ReportMetric(float64(time.Since(start).Microseconds())/benchmarkHostCount, "us/lapse")
 	start = time.Now()
 	for index, host := range hosts {
-		host.reconcile(mounts[index*mountsPerHost:][:mountsPerHost]...)
+		request := host.buildReconcile(mounts[index*mountsPerHost:][:mountsPerHost]...)
+		host.session = requireResponse[*controlv1.ReconcileResponse](f, host.name, request).GetSession()
 	}
 	b.ReportMetric(time.Since(start).Seconds(), "s/reconcile-all")
+	start = time.Now()
+	for index, host := range hosts {
+		_, err := f.newReader().DescribeClaims(host.buildReconcile(mounts[index*mountsPerHost:][:mountsPerHost]...), host.session, host.name)
+		require.NoError(b, err)
+	}
+	b.ReportMetric(time.Since(start).Seconds(), "s/describe-all")
 	b.ReportMetric(0, "ns/op")
 }
 

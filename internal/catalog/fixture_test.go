@@ -138,12 +138,14 @@ func (h *testHost) buildReconcile(mounts ...*testMount) *controlv1.ReconcileRequ
 func (h *testHost) reconcile(mounts ...*testMount) []*controlv1.ClaimResult {
 	response := requireResponse[*controlv1.ReconcileResponse](h.fixture, h.name, h.buildReconcile(mounts...))
 	h.session = response.GetSession()
-	for index, result := range response.GetResults() {
+	results, err := h.newReader().DescribeClaims(h.buildReconcile(mounts...), h.session, h.name)
+	require.NoError(h.t, err)
+	for index, result := range results {
 		if result.GetWorkspace() != nil {
 			mounts[index].workspace = result.GetWorkspace()
 		}
 	}
-	return response.GetResults()
+	return results
 }
 
 func (h *testHost) lapse() {

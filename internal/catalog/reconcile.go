@@ -20,12 +20,21 @@ func (t *transaction) reconcileHost(request *controlv1.ReconcileRequest) (*contr
 		return nil, errcode.StaleSession.Errorf("host %q expected session %d, and the current one is %d",
 			t.command.GetCaller(), request.GetExpectedSession(), host.GetSession())
 	}
-	// A repetition only reads: it may be late, and must not release the mounts that the host has made since.
-	response := &controlv1.ReconcileResponse{Session: t.getHost(request.GetHostId()).GetSession()}
-	for _, claim := range request.GetClaims() {
-		response.Results = append(response.Results, t.describeClaim(request.GetHostId(), claim.GetMountId()))
+	// A repetition changes nothing: it may be late, and must not release the mounts that the host has made since.
+	return &controlv1.ReconcileResponse{Session: t.getHost(request.GetHostId()).GetSession()}, nil
+}
+
+// DescribeClaims returns the results of a Reconcile that started session, from a view in which that is still current.
+// It is no part of the command, because it reads several times as many rows, and every replica would do so serially.
+func (r *Reader) DescribeClaims(request *controlv1.ReconcileRequest, session uint64, caller string) ([]*controlv1.ClaimResult, error) {
+	if _, err := r.checkSession(&controlv1.MountIdentity{HostId: request.GetHostId(), Session: session}, caller); err != nil {
+		return nil, r.finish(err)
 	}
-	return response, nil
+	results := make([]*controlv1.ClaimResult, len(request.GetClaims()))
+	for index, claim := range request.GetClaims() {
+		results[index] = r.describeClaim(request.GetHostId(), claim.GetMountId())
+	}
+	return results, r.err
 }
 
 func (t *transaction) startSession(host *catalogv1.Host, request *controlv1.ReconcileRequest) {

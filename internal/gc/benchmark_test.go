@@ -179,11 +179,11 @@ func getQuantile(durations []time.Duration, quantile float64) (milliseconds floa
 	return durations[int(quantile*float64(len(durations)-1))].Seconds() * 1000
 }
 
-// measurePublish returns the latencies of 2,500 publications a second, each from its scheduled arrival, until ctx ends.
-func (f *fixture) measurePublish(ctx context.Context, mounts chan *servertest.Mount) (latencies []time.Duration) {
+// measurePublish returns the latencies of rate publications a second, each from its scheduled arrival, until ctx ends.
+func (f *fixture) measurePublish(ctx context.Context, mounts chan *servertest.Mount, rate float64) (latencies []time.Duration) {
 	var mutex sync.Mutex
 	var calls errgroup.Group
-	for arrival := time.Now(); ctx.Err() == nil; arrival = arrival.Add(time.Duration(rand.ExpFloat64() * float64(time.Second) / 2500)) {
+	for arrival := time.Now(); ctx.Err() == nil; arrival = arrival.Add(time.Duration(rand.ExpFloat64() * float64(time.Second) / rate)) {
 		time.Sleep(time.Until(arrival))
 		mount, scheduledAt := <-mounts, arrival
 		calls.Go(func() error {
@@ -200,6 +200,13 @@ func (f *fixture) measurePublish(ctx context.Context, mounts chan *servertest.Mo
 }
 
 func BenchmarkPublishDuringCollection(b *testing.B) {
+	for _, rate := range []float64{250, 2500} {
+		b.Run(fmt.Sprintf("rate=%.0f", rate), func(b *testing.B) { comparePublishLatency(b, rate) })
+	}
+}
+
+// comparePublishLatency alternates between periods with and without collection.
+func comparePublishLatency(b *testing.B, rate float64) {
 	f, trunk := newBenchmarkFixture(b, 3, nil)
 	mounts := make(chan *servertest.Mount, 1000)
 	for index := range cap(mounts) {
@@ -208,17 +215,17 @@ func BenchmarkPublishDuringCollection(b *testing.B) {
 	f.buildListingIndex()
 	var idle, collecting []time.Duration
 	for range 4 {
-		f.addJobs("garbage", 20_000, f.publishPlaceholder)
+		f.addJobs("garbage", 10_000, f.publishPlaceholder)
 		f.deleteLabelled("garbage")
-		idleCtx, cancel := context.WithTimeout(b.Context(), 4*time.Second)
-		idle = append(idle, f.measurePublish(idleCtx, mounts)...)
+		idleCtx, cancel := context.WithTimeout(b.Context(), 3*time.Second)
+		idle = append(idle, f.measurePublish(idleCtx, mounts, rate)...)
 		cancel()
 		collectionCtx, cancel := context.WithCancel(b.Context())
 		go func() {
 			defer cancel()
 			f.collect()
 		}()
-		collecting = append(collecting, f.measurePublish(collectionCtx, mounts)...)
+		collecting = append(collecting, f.measurePublish(collectionCtx, mounts, rate)...)
 	}
 	for name, latencies := range map[string][]time.Duration{"idle": idle, "collecting": collecting} {
 		b.ReportMetric(getQuantile(latencies, 0.5), name+"-p50-ms")

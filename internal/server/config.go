@@ -22,7 +22,7 @@ import (
 const (
 	DefaultGrace              = 2 * time.Minute
 	DefaultCollectionInterval = time.Minute
-	DefaultCollectionRate     = 20_000
+	DefaultCollectionRate     = 12_000
 	DefaultBackupInterval     = time.Hour
 	DefaultBackupCount        = 24
 	DefaultRequestRetention   = 24 * time.Hour

@@ -2,6 +2,7 @@ package server
 
 import (
 	"context"
+	"errors"
 	"time"
 
 	"connectrpc.com/connect"
@@ -10,6 +11,7 @@ import (
 	"github.com/nuvola-labs/tine/api/controlv1"
 	"github.com/nuvola-labs/tine/internal/catalog"
 	"github.com/nuvola-labs/tine/internal/catalog/catalogv1"
+	"github.com/nuvola-labs/tine/internal/errcode"
 	"github.com/nuvola-labs/tine/internal/failpoint"
 )
 
@@ -82,8 +84,15 @@ func (s *server) Reconcile(ctx context.Context, request *connect.Request[control
 	s.leases.recordContact(request.Msg.GetHostId(), getHostName(ctx), time.Now())
 	command := &catalogv1.Command{Operation: &catalogv1.Command_Reconcile{Reconcile: request.Msg}}
 	response, err := executeCall[controlv1.ReconcileResponse](ctx, s, request.Header(), command)
-	if err == nil {
-		response.Msg.GraceNanoseconds = int64(s.config.Grace)
+	if err != nil {
+		return nil, err
+	}
+	response.Msg.GraceNanoseconds = int64(s.config.Grace)
+	response.Msg.Results, err = readLocal(ctx, s, func(reader *catalog.Reader) ([]*controlv1.ClaimResult, error) {
+		return reader.DescribeClaims(request.Msg, response.Msg.GetSession(), getHostName(ctx))
+	})
+	if errors.Is(err, errcode.Unavailable) {
+		err = errcode.OutcomeUnknown.Errorf("the session has started, but its claims are unreadable: %s", err.Error())
 	}
 	return response, err
 }
