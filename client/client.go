@@ -72,7 +72,7 @@ func New(config Config) *Client {
 		IdleConnTimeout:     time.Minute,
 		DisableCompression:  true,
 	}}
-	c.service = tinev1connect.NewHostServiceClient(timeoutTransport{c.transport}, baseURL, connect.WithAcceptCompression("gzip", nil, nil))
+	c.service = tinev1connect.NewHostServiceClient(callTransport{c.transport}, baseURL, connect.WithAcceptCompression("gzip", nil, nil))
 	return c
 }
 

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"errors"
+	"fmt"
 	"net"
 	"net/http"
 	"path/filepath"
@@ -32,6 +33,18 @@ func blockUntilDone(ctx context.Context) error {
 	<-ctx.Done()
 	return errcode.ToConnect(errcode.Unavailable.Errorf("the daemon's deadline passed"))
 }
+
+// truncateError makes the daemon end the connection in the middle of an error's body.
+func truncateError(ctx context.Context) error {
+	writer := ctx.Value(writerKey{}).(http.ResponseWriter)
+	writer.Header().Set("Content-Type", "application/json")
+	writer.WriteHeader(http.StatusNotFound)
+	fmt.Fprint(writer, `{"code":`)
+	writer.(http.Flusher).Flush()
+	return dropConnection(ctx)
+}
+
+type writerKey struct{}
 
 func failWith(code errcode.Code) step {
 	return func(context.Context) error { return errcode.ToConnect(code.Errorf("refused")) }
@@ -92,7 +105,9 @@ func startDaemon(t *testing.T, timeout time.Duration, steps ...step) (*fakeDaemo
 	listener, err := net.Listen("unix", socket)
 	require.NoError(t, err)
 	_, handler := tinev1connect.NewHostServiceHandler(daemon)
-	server := &http.Server{Handler: handler}
+	server := &http.Server{Handler: http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+		handler.ServeHTTP(writer, request.WithContext(context.WithValue(request.Context(), writerKey{}, writer)))
+	})}
 	go func() { _ = server.Serve(listener) }()
 	t.Cleanup(func() { require.NoError(t, server.Close()) })
 	return daemon, client.New(client.Config{Socket: socket, Timeout: timeout})
@@ -128,6 +143,7 @@ func TestMutationErrorsAreClassified(t *testing.T) {
 		"no answer":                {[]step{dropConnection}, client.OutcomeUnknown},
 		"refusal after lost reply": {[]step{dropConnection, failWith(errcode.Unavailable)}, client.OutcomeUnknown},
 		"verdict after lost reply": {[]step{dropConnection, failWith(errcode.AlreadyExists)}, client.AlreadyExists},
+		"truncated error":          {[]step{truncateError, failWith(errcode.NotFound)}, client.NotFound},
 		"daemon's deadline":        {[]step{blockUntilDone}, client.Unavailable},
 	} {
 		t.Run(name, func(t *testing.T) {

@@ -1,8 +1,10 @@
 package client
 
 import (
+	"bytes"
 	"context"
 	"fmt"
+	"io"
 	"net/http"
 	"strconv"
 	"time"
@@ -19,6 +21,8 @@ const (
 	// The intervals between GetProgress calls, with and without a ProgressFunc.
 	displayInterval = 100 * time.Millisecond
 	pollInterval    = time.Second
+
+	maxErrorBytes = 16 << 20
 
 	deadlineHeader = "Connect-Timeout-Ms"
 	// idleTimeoutHeader tells the daemon how long a call without a deadline may wait for any one thing.
@@ -88,12 +92,12 @@ func (c *Client) watchProgress(parent context.Context, requestID string) (contex
 	}
 }
 
-// timeoutTransport turns the timeouts in a request's context into headers.
-type timeoutTransport struct {
+// callTransport turns the timeouts in a request's context into headers, and fails on an incomplete error.
+type callTransport struct {
 	inner http.RoundTripper
 }
 
-func (t timeoutTransport) Do(request *http.Request) (*http.Response, error) {
+func (t callTransport) Do(request *http.Request) (*http.Response, error) {
 	formatDuration := func(duration time.Duration) string {
 		return strconv.FormatInt(min(max(duration.Milliseconds(), 1), 9_999_999_999), 10) // Connect allows ten digits.
 	}
@@ -103,5 +107,16 @@ func (t timeoutTransport) Do(request *http.Request) (*http.Response, error) {
 	if timeout, exists := request.Context().Value(idleTimeoutKey{}).(time.Duration); exists {
 		request.Header.Set(idleTimeoutHeader, formatDuration(timeout))
 	}
-	return t.inner.RoundTrip(request)
+	response, err := t.inner.RoundTrip(request)
+	if err != nil || response.StatusCode == http.StatusOK {
+		return response, err
+	}
+	// Connect would take an error whose body is cut off for a verdict, with a code guessed from the status.
+	defer response.Body.Close()
+	body, err := io.ReadAll(io.LimitReader(response.Body, maxErrorBytes))
+	if err != nil {
+		return nil, err
+	}
+	response.Body = io.NopCloser(bytes.NewReader(body))
+	return response, nil
 }
