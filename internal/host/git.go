@@ -31,7 +31,18 @@ func (d *daemon) newGitMonitor(m *mount) *gitmount.Monitor {
 	})
 }
 
-// attachGit starts to serve git in the background, since finding .git may take a fetch. git's hook waits for it.
+// attachGitToNewMount attaches before the job can start if the snapshot's directories are cached, and never waits for
+// a fetch. A git command that came first would list every directory. On a cold host git needs the same fetches, and more.
+func (d *daemon) attachGitToNewMount(m *mount) {
+	withoutFetching, cancel := context.WithCancel(m.lifetime)
+	cancel()
+	isImported, err := gitmount.IsImported(withoutFetching, d.reader, *m.base)
+	if err != nil || (isImported && m.attachGitMonitor() != nil) {
+		d.attachGit(m)
+	}
+}
+
+// attachGit starts to serve git in the background. git's hook waits for that.
 func (d *daemon) attachGit(m *mount) {
 	d.background.Go(func() {
 		head, err := m.getHeadRoot()
@@ -43,16 +54,20 @@ func (d *daemon) attachGit(m *mount) {
 			}
 		}
 		if err == nil && isImported {
-			err = m.git.Attach(func() (*os.File, error) {
-				if m.access.isDetaching.Load() {
-					return nil, errDetaching
-				}
-				return m.layer.OpenRoot()
-			})
+			err = m.attachGitMonitor()
 		}
 		if err != nil && !errors.Is(err, errDetaching) && m.lifetime.Err() == nil {
 			d.logger.Warn("git will examine every file of this mount", "workspace", m.getName(), "error", err)
 		}
+	})
+}
+
+func (m *mount) attachGitMonitor() error {
+	return m.git.Attach(func() (*os.File, error) {
+		if m.access.isDetaching.Load() {
+			return nil, errDetaching
+		}
+		return m.layer.OpenRoot()
 	})
 }
 

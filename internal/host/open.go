@@ -165,6 +165,6 @@ func (d *daemon) attachNewMount(ctx context.Context, o *opening, held *lease.Lea
 		return nil, err
 	}
 	d.mounts.set(m)
-	d.attachGit(m)
+	d.attachGitToNewMount(m)
 	return m, nil
 }

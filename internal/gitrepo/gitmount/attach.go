@@ -30,12 +30,9 @@ type attachment struct {
 	socketID fileID
 }
 
-// IsImported reports whether a snapshot has a .git that a Monitor can serve. It also loads what a checkpoint will need.
+// IsImported reports whether a snapshot has a .git that a Monitor can serve.
 func IsImported(ctx context.Context, reader *snapshot.Reader, root tree.Entry) (bool, error) {
 	entry, err := reader.ResolvePath(ctx, root, gitDirectoryName+"/"+ConfigFileName)
-	if entry != nil {
-		_, err = readRecord(ctx, reader, root)
-	}
 	return entry != nil, err
 }
 
