@@ -91,7 +91,7 @@ func TestEachScenarioMeasuresAndCleansUp(t *testing.T) {
 		{"git --commits 2 --forks 1", map[string]int{"import": 1, "import_commit": 2, "first_status": 1, "checkpoint": 1, "child_status": 1},
 			[]string{"checkpoint.max_uploaded_bytes", "child_status.max_examined_count"}},
 		{"trunk --commits 2 --working-set 50", map[string]int{"commit": 2, "ready": 2}, []string{"fetched_bytes"}},
-		{"aged --commits 3 --via import" + storm, map[string]int{"commit": 3, "aged.ready": 4, "fresh.ready": 4}, nil},
+		{"aged --commits 3 --via import --clear-caches true" + storm, map[string]int{"commit": 3, "aged.ready": 4, "fresh.ready": 4}, nil},
 		{"aged --commits 3 --via fork" + storm, map[string]int{"commit": 3, "aged.ready": 4, "fresh.ready": 4}, nil},
 		{"aged --commits 3 --via checkpoint" + storm, map[string]int{"commit": 3, "aged.ready": 4, "fresh.ready": 4}, nil},
 		{"mounts --mounts 4 --crawlers 2 --working-set 50", map[string]int{"ready": 4, "crawl": 2}, []string{"idle_resident_bytes"}},
@@ -160,5 +160,7 @@ func TestFleetRecoversFromAnOutage(t *testing.T) {
 	summary := cluster.runBench(t, "fleet --files 10 --simulated-hosts 3 --mounts 300 --rate 10 --duration 6s --allow-errors",
 		"--fault", fmt.Sprintf("500ms='%s' dev kill server0 --dir '%s' && sleep 3", executable, cluster.Directory()),
 		"--fault", fmt.Sprintf("4s='%s' dev start server0 --dir '%s'", executable, cluster.Directory()))
-	requireCounts(t, summary, map[string]int{"fault_command": 2, "writable_again": 3, "read_back": 300})
+	requireCounts(t, summary, map[string]int{"fault_command": 2, "read_back": 300})
+	recoveries := summary.FindSeries("writable_again")
+	require.GreaterOrEqual(t, recoveries.Count-recoveries.ErrorCount, 3)
 }

@@ -51,7 +51,9 @@ func (s *Collection) execute(ctx context.Context, r *run) error {
 		}
 		retainedCount = max(retainedCount, count)
 		series := fmt.Sprintf("small_cycle_among_%d", count)
-		r.AddRatio(series+".p50", fmt.Sprintf("small_cycle_among_%d.p50", s.RetainedCounts[0]))
+		if count != s.RetainedCounts[0] {
+			r.AddRatio(series+".p50", fmt.Sprintf("small_cycle_among_%d.p50", s.RetainedCounts[0]))
+		}
 		for range smallCycleRepeatCount {
 			if _, err := measureCycle(ctx, r, uploading, source.ref, series, checkpointsPerWorkspace); err != nil {
 				return err

@@ -16,7 +16,9 @@ import (
 const (
 	// maxMountProbeCount bounds the search for a mount that is not publishing, and with that the work in flight.
 	maxMountProbeCount = 1000
-	backlogRetryDelay  = time.Second
+	// mountProbeStride is a prime, so that the search leaves the run of consecutive mounts that a backlog occupies.
+	mountProbeStride  = 7919
+	backlogRetryDelay = time.Second
 )
 
 // Fleet measures the control service under simulated hosts. Counts and rates are totals over all shards.
@@ -118,7 +120,7 @@ func (s *Fleet) planStreams(r *run, mounts []*simulatedMount) []stream {
 
 func publishOnIdleMount(ctx context.Context, mounts []*simulatedMount, firstIndex int) error {
 	for offset := range min(len(mounts), maxMountProbeCount) {
-		if m := mounts[(firstIndex+offset)%len(mounts)]; m.mutex.TryLock() {
+		if m := mounts[(firstIndex+offset*mountProbeStride)%len(mounts)]; m.mutex.TryLock() {
 			defer m.mutex.Unlock()
 			checkpoint, err := m.Publish(ctx)
 			if err == nil {

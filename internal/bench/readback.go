@@ -3,6 +3,7 @@ package bench
 import (
 	"context"
 	"errors"
+	"runtime"
 	"slices"
 	"sync"
 
@@ -31,7 +32,7 @@ func (l *checkpointLog) add(checkpoint savedCheckpoint) {
 // readBack checks each checkpoint on one of readers, and records the outcomes in the series "read_back".
 func (r *run) readBack(ctx context.Context, readers []*host, checkpoints ...savedCheckpoint) error {
 	r.announcePhase("reading back %d checkpoints", len(checkpoints))
-	return runBounded(ctx, len(checkpoints), func(ctx context.Context, index int) error {
+	return runConcurrently(ctx, setupConcurrency*min(len(readers), runtime.NumCPU()), len(checkpoints), func(ctx context.Context, index int) error {
 		saved := checkpoints[index]
 		r.inspectSnapshot(ctx, chooseOtherHost(readers, saved.writer), saved.ref, func(ctx context.Context, root string) error {
 			return saved.files.ReadInParallel(ctx, root)

@@ -2,6 +2,7 @@
 package bench
 
 import (
+	"cmp"
 	"context"
 	"crypto/rand"
 	"errors"
@@ -79,7 +80,7 @@ type run struct {
 }
 
 // Run executes scenario and removes what it created. The caller names the report's scenario and parameters.
-// If only the removal fails, Run returns the report with a note.
+// If only the removal fails, the report has a note. After another error the report, unless nil, holds what was measured.
 func Run(ctx context.Context, config Config, scenario Scenario) (*measure.Report, error) {
 	if config.Shard.Count > 1 && config.StartAt.IsZero() {
 		return nil, errcode.InvalidArgument.Errorf("--shard needs --start-at, with the same time on every machine")
@@ -116,10 +117,13 @@ func Run(ctx context.Context, config Config, scenario Scenario) (*measure.Report
 		return nil, fmt.Errorf("create the scratch directory (see --work-dir): %w", err)
 	}
 	err = scenario.execute(ctx, r)
+	if err != nil {
+		r.AddNote("incomplete: the run ended early: " + err.Error())
+	}
 	if cleanupErr := r.cleanUp(context.WithoutCancel(ctx)); cleanupErr != nil {
 		r.AddNote(fmt.Sprintf("the cleanup of the run with the label %s failed: %v", r.getSelector(), cleanupErr))
 	}
-	return r.Report, errors.Join(err, ctx.Err())
+	return r.Report, cmp.Or(err, ctx.Err())
 }
 
 func (r *run) cleanUp(ctx context.Context) error {
@@ -169,7 +173,7 @@ func runConcurrently(ctx context.Context, concurrency, count int, process func(c
 	for index := 0; index < count && groupContext.Err() == nil; index++ {
 		group.Go(func() error { return process(groupContext, index) })
 	}
-	return errors.Join(group.Wait(), ctx.Err())
+	return cmp.Or(group.Wait(), ctx.Err())
 }
 
 func newWrongAnswer(format string, arguments ...any) error {

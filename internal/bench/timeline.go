@@ -10,6 +10,9 @@ import (
 	"github.com/nuvola-labs/tine/internal/errcode"
 )
 
+// maxExpectedLateness is the delay of an arrival beyond which the generator, not the cluster, may set the percentiles.
+const maxExpectedLateness = 100 * time.Millisecond
+
 // operation handles one arrival. Its context ends at the run's timeout after scheduled.
 type operation func(ctx context.Context, arrival measure.Arrival, scheduled time.Time)
 
@@ -37,7 +40,7 @@ func (r *run) runStreams(ctx context.Context, streams ...stream) error {
 	for _, s := range streams {
 		group.Go(func() error {
 			return measure.RunArrivals(ctx, origin, s.arrivals, func(arrival measure.Arrival, scheduled time.Time) {
-				r.AddMaximum("max_arrival_lateness_ms", time.Since(scheduled).Seconds()*1000)
+				r.recordLateness(time.Since(scheduled))
 				ctx, cancel := r.withTimeout(ctx, scheduled)
 				defer cancel()
 				s.handle(ctx, arrival, scheduled)
@@ -45,6 +48,13 @@ func (r *run) runStreams(ctx context.Context, streams ...stream) error {
 		})
 	}
 	return group.Wait()
+}
+
+func (r *run) recordLateness(lateness time.Duration) {
+	r.AddMaximum("max_arrival_lateness_ms", lateness.Seconds()*1000)
+	if lateness > maxExpectedLateness {
+		r.AddNote("the load generator fell behind its schedule, and the latencies include that: give it more CPU, or use --shard")
+	}
 }
 
 // runArrivals is runStreams with one stream.

@@ -53,6 +53,8 @@ type Aged struct {
 	Via         string
 	// Storm has no baselines here.
 	Storm Storm
+	// ClearCachesCommand, if set, runs before each storm. The commits read through peers, and so warm the other hosts too.
+	ClearCachesCommand string
 }
 
 func (s *Aged) execute(ctx context.Context, r *run) error {
@@ -67,7 +69,7 @@ func (s *Aged) execute(ctx context.Context, r *run) error {
 	if err != nil {
 		return err
 	}
-	if err := s.Storm.measureSnapshot(ctx, r, writer.source, "aged."); err != nil {
+	if err := s.measureStorm(ctx, r, writer.source, "aged."); err != nil {
 		return err
 	}
 	if writer.source.ref, err = writer.importAfresh(ctx, r); err != nil {
@@ -75,5 +77,14 @@ func (s *Aged) execute(ctx context.Context, r *run) error {
 	}
 	r.AddRatio("aged.ready.p50", "fresh.ready.p50")
 	r.AddRatio("aged.ready.p99", "fresh.ready.p99")
-	return s.Storm.measureSnapshot(ctx, r, writer.source, "fresh.")
+	return s.measureStorm(ctx, r, writer.source, "fresh.")
+}
+
+func (s *Aged) measureStorm(ctx context.Context, r *run, source *source, prefix string) error {
+	if s.ClearCachesCommand == "" {
+		r.AddNote("not cold: the hosts have cached, as peers, what the commits read; empty their caches with --clear-caches")
+	} else if _, err := runCommand(ctx, "", nil, "sh", "-c", s.ClearCachesCommand); err != nil {
+		return err
+	}
+	return s.Storm.measureSnapshot(ctx, r, source, prefix)
 }

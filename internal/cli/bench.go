@@ -16,7 +16,7 @@ import (
 // machineFlags may differ between the shards of a run, or do not affect its figures, so a report does not list them.
 var machineFlags = []string{
 	"json", "socket", "help", "dir", "hosts", "host-config", "server-metrics", "work-dir", "shard", "tree", "manifest",
-	"fault", "keep", "samples", "plot", "series", "allow-errors", "git-jobs", "faulty-hosts",
+	"fault", "keep", "samples", "plot", "series", "allow-errors", "git-jobs", "faulty-hosts", "clear-caches",
 }
 
 func newBenchCommand(a *application) *cobra.Command {
@@ -52,7 +52,7 @@ func newScenarioCommand(a *application, scenario bench.Scenario, name, short, ex
 			return err
 		}
 		report, err := bench.Run(command.Context(), c.config, scenario)
-		if err != nil {
+		if report == nil || err != nil && len(report.Summarize().Series) == 0 {
 			return err
 		}
 		report.Scenario, report.Parameters = name, map[string]string{}
@@ -61,7 +61,7 @@ func newScenarioCommand(a *application, scenario bench.Scenario, name, short, ex
 				report.Parameters[flag.Name] = text
 			}
 		})
-		return c.output.writeReport(a, report)
+		return c.output.writeReport(a, report, err)
 	}
 	c.cluster.addFlags(c.flags)
 	c.output.addFlags(c.flags)

@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"io"
@@ -26,11 +27,11 @@ func (o *benchOutput) addFlags(flags benchFlags) {
 	flags.BoolVar(&o.allowsErrors, "allow-errors", false, "succeed despite failed operations, as under faults; never despite a wrong answer")
 }
 
-// writeReport prints the summary even if a file cannot be written, because a run may have taken hours.
-func (o *benchOutput) writeReport(a *application, report *measure.Report) error {
+// writeReport prints the summary even after runErr, or if a file cannot be written, because a run may have taken hours.
+func (o *benchOutput) writeReport(a *application, report *measure.Report, runErr error) error {
 	summary := report.Summarize()
 	err := errors.Join(
-		summary.CheckFailures(o.allowsErrors),
+		cmp.Or(runErr, summary.CheckFailures(o.allowsErrors)),
 		writeOptionalFile(o.samplesPath, report.WriteSamples),
 		writeOptionalFile(o.plotPath, func(file io.Writer) error { return report.WritePlot(file, o.plotSeries) }),
 	)
@@ -83,7 +84,7 @@ func newBenchMergeCommand(a *application) *cobra.Command {
 			if err != nil {
 				return err
 			}
-			return options.writeReport(a, merged)
+			return options.writeReport(a, merged, nil)
 		},
 	}
 	options.addFlags(benchFlags{command.Flags()})

@@ -61,6 +61,7 @@ func newReadBenchmarks(a *application) []*cobra.Command {
 		"  tine bench aged --commits 10000\n  tine bench aged --commits 1000 --via fork")
 	agedCommand.flags.addCount(&aged.CommitCount, "commits", 10_000, 1, "commits before the storm")
 	agedCommand.flags.StringVar(&aged.Via, "via", bench.ViaGit, viaUsage)
+	agedCommand.flags.StringVar(&aged.ClearCachesCommand, "clear-caches", "", "shell `command` that restarts the hosts with empty caches, before each storm")
 	addStormFlags(agedCommand, &aged.Storm)
 
 	mountsCommand := newScenarioCommand(a, mounts, "mounts", "The daemon's memory with many mounts on one host", "  tine bench mounts --mounts 500")

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"io"
 	"maps"
+	"math"
 	"slices"
 	"strconv"
 	"strings"
@@ -65,5 +66,8 @@ func formatValue(name string, amount float64) string {
 	if strings.Contains(name, "bytes") {
 		return humanize.SIWithDigits(amount, 1, "B")
 	}
-	return humanize.CommafWithDigits(amount, 2)
+	if amount == math.Trunc(amount) || amount >= 1000 {
+		return humanize.Comma(int64(math.Round(amount)))
+	}
+	return fmt.Sprintf("%.2f", amount)
 }

@@ -16,8 +16,8 @@ import (
 	"github.com/nuvola-labs/tine/internal/tree"
 )
 
-// PackSize is the size of a simulated checkpoint's pack: about that of a real one after a small edit.
-const PackSize = 8 << 10
+// PackSize is the size of a simulated checkpoint's pack: real ones average 17 to 28 KB in `tine bench storm` and `checkpoint`.
+const PackSize = 20 << 10
 
 // Mount is a lease on a fork. It is not safe for concurrent use.
 type Mount struct {
