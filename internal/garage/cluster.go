@@ -52,15 +52,9 @@ type nodeState struct {
 // getID returns the node's public key, which is the second half of its private key.
 func (n nodeState) getID() string { return hex.EncodeToString(n.Key[ed25519.SeedSize:]) }
 
-// Open returns the cluster whose configuration is in directory. The first call creates it, with one node on free ports
-// for each of dataDirectories, which must be outside directory; later calls ignore dataDirectories.
-// The program garage, version 2 or later, must be in PATH.
-func Open(directory string, dataDirectories []string) (*Cluster, error) {
-	return OpenWithAddresses(directory, dataDirectories, findFreeAddresses)
-}
-
-// OpenWithAddresses is Open for a caller that allocates ports. findAddresses returns count free loopback addresses,
-// and is called only to create a cluster.
+// OpenWithAddresses returns the cluster whose configuration is in directory. The first call creates it, with one node
+// for each of dataDirectories, which must be outside directory, on free loopback addresses from findAddresses.
+// Later calls use neither argument. The program garage, version 2 or later, must be in PATH.
 func OpenWithAddresses(directory string, dataDirectories []string, findAddresses func(count int) ([]string, error)) (*Cluster, error) {
 	program, err := exec.LookPath("garage")
 	if err != nil {

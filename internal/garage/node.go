@@ -2,8 +2,6 @@ package garage
 
 import (
 	"fmt"
-	"math/rand/v2"
-	"net"
 	"os"
 	"path/filepath"
 
@@ -11,13 +9,6 @@ import (
 	"github.com/pelletier/go-toml/v2"
 
 	"github.com/nuvola-labs/tine/internal/errcode"
-)
-
-// Ports are below Linux's ephemeral range, so that no outgoing connection takes the port of a stopped node.
-const (
-	firstPort       = 12000
-	portCount       = 8000
-	maxPortAttempts = 1000
 )
 
 // PrepareNode readies the data directory of node index, which may be empty or missing, and returns the command line
@@ -71,19 +62,4 @@ func GetNodeEnvironment() []string { return []string{"RUST_LOG=warn", "NO_COLOR=
 
 func (c *Cluster) getConfigPath(index int) string {
 	return filepath.Join(c.directory, fmt.Sprintf("node%d.toml", index))
-}
-
-func findFreeAddresses(count int) ([]string, error) {
-	var addresses []string
-	for range maxPortAttempts {
-		listener, err := net.ListenTCP("tcp", &net.TCPAddr{IP: net.IPv4(127, 0, 0, 1), Port: firstPort + rand.IntN(portCount)})
-		if err != nil {
-			continue
-		}
-		defer func() { _ = listener.Close() }() // Held until the end, so that the addresses differ.
-		if addresses = append(addresses, listener.Addr().String()); len(addresses) == count {
-			return addresses, nil
-		}
-	}
-	return nil, errcode.Unavailable.Errorf("found only %d of %d free loopback ports from %d to %d", len(addresses), count, firstPort, firstPort+portCount-1)
 }
