@@ -73,7 +73,7 @@ func (c *Cluster) openGarage() (*garage.Cluster, error) {
 	for _, node := range c.selectNodes(RoleStore) {
 		dataDirectories = append(dataDirectories, node.DataDirectory)
 	}
-	return garage.OpenWithAddresses(filepath.Join(c.directory, "garage"), dataDirectories, func(count int) ([]string, error) {
+	return garage.Open(filepath.Join(c.directory, "garage"), dataDirectories, func(count int) ([]string, error) {
 		ctx, cancel := context.WithTimeout(context.Background(), time.Minute) // It waits only for other reservations.
 		defer cancel()
 		return reserveAddresses(ctx, c.directory, count)

@@ -52,10 +52,10 @@ type nodeState struct {
 // getID returns the node's public key, which is the second half of its private key.
 func (n nodeState) getID() string { return hex.EncodeToString(n.Key[ed25519.SeedSize:]) }
 
-// OpenWithAddresses returns the cluster whose configuration is in directory. The first call creates it, with one node
+// Open returns the cluster whose configuration is in directory. The first call creates it, with one node
 // for each of dataDirectories, which must be outside directory, on free loopback addresses from findAddresses.
 // Later calls use neither argument. The program garage, version 2 or later, must be in PATH.
-func OpenWithAddresses(directory string, dataDirectories []string, findAddresses func(count int) ([]string, error)) (*Cluster, error) {
+func Open(directory string, dataDirectories []string, findAddresses func(count int) ([]string, error)) (*Cluster, error) {
 	program, err := exec.LookPath("garage")
 	if err != nil {
 		return nil, errcode.FailedPrecondition.Errorf("%w: install Garage 2 (https://garagehq.deuxfleurs.fr) or use the directory store", err)

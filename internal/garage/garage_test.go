@@ -44,22 +44,22 @@ func TestRestartKeepsObjectsAndAWipedNodeRejoins(t *testing.T) {
 func TestOpenKeepsTheConfigurationAndRefusesBadInput(t *testing.T) {
 	directory := t.TempDir()
 	findAddresses := func(int) ([]string, error) { return []string{"127.0.0.1:1", "127.0.0.1:2"}, nil } // No node starts.
-	_, err := garage.OpenWithAddresses(directory, nil, findAddresses)
+	_, err := garage.Open(directory, nil, findAddresses)
 	require.ErrorIs(t, err, errcode.InvalidArgument)
 
-	created, err := garage.OpenWithAddresses(directory, []string{t.TempDir()}, findAddresses)
+	created, err := garage.Open(directory, []string{t.TempDir()}, findAddresses)
 	require.NoError(t, err)
-	reopened, err := garage.OpenWithAddresses(directory, nil, findAddresses)
+	reopened, err := garage.Open(directory, nil, findAddresses)
 	require.NoError(t, err)
 	require.Equal(t, created.GetStoreConfig(), reopened.GetStoreConfig())
 	_, err = reopened.PrepareNode(1)
 	require.ErrorIs(t, err, errcode.InvalidArgument)
 
 	require.NoError(t, os.WriteFile(filepath.Join(directory, "cluster.json"), []byte(`{"version": 2}`), 0o600))
-	_, err = garage.OpenWithAddresses(directory, nil, findAddresses)
+	_, err = garage.Open(directory, nil, findAddresses)
 	require.ErrorIs(t, err, errcode.Corrupt)
 
 	t.Setenv("PATH", directory)
-	_, err = garage.OpenWithAddresses(directory, nil, findAddresses)
+	_, err = garage.Open(directory, nil, findAddresses)
 	require.ErrorContains(t, err, "install Garage")
 }

@@ -46,7 +46,7 @@ func Start(t testing.TB) *Cluster {
 			t.Logf("Garage's log:\n%s", output)
 		}
 	})
-	c.Cluster, err = garage.OpenWithAddresses(filepath.Join(root, "config"), c.dataDirectories, func(count int) ([]string, error) {
+	c.Cluster, err = garage.Open(filepath.Join(root, "config"), c.dataDirectories, func(count int) ([]string, error) {
 		return reserveAddresses(t, count)
 	})
 	require.NoError(t, err)

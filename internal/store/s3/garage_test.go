@@ -15,6 +15,7 @@ import (
 	"github.com/nuvola-labs/tine/internal/garage/garagetest"
 	"github.com/nuvola-labs/tine/internal/store"
 	"github.com/nuvola-labs/tine/internal/store/backend"
+	"github.com/nuvola-labs/tine/internal/store/s3"
 	"github.com/nuvola-labs/tine/internal/store/storetest"
 )
 
@@ -27,8 +28,13 @@ func startGarage(t testing.TB) (*garagetest.Cluster, store.Store) {
 
 func TestConformanceWithGarage(t *testing.T) {
 	t.Parallel()
-	cluster, s := startGarage(t)
-	config := cluster.GetStoreConfig()
+	config := garagetest.Start(t).GetStoreConfig()
+	// The suite checks results, not latency, and its concurrent writes can saturate a slow disk for seconds.
+	s, err := s3.Open(s3.Config{
+		Bucket: config.Bucket, Endpoints: config.Endpoints, Region: config.Region, CredentialsFile: config.CredentialsFile,
+		Timeout: 2 * time.Minute,
+	})
+	require.NoError(t, err)
 	client, err := minio.NewCore(strings.TrimPrefix(config.Endpoints[0], "http://"), &minio.Options{
 		Creds: credentials.NewFileAWSCredentials(config.CredentialsFile, "default"), Region: config.Region,
 	})
