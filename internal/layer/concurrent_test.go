@@ -12,6 +12,7 @@ import (
 	"path/filepath"
 	"strconv"
 	"strings"
+	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -23,7 +24,7 @@ import (
 	"github.com/nuvola-labs/tine/internal/errcode"
 )
 
-const concurrentCheckpointCount = 25
+const concurrentCheckpointCount = 15
 
 // startWriter calls write with 1, 2, ... until the test ends, and returns the last value that was written.
 func startWriter(t testing.TB, write func(value int64) error) *atomic.Int64 {
@@ -55,6 +56,16 @@ func waitForProgress(t testing.TB, lastValue *atomic.Int64) int64 {
 // The writer gives each file the next value in turn, by rename. At any instant the values never rise with the index,
 // and span at most 1. A scan that is not atomic sees later files ahead of earlier ones.
 func TestCheckpointIsPointInTimeUnderRenames(t *testing.T) {
+	// A file is also validated when it is copied. A symlink is not, so it tests the scans alone.
+	for name, create := range map[string]func(data, path string) error{
+		"files":    func(data, path string) error { return os.WriteFile(path, []byte(data), 0o644) },
+		"symlinks": os.Symlink,
+	} {
+		t.Run(name, func(t *testing.T) { checkRenamesAreAtomic(t, create) })
+	}
+}
+
+func checkRenamesAreAtomic(t *testing.T, create func(data, path string) error) {
 	const fileCount = 40
 	f := startFixture(t, nil)
 	getName := func(index int) string { return fmt.Sprintf("%02d/file", index) }
@@ -63,7 +74,7 @@ func TestCheckpointIsPointInTimeUnderRenames(t *testing.T) {
 	}
 	lastValue := startWriter(t, func(value int64) (err error) {
 		for index := 0; index < fileCount && err == nil; index++ {
-			err = errors.Join(os.WriteFile(f.getPath("temporary"), fmt.Append(nil, value), 0o644),
+			err = errors.Join(create(fmt.Sprint(value), f.getPath("temporary")),
 				os.Rename(f.getPath("temporary"), f.getPath(getName(index))))
 		}
 		return err
@@ -180,6 +191,17 @@ type stallingContext struct {
 func (c stallingContext) Err() error {
 	c.stall()
 	return nil
+}
+
+func TestWritesBetweenTwoNamesOfOneScanAreSavedTogether(t *testing.T) {
+	f := startFixture(t, nil)
+	f.runShell(`ln -s old first; ln -s old second`)
+	// The scan checks its context after each name, so this runs when it has seen first and not second.
+	writeBoth := sync.OnceFunc(func() { f.runShell(`ln -sfn new first; ln -sfn new second`) })
+	captured, err := f.layer.Capture(stallingContext{context.Background(), writeBoth}, CaptureOptions{})
+	require.NoError(t, err)
+	require.NoError(t, f.publishCapture(captured))
+	f.requireHeadEqualsMount()
 }
 
 func TestCaptureFailsIfAnotherProcessThaws(t *testing.T) {

@@ -11,6 +11,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/nuvola-labs/tine/internal/errcode"
+	"github.com/nuvola-labs/tine/internal/layer/fd"
 	"github.com/nuvola-labs/tine/internal/layer/overlay"
 	"github.com/nuvola-labs/tine/internal/layer/volume"
 )
@@ -44,7 +45,18 @@ func (m *Manager) createVolume(ctx context.Context) (*readyVolume, error) {
 		m.deleteVolume(opened, scratchPath)
 		return nil, err
 	}
+	warmVolume(opened)
 	return &readyVolume{opened, path}, nil
+}
+
+// warmVolume loads the blocks that Create and Mount need, which would otherwise be read one by one during a fork.
+func warmVolume(opened *volume.Volume) {
+	const name = overlay.WorkDirectory + "/warm"
+	// Failures only cost time here, and are reported by the calls that follow.
+	_, _ = readRecord(opened)
+	_ = unix.Access(fd.GetPath(opened.Root())+"/"+overlay.UpperDirectory+"/absent", unix.F_OK)
+	_ = unix.Mkdirat(opened.Root(), name, 0o700)
+	_ = unix.Unlinkat(opened.Root(), name, unix.AT_REMOVEDIR)
 }
 
 func (m *Manager) fillPool(ctx context.Context) {

@@ -39,10 +39,11 @@ func (t *Tracker) readOpenFile(file changedFile) (_ []byte, err error) {
 		return nil, err
 	}
 	defer func() { err = errors.Join(content.Close(), err) }()
-	// SEEK_DATA takes the inode lock, and so waits for a write in progress. Writeback write-protects mapped pages.
+	// SEEK_DATA takes the inode lock, and so waits for a write in progress. Starting writeback write-protects mapped pages.
 	// From here on, a write of either kind changes the signature first.
 	_, seekErr := content.FindData(0)
-	if err := errors.Join(seekErr, unix.SyncFileRange(content.descriptor, 0, 0, unix.SYNC_FILE_RANGE_WRITE_AND_WAIT)); err != nil {
+	syncErr := unix.SyncFileRange(content.descriptor, 0, 0, unix.SYNC_FILE_RANGE_WAIT_BEFORE|unix.SYNC_FILE_RANGE_WRITE)
+	if err := errors.Join(seekErr, syncErr); err != nil {
 		return nil, err
 	}
 	// The exceptions are a page fault or a direct write that set the ctime before the scan and is still unfinished.

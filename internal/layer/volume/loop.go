@@ -8,7 +8,6 @@ import (
 	"os"
 	"path/filepath"
 	"strings"
-	"sync"
 	"time"
 
 	"golang.org/x/sys/unix"
@@ -18,14 +17,12 @@ import (
 )
 
 const (
-	loopRetryInterval = time.Millisecond
-	loopTimeout       = 30 * time.Second
+	loopRetryInterval  = time.Millisecond
+	loopTimeout        = 30 * time.Second
+	maxLoopSearchCount = 4096
 	// loopAttribute on an image names the device that it was last attached to. It is a hint that saves a search.
 	loopAttribute = "trusted.tine.loop"
 )
-
-// attachMutex keeps this process's goroutines from racing for one free device.
-var attachMutex sync.Mutex
 
 // openLoop returns the loop device of the image at path. If it has none, openLoop attaches one and sets isNew.
 //
@@ -42,7 +39,7 @@ func openLoop(ctx context.Context, path string) (device *os.File, isNew bool, er
 	for ctx.Err() == nil {
 		err = unix.Flock(int(image.Fd()), unix.LOCK_EX|unix.LOCK_NB)
 		if isNew = err == nil; isNew {
-			device, err = attachFreeLoop(image)
+			device, err = attachFreeLoop(ctx, image)
 		} else if errors.Is(err, unix.EWOULDBLOCK) {
 			device, err = findLoop(image)
 		}
@@ -54,35 +51,48 @@ func openLoop(ctx context.Context, path string) (device *os.File, isNew bool, er
 	return nil, false, errcode.Unavailable.Errorf("no loop device became available for %s: %w", path, ctx.Err())
 }
 
-// attachFreeLoop returns nil if another process took the free device first.
-func attachFreeLoop(image *os.File) (*os.File, error) {
-	attachMutex.Lock()
-	defer attachMutex.Unlock()
+// attachFreeLoop takes the first device that it can. The kernel offers the same free device to everybody until one
+// of them has attached it, and attaching flushes the image, so waiting for that device would serialize the flushes.
+func attachFreeLoop(ctx context.Context, image *os.File) (device *os.File, err error) {
 	control, err := unix.Open("/dev/loop-control", unix.O_RDWR|unix.O_CLOEXEC, 0)
 	if err != nil {
 		return nil, errcode.Unsupported.Errorf("open /dev/loop-control: %w; load the loop module, and give a container the host's /dev", err)
 	}
 	defer fd.Close(control)
 	number, err := unix.IoctlRetInt(control, unix.LOOP_CTL_GET_FREE)
-	if err != nil {
-		return nil, fmt.Errorf("allocate a loop device: %w", err)
+	for end := number + maxLoopSearchCount; err == nil && device == nil && number < end && ctx.Err() == nil; number++ {
+		name := fmt.Sprint("loop", number)
+		if unix.Access("/sys/block/"+name+"/loop", unix.F_OK) == nil {
+			continue // It is attached.
+		}
+		if err = unix.IoctlSetInt(control, unix.LOOP_CTL_ADD, number); err == nil || errors.Is(err, unix.EEXIST) {
+			device, err = attachLoop(name, image)
+		}
+		// Somebody else is adding, attaching or detaching it.
+		if errors.Is(err, unix.EBUSY) || errors.Is(err, unix.ENXIO) || errors.Is(err, fs.ErrNotExist) {
+			err = nil
+		}
 	}
-	name := fmt.Sprint("loop", number)
-	device, err := openDevice(name)
-	if errors.Is(err, unix.ENXIO) {
-		return nil, nil
-	} else if err != nil {
+	if err != nil {
+		return nil, fmt.Errorf("attach %s to a loop device: %w", image.Name(), err)
+	}
+	return device, nil
+}
+
+func attachLoop(name string, image *os.File) (*os.File, error) {
+	device, err := openDevice(name, os.O_RDWR)
+	if err != nil {
 		return nil, err
 	}
+	defer device.Close() //nolint:errcheck // Nothing is written to it.
 	config := unix.LoopConfig{Fd: uint32(image.Fd()), Size: blockSize}
 	config.Info.Flags = unix.LO_FLAGS_AUTOCLEAR | unix.LO_FLAGS_DIRECT_IO
-	if err := unix.IoctlLoopConfigure(int(device.Fd()), &config); errors.Is(err, unix.EBUSY) {
-		return nil, device.Close()
-	} else if err != nil {
-		return nil, errors.Join(fmt.Errorf("attach %s to %s: %w", image.Name(), name, err), device.Close())
+	if err := unix.IoctlLoopConfigure(int(device.Fd()), &config); err != nil {
+		return nil, err
 	}
 	_ = unix.Fsetxattr(int(image.Fd()), loopAttribute, []byte(name), 0) // Without the hint, findLoop searches.
-	return device, nil
+	// Some kernels refuse to mount a device that is open for writing.
+	return openDevice(name, os.O_RDONLY)
 }
 
 // findLoop returns the device that has image, or nil. The open device cannot be detached.
@@ -107,7 +117,7 @@ func findLoop(image *os.File) (*os.File, error) {
 }
 
 func openIfBackedBy(name string, image *unix.Stat_t) *os.File {
-	device, err := openDevice(name)
+	device, err := openDevice(name, os.O_RDONLY)
 	if err != nil {
 		return nil
 	}
@@ -120,9 +130,9 @@ func openIfBackedBy(name string, image *unix.Stat_t) *os.File {
 }
 
 // openDevice opens a block device, and creates its node if neither devtmpfs nor udev did.
-func openDevice(name string) (*os.File, error) {
+func openDevice(name string, flags int) (*os.File, error) {
 	path := "/dev/" + name
-	device, err := os.OpenFile(path, os.O_RDWR, 0)
+	device, err := os.OpenFile(path, flags, 0)
 	if !errors.Is(err, fs.ErrNotExist) {
 		return device, err
 	}
@@ -137,5 +147,5 @@ func openDevice(name string) (*os.File, error) {
 	if err := unix.Mknod(path, unix.S_IFBLK|0o600, int(unix.Mkdev(major, minor))); err != nil && !errors.Is(err, unix.EEXIST) {
 		return nil, fmt.Errorf("create %s: %w", path, err)
 	}
-	return os.OpenFile(path, os.O_RDWR, 0)
+	return os.OpenFile(path, flags, 0)
 }
