@@ -173,7 +173,7 @@ func BenchmarkCapture(b *testing.B) {
 			require.NoError(b, createManyFiles(f.root, fileCount, nil))
 			heapBytes := getHeapBytes()
 			takeCapture("first", CaptureOptions{})
-			b.ReportMetric((getHeapBytes()-heapBytes)/float64(fileCount), "heap-B/file")
+			heapBytes = getHeapBytes() - heapBytes
 			takeCapture("full", CaptureOptions{FullScan: true})
 			for attempt := uint64(1); b.Loop(); attempt++ {
 				for index := range 3 {
@@ -183,6 +183,7 @@ func BenchmarkCapture(b *testing.B) {
 				require.NoError(b, timings.measure("sync", func() error { return f.layer.Sync(attempt) }))
 				takeCapture("unchanged", CaptureOptions{})
 			}
+			b.ReportMetric(heapBytes/float64(fileCount), "heap-B/file")
 			timings.report(b)
 		})
 	}

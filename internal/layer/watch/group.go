@@ -2,6 +2,7 @@
 package watch
 
 import (
+	"encoding/binary"
 	"errors"
 	"fmt"
 	"os"
@@ -24,13 +25,14 @@ const (
 	batchInterval = 2 * time.Millisecond
 )
 
-// Group reads the events of any number of volumes with one descriptor and one goroutine.
+// Group reads the events of any number of volumes with one goroutine.
 type Group struct {
-	file    *os.File
-	stopped chan struct{}
+	// stopEvent is an eventfd that ends the goroutine.
+	stopEvent int
+	reader    sync.WaitGroup
 
 	mutex sync.Mutex
-	// descriptor is that of file, or -1 after Close.
+	// descriptor is -1 after Close.
 	descriptor    int
 	buffer        []byte
 	subscriptions map[filesystemID]*Subscription
@@ -42,55 +44,53 @@ func NewGroup() (*Group, error) {
 	if err != nil {
 		return nil, os.NewSyscallError("fanotify_init", err)
 	}
-	group := &Group{
-		file: os.NewFile(uintptr(descriptor), "fanotify"), stopped: make(chan struct{}), descriptor: descriptor,
-		buffer: make([]byte, bufferSize), subscriptions: map[filesystemID]*Subscription{},
-	}
-	connection, err := group.file.SyscallConn()
+	stopEvent, err := unix.Eventfd(0, unix.EFD_CLOEXEC)
 	if err != nil {
-		return nil, errors.Join(err, group.file.Close())
+		return nil, errors.Join(os.NewSyscallError("eventfd", err), unix.Close(descriptor))
 	}
-	go func() {
-		defer close(group.stopped)
-		for connection.Read(func(uintptr) bool { return group.drain() }) == nil {
+	group := &Group{stopEvent: stopEvent, descriptor: descriptor, buffer: make([]byte, bufferSize), subscriptions: map[filesystemID]*Subscription{}}
+	group.reader.Go(func() {
+		// Go's poller would stay registered during the sleep, and every event would make its writer wake a thread.
+		polled := []unix.PollFd{{Fd: int32(descriptor), Events: unix.POLLIN}, {Fd: int32(stopEvent), Events: unix.POLLIN}}
+		for polled[1].Revents == 0 {
+			_, _ = unix.Poll(polled, -1) // After a failure, the loop only runs once more than it needs to.
+			group.mutex.Lock()
+			group.drainLocked()
+			group.mutex.Unlock()
 			time.Sleep(batchInterval)
 		}
-	}()
+	})
 	return group, nil
 }
 
 // Close stops the group. Its subscriptions give incomplete hints from then on.
 func (g *Group) Close() error {
+	if _, err := unix.Write(g.stopEvent, binary.NativeEndian.AppendUint64(nil, 1)); err != nil {
+		return os.NewSyscallError("write eventfd", err)
+	}
+	g.reader.Wait()
 	g.mutex.Lock()
+	defer g.mutex.Unlock()
+	err := errors.Join(unix.Close(g.descriptor), unix.Close(g.stopEvent))
 	g.descriptor = -1
-	g.mutex.Unlock()
-	err := g.file.Close()
-	<-g.stopped
 	return err
 }
 
-func (g *Group) drain() bool {
-	g.mutex.Lock()
-	defer g.mutex.Unlock()
-	return g.drainLocked()
-}
-
-// drainLocked delivers every event that was queued before the call, and reports whether there was one.
-func (g *Group) drainLocked() bool {
-	for readCount := range maxDrainReadCount {
+// drainLocked delivers every event that was queued before the call.
+func (g *Group) drainLocked() {
+	for range maxDrainReadCount {
 		length, err := unix.Read(g.descriptor, g.buffer)
 		if errors.Is(err, unix.EAGAIN) {
-			return readCount > 0
+			return
 		} else if err != nil {
 			break
 		}
 		g.deliverEvents(g.buffer[:length])
 		if length < bufferSize-maxEventSize {
-			return true
+			return
 		}
 	}
 	g.markAllIncomplete()
-	return true
 }
 
 func (g *Group) deliverEvents(buffer []byte) {

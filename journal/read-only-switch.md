@@ -1,0 +1,37 @@
+# Making a layer read-only under running jobs
+
+## Problem
+
+At the grace deadline writes must stop, in containers and through open descriptors, with no process killed or blocked.
+
+Prototype figures: a frozen writer survives SIGKILL, so a freeze cannot be the read-only state. Reconfiguring the superblock fails
+while a file is open for writing, or unlinked and open. The immutable flag stops open descriptors on ext4, but not on XFS or btrfs;
+200,000 files took 1.3 s clean and 14 s freshly written. A layer that is mounted while flagged stays read-only.
+
+## Design
+
+Try the superblock, and fall back to flags.
+
+- **Order.** Flags are set from the root down and cleared from the leaves up. Whatever is flagged then has flagged ancestors and
+  cannot move, so one pass is complete under concurrent renames, and a crash at any point is repaired by a pass in either direction.
+  One bit in the layer's record says that flags may exist.
+- **Mappings.** A store into a flagged file is SIGBUS. Files that a lease shows to be open are flagged last, unless
+  `/proc/*/maps` has them shared and writable.
+- **ctime.** Setting the flag changes it. Left alone, every file of every layer would look unsaved after an outage, and be read again
+  just when all hosts return. The tracker records the new ctime as an alias of the old, under a lease that proves that no write came
+  between. Open files, and kernels with coarse ctimes, get no alias.
+- **Overlay inodes** copy the flag when they are loaded, so it is cleared through the overlay too. Two tests fail without that.
+
+## Figures
+
+Freshly written files of 1 KiB; three runs on a shared machine at loads from 25 to 90.
+
+| | 100 files | 200,000 files |
+|---|---|---|
+| Superblock, already synced | 3.5–11 ms | 0.7–0.9 s |
+| Flags, with the writeback | 28–162 ms | 17–24 s |
+| Clearing the flags | 7–14 ms | 3.2–5.2 s |
+| `EstimateReadOnlyDuration` | 48 ms | 52 s |
+
+The first estimate gave 26 s for the large layer, which left too little slack, so its rates were doubled. The fixed part stays at 20 ms
+although a loaded machine exceeds it: the daemon adds estimates up over its mounts, and that wait is not CPU time.
