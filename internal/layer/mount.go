@@ -111,16 +111,31 @@ func (l *Layer) Detach() error {
 }
 
 // OpenRoot opens the overlay's root directory, with no submounts below it. Unmount is busy until it is closed.
-func (l *Layer) OpenRoot() (root *os.File, err error) {
+func (l *Layer) OpenRoot() (*os.File, error) {
+	return l.openRootWith(func() (int, error) {
+		root, mount, err := l.mount.OpenRoot()
+		if err == nil {
+			fd.Close(mount)
+		}
+		return root, err
+	})
+}
+
+// OpenAttachedRoot is OpenRoot with the submounts, so the caller must resolve paths with RESOLVE_NO_XDEV.
+// It does not wait for the RCU grace period that releasing a private mount takes.
+func (l *Layer) OpenAttachedRoot() (*os.File, error) {
+	return l.openRootWith(func() (int, error) { return l.mount.OpenAttachedRoot() })
+}
+
+func (l *Layer) openRootWith(open func() (int, error)) (root *os.File, err error) {
 	err = l.useMount(func() error {
 		if err := l.checkMounted(); err != nil {
 			return err
 		}
-		descriptor, mount, err := l.mount.OpenRoot()
+		descriptor, err := open()
 		if err != nil {
 			return fmt.Errorf("open the root of layer %s: %w", l.id, err)
 		}
-		fd.Close(mount)
 		root = os.NewFile(uintptr(descriptor), l.getSource())
 		return nil
 	})

@@ -110,6 +110,16 @@ func TestOpenRootHidesSubmounts(t *testing.T) {
 	require.NoFileExists(t, f.getPath("directory/file"))
 }
 
+func TestAttachedRootKeepsMountInPlace(t *testing.T) {
+	f := startFixture(t, map[string]string{"file": "data"})
+	root, err := f.layer.OpenAttachedRoot()
+	require.NoError(t, err)
+	require.NoError(t, unix.Faccessat(int(root.Fd()), "file", unix.F_OK, 0))
+	require.ErrorIs(t, f.layer.Unmount(context.Background()), errcode.Busy)
+	require.True(t, f.layer.IsMounted())
+	require.NoError(t, errors.Join(root.Close(), f.layer.Unmount(context.Background())))
+}
+
 // listLoopImages returns the images below directory that a loop device has.
 func listLoopImages(t testing.TB, directory string) (images []string) {
 	paths, err := filepath.Glob("/sys/block/loop*/loop/backing_file")

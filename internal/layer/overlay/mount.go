@@ -13,7 +13,7 @@ import (
 )
 
 // Mount is a reference to one mount of an overlay. It holds one descriptor, and is not safe for concurrent use.
-// Only OpenRoot needs a working lower filesystem.
+// Only opening its files needs a working lower filesystem.
 type Mount struct {
 	source string
 	root   int
@@ -49,6 +49,9 @@ func (m *Mount) OpenRoot() (root, mount int, err error) {
 	}
 	return root, mount, err
 }
+
+// OpenAttachedRoot opens the root directory in the mount itself.
+func (m *Mount) OpenAttachedRoot() (int, error) { return fd.OpenDirectory(m.root, ".") }
 
 func (m *Mount) cloneMount() (int, error) {
 	clone, err := unix.OpenTree(m.root, "", unix.OPEN_TREE_CLONE|unix.OPEN_TREE_CLOEXEC|unix.AT_EMPTY_PATH)
