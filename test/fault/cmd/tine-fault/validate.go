@@ -1,0 +1,54 @@
+package main
+
+import (
+	"fmt"
+	"os"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/nuvola-labs/tine/client"
+	"github.com/nuvola-labs/tine/test/fault/history"
+	"github.com/nuvola-labs/tine/test/fault/validate"
+)
+
+func newValidateCommand() *cobra.Command {
+	var socket, readBackPath string
+	var config validate.Config
+	command := &cobra.Command{
+		Use:   "validate HISTORY_FILE...",
+		Short: "Merge the histories of all shards, read every retained checkpoint back, and check the guarantees",
+		Args:  cobra.MinimumNArgs(1),
+		RunE: func(command *cobra.Command, paths []string) error {
+			operations, err := history.Load(paths...)
+			if err != nil {
+				return err
+			}
+			if socket != "" {
+				if _, err := os.Stat(readBackPath); err == nil {
+					return fmt.Errorf("%s exists: remove it, or omit --socket and give it as a history file", readBackPath)
+				}
+				if err := validate.ReadBack(command.Context(), client.New(client.Config{Socket: socket}), operations, readBackPath); err != nil {
+					return err
+				}
+				if operations, err = history.Load(append(paths, readBackPath)...); err != nil {
+					return err
+				}
+			}
+			return printReport(validate.Check(operations, config))
+		},
+	}
+	flags := command.Flags()
+	flags.StringVar(&socket, "socket", "", "socket of a host daemon with an empty cache; omit it if the files include a read-back")
+	flags.StringVar(&readBackPath, "read-back-file", "read-back.jsonl", "where to record the read-back")
+	flags.DurationVar(&config.ClockTolerance, "clock-tolerance", time.Second, "largest difference of two machines' clocks when their recorders first started; negative if unknown")
+	return command
+}
+
+func printReport(report *validate.Report) error {
+	report.Print(os.Stdout)
+	if len(report.Violations) > 0 {
+		return fmt.Errorf("found %d violations", len(report.Violations))
+	}
+	return nil
+}

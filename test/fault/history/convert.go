@@ -1,0 +1,30 @@
+package history
+
+import (
+	"github.com/nuvola-labs/tine/api/tinev1"
+	"github.com/nuvola-labs/tine/internal/errcode"
+)
+
+// NewResult converts a daemon's answer. It skips nil checkpoints.
+func NewResult(err error, checkpoints ...*tinev1.Checkpoint) *Result {
+	if err != nil {
+		return &Result{Code: errcode.Classify(err), Message: err.Error()}
+	}
+	result := &Result{}
+	for _, c := range checkpoints {
+		if c.GetWorkspace() != "" {
+			result.Checkpoints = append(result.Checkpoints, Checkpoint{
+				Workspace: c.GetWorkspace(), Sequence: c.GetSequence(), Epoch: c.GetEpoch(), Digest: c.GetDigest(), Message: c.GetMessage(),
+			})
+		}
+	}
+	return result
+}
+
+// NewFileResult converts the outcome of a file operation.
+func NewFileResult(err error) *Result {
+	if err != nil {
+		return &Result{Code: FileError, Message: err.Error()}
+	}
+	return &Result{}
+}

@@ -1,0 +1,114 @@
+package traffic
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"slices"
+	"time"
+
+	"github.com/nuvola-labs/tine/api/tinev1"
+	"github.com/nuvola-labs/tine/client"
+	"github.com/nuvola-labs/tine/test/fault/history"
+)
+
+// fullScanInterval spaces the collections that a recorder asks for. Those also list the store, unlike the scheduled ones.
+const fullScanInterval = 2 * time.Second
+
+func (r *recorder) getSourcePath(workspace string) string {
+	return filepath.Join(r.Directory, "sources", workspace)
+}
+
+// importTrees creates the trunk and the bulk tree, unless an earlier process did.
+func (r *recorder) importTrees(ctx context.Context, earlier []*history.Operation) error {
+	for _, name := range []string{r.getName("trunk"), r.getName("bulk")} {
+		if slices.ContainsFunc(earlier, func(o *history.Operation) bool {
+			return o.Kind == history.Import && o.Workspace == name && o.IsAcknowledged()
+		}) {
+			continue
+		}
+		contents, files := generateTree(r.Seed, trunkFileCount, getTrunkPath), history.Files{}
+		if name == r.getName("bulk") {
+			contents = generateTree(r.Seed, bulkFileCount, getBulkPath)
+		}
+		if err := writeTree(r.getSourcePath(name), contents); err != nil {
+			return err
+		}
+		for path, content := range contents {
+			files[path] = history.HashContent(content)
+		}
+		for isImported := false; !isImported && sleep(ctx, retryDelay); {
+			operation := &history.Operation{Kind: history.Import, Agent: serviceAgent, Workspace: name, Files: files}
+			err := r.writer.Begin(operation)
+			if err == nil {
+				err = r.resolveCall(ctx, operation, false)
+			}
+			if err != nil && ctx.Err() == nil {
+				return err
+			}
+			isImported = operation.IsAcknowledged()
+		}
+	}
+	return os.RemoveAll(r.getSourcePath(""))
+}
+
+func (r *recorder) runCollections(ctx context.Context) error {
+	for sleep(ctx, fullScanInterval) {
+		_, _ = r.client.CollectGarbage(ctx, &tinev1.CollectGarbageRequest{}) // The read-back shows what it did.
+	}
+	return nil
+}
+
+// discardUnownedMounts removes the service mounts of an earlier process, and mounts that an old disk brought back.
+func (r *recorder) discardUnownedMounts(ctx context.Context, ownedMountIDs map[string]bool) error {
+	for {
+		listing, err := r.client.ListWorkspaces(ctx, &tinev1.ListWorkspacesRequest{Local: true})
+		for _, workspace := range listing.GetWorkspaces() {
+			if id := filepath.Base(workspace.GetPath()); workspace.GetPath() == r.getMountPath(id) && !ownedMountIDs[id] {
+				err = errors.Join(err, r.discardServiceMount(ctx, id))
+			}
+		}
+		if err == nil {
+			return nil
+		}
+		if !sleep(ctx, retryDelay) {
+			return fmt.Errorf("%w: list the daemon's mounts: %w", context.Cause(ctx), err)
+		}
+	}
+}
+
+func (r *recorder) discardServiceMount(ctx context.Context, mountID string) error {
+	for {
+		_, err := r.client.Discard(ctx, &tinev1.DiscardRequest{Mount: r.getMountPath(mountID)})
+		if err == nil || errors.Is(err, client.NotFound) {
+			return nil
+		}
+		if !sleep(ctx, retryDelay) {
+			return fmt.Errorf("%w: discard mount %s: %w", context.Cause(ctx), mountID, err)
+		}
+	}
+}
+
+// runServiceMounts calls use with one new fork of ref after another, until loadCtx ends. Those forks are not recorded.
+func (r *recorder) runServiceMounts(ctx, loadCtx context.Context, ref string, use func(mountPath string) error) error {
+	for sleep(loadCtx, retryDelay) {
+		id := client.NewRequestID()
+		name, path := r.getName("service-"+id), r.getMountPath(id)
+		_, err := r.client.Fork(ctx, &tinev1.ForkRequest{Ref: ref, Name: name, Path: path})
+		if errors.Is(err, client.NotFound) || errors.Is(err, client.Unavailable) {
+			continue
+		}
+		if err == nil {
+			if err := use(path); err != nil {
+				return err
+			}
+		}
+		if err := r.discardServiceMount(ctx, id); err != nil {
+			return err
+		}
+		_, _ = r.client.Delete(ctx, &tinev1.DeleteRequest{Name: name}) // A leftover workspace affects no check.
+	}
+	return nil
+}

@@ -1,0 +1,125 @@
+package traffic
+
+import (
+	"context"
+	"fmt"
+	"slices"
+
+	"github.com/nuvola-labs/tine/api/tinev1"
+	"github.com/nuvola-labs/tine/client"
+	"github.com/nuvola-labs/tine/test/fault/history"
+)
+
+// maxSequence is the length at which a workspace is deleted or retired.
+const maxSequence = 24
+
+func (a *agent) choosePercent(percent int) bool { return a.random.IntN(100) < percent }
+
+// chooseOperation returns nil if it used the turn for something that is not recorded.
+func (a *agent) chooseOperation(ctx context.Context, isDraining bool) (*history.Operation, []fileChange) {
+	m := a.mount
+	if m == nil {
+		return a.chooseWithoutMount(ctx), nil
+	}
+	o := &history.Operation{MountID: m.id, Workspace: m.workspace}
+	switch draw := a.random.IntN(100); {
+	case m.needsStatus:
+		o.Kind = history.Status
+	case m.needsScan:
+		o.Kind = history.Scan
+	case m.isFenced && !m.isRescued && (isDraining || draw < 70):
+		o.Kind, o.Workspace = history.Rescue, a.generateName()
+	case m.isFenced:
+		o.Kind = history.Discard
+	case isDraining, m.sequence >= maxSequence, draw < 2:
+		o.Kind, o.IsSaving = history.Unmount, true
+	case draw < 4:
+		o.Kind = history.Unmount
+	case draw < 5:
+		o.Kind = history.Discard
+	case draw < 8:
+		o.Kind, o.Ref = history.Restore, a.chooseRef(a.listLiveWorkspaces(ctx))
+	case draw < 11:
+		o.Kind = history.Scan
+	case draw < 12:
+		o.Kind = history.Status
+	case draw < 17:
+		return a.chooseLog(a.listLiveWorkspaces(ctx)), nil
+	case draw < 55:
+		o.Kind = history.Save
+	default:
+		o.Kind, o.IsSynced, o.Files = history.Edit, a.choosePercent(30), history.Files{}
+		changes := a.chooseChanges()
+		for _, change := range changes {
+			change.describe(o.Files)
+		}
+		return o, changes
+	}
+	return o, nil
+}
+
+func (a *agent) chooseChanges() []fileChange {
+	switch draw := a.random.IntN(100); {
+	case draw < 2:
+		return []fileChange{{path: dependencyPath, content: generateBytes(a.Seed, a.random.Uint64N(dependencyCount), dependencyBytes)}}
+	case draw < 14:
+		return []fileChange{{path: dependencyPath}}
+	}
+	changes := make([]fileChange, 1+a.random.IntN(3))
+	for index := range changes {
+		// Some of these paths are not in the trunk.
+		if changes[index].path = getTrunkPath(chooseSkewed(a.random, trunkFileCount+4)); a.choosePercent(88) {
+			changes[index].content, changes[index].isReplaced = generateContent(a.Seed, a.random.Uint64()), a.choosePercent(40)
+		}
+	}
+	return changes
+}
+
+func (a *agent) chooseWithoutMount(ctx context.Context) *history.Operation {
+	live := a.listLiveWorkspaces(ctx)
+	idle := slices.DeleteFunc(slices.Clone(live), func(workspace *tinev1.Workspace) bool { return workspace.Holder != nil })
+	id := client.NewRequestID()
+	switch draw := a.random.IntN(100); {
+	case len(live) > 0 && draw < 12:
+		// Most of these are mounted, so this is a takeover or is refused.
+		return &history.Operation{ID: id, MountID: id, Kind: history.Mount, Workspace: a.chooseWorkspace(live).GetName(), IsForced: draw < 10}
+	case len(idle) > 0 && draw < 85:
+		workspace := a.chooseWorkspace(idle)
+		if workspace.GetHead().GetSequence() < maxSequence {
+			return &history.Operation{ID: id, MountID: id, Kind: history.Mount, Workspace: workspace.GetName()}
+		}
+		if a.choosePercent(25) {
+			return &history.Operation{Kind: history.Delete, Workspace: workspace.GetName()}
+		}
+		a.retireWorkspace(ctx, workspace.GetName())
+		return nil
+	}
+	fork := &history.Operation{ID: id, MountID: id, Kind: history.Fork, Workspace: a.generateName(), Ref: a.chooseRef(live)}
+	if a.choosePercent(25) {
+		fork.KeepLast = 1 + a.random.Uint64N(4)
+	}
+	return fork
+}
+
+func (a *agent) chooseWorkspace(workspaces []*tinev1.Workspace) *tinev1.Workspace {
+	return workspaces[chooseSkewed(a.random, len(workspaces))]
+}
+
+// chooseRef returns a checkpoint that retention or a deletion may be about to remove, or the trunk's.
+func (a *agent) chooseRef(live []*tinev1.Workspace) string {
+	if len(live) == 0 || a.choosePercent(15) {
+		return history.FormatRef(a.getName("trunk"), 1)
+	}
+	head := a.chooseWorkspace(live).GetHead()
+	return history.FormatRef(head.GetWorkspace(), head.GetSequence()-min(head.GetSequence(), a.random.Uint64N(3)))
+}
+
+func (a *agent) chooseLog(live []*tinev1.Workspace) *history.Operation {
+	if len(live) == 0 {
+		return nil
+	}
+	return &history.Operation{Kind: history.Log, Workspace: a.chooseWorkspace(live).GetName()}
+}
+
+// generateName returns a workspace name that is never used again. Its random prefix spreads the skew over the shards.
+func (a *agent) generateName() string { return a.getName(fmt.Sprintf("%016x", a.random.Uint64())) }

@@ -1,0 +1,73 @@
+package traffic
+
+import (
+	"context"
+	"errors"
+	"os"
+	"syscall"
+	"time"
+
+	"github.com/nuvola-labs/tine/api/tinev1"
+	"github.com/nuvola-labs/tine/test/fault/history"
+)
+
+const (
+	probeInterval = 50 * time.Millisecond
+	// A daemon that was dead or paused cannot have stopped writes. It counts as running once it has answered
+	// for minResponsiveTime with no gap of maxAnswerGap.
+	maxAnswerGap      = time.Second
+	minResponsiveTime = 2 * time.Second
+)
+
+// responsiveness tracks since when a daemon has answered without a gap.
+type responsiveness struct{ since, lastAnswer time.Duration }
+
+// isGraceOver reports whether a running daemon says that its grace window has ended.
+func (r *recorder) isGraceOver(ctx context.Context, daemon *responsiveness) bool {
+	status, err := r.client.GetHostStatus(ctx, &tinev1.GetHostStatusRequest{})
+	now := history.GetTimeSinceBoot()
+	if err != nil || now-daemon.lastAnswer > maxAnswerGap {
+		daemon.since = now
+	}
+	daemon.lastAnswer = now
+	return status.GetGraceRemainingSeconds() <= 0 && now-daemon.since >= minResponsiveTime
+}
+
+// runProbes writes through a descriptor that stays open, which is the hardest writer to stop.
+func (r *recorder) runProbes(ctx, loadCtx context.Context) error {
+	return r.runServiceMounts(ctx, loadCtx, r.getName("trunk"), func(mountPath string) error {
+		var file *os.File
+		err := useMount(mountPath, func(root *os.Root) (err error) {
+			file, err = root.Create("probe")
+			return err
+		})
+		if err != nil {
+			return nil // The next mount is tried.
+		}
+		defer func() { _ = file.Close() }() // Its mount is discarded.
+		return r.probeFile(loadCtx, file)
+	})
+}
+
+// probeFile returns once the file stays unwritable under a valid lease, as it does when its daemon has been restarted.
+func (r *recorder) probeFile(ctx context.Context, file *os.File) error {
+	const maxRefusalCount = 20
+	var daemon responsiveness
+	for refusalCount := 0; refusalCount < maxRefusalCount && sleep(ctx, probeInterval); {
+		wasOver := r.isGraceOver(ctx, &daemon)
+		operation := &history.Operation{Kind: history.Probe, Agent: serviceAgent, Time: r.writer.GetTime()}
+		_, err := file.WriteAt([]byte("probe"), 0)
+		operation.Result = history.NewFileResult(err)
+		operation.Result.Time = r.writer.GetTime()
+		operation.Result.IsPastDeadline = wasOver && r.isGraceOver(ctx, &daemon)
+		if err := r.writer.Append(operation); err != nil {
+			return err
+		}
+		if isRefused := errors.Is(err, syscall.EPERM) || errors.Is(err, syscall.EROFS); err == nil || isRefused && wasOver {
+			refusalCount = 0
+		} else {
+			refusalCount++
+		}
+	}
+	return nil
+}

@@ -1,0 +1,55 @@
+package validate
+
+import (
+	"github.com/nuvola-labs/tine/client"
+	"github.com/nuvola-labs/tine/test/fault/history"
+)
+
+// checkDurable requires a read-back of each checkpoint that any client saw, unless a deletion or retention removed it.
+func (c *checker) checkDurable() {
+	readBacks, keepLast, mayBeDeleted, isVerified := map[string]*history.Operation{}, map[string]uint64{}, map[string]bool{}, false
+	for _, o := range c.operations {
+		switch o.Kind {
+		case history.ReadBack:
+			readBacks[o.Ref] = o
+		case history.Fork:
+			keepLast[o.Workspace] = o.KeepLast
+			mayBeDeleted[o.Workspace] = mayBeDeleted[o.Workspace] || !o.IsAcknowledged()
+		case history.Delete:
+			mayBeDeleted[o.Workspace] = mayBeDeleted[o.Workspace] || !c.isRefused(o)
+		case history.Verify:
+			if isVerified = true; !o.IsAcknowledged() || len(o.Result.WrongPaths) > 0 {
+				c.fail(Durable, "verify --all: %+v", o.Result)
+			}
+		}
+	}
+	if !isVerified {
+		c.fail(Durable, "the history has no read-back")
+		return
+	}
+	isChecked := map[string]bool{}
+	for _, o := range c.operations {
+		if !o.IsAcknowledged() {
+			continue
+		}
+		for _, checkpoint := range o.Result.Checkpoints {
+			ref, log := checkpoint.GetRef(), c.finalLogs[checkpoint.Workspace]
+			if isChecked[ref] || log != nil && isRemoved(checkpoint, log, keepLast[checkpoint.Workspace], mayBeDeleted[checkpoint.Workspace]) {
+				continue
+			}
+			if isChecked[ref] = true; readBacks[ref] == nil {
+				c.fail(Durable, "%s, which %v saw, is not in the final log", ref, o)
+			} else if !readBacks[ref].IsAcknowledged() {
+				c.fail(Durable, "%s cannot be read back: %+v", ref, readBacks[ref].Result)
+			}
+		}
+	}
+}
+
+func isRemoved(checkpoint history.Checkpoint, finalLog *history.Operation, keepLast uint64, mayBeDeleted bool) bool {
+	if finalLog.HasFailedWith(client.NotFound) {
+		return mayBeDeleted
+	}
+	head, _ := finalLog.GetCheckpoint()
+	return keepLast > 0 && checkpoint.Sequence+keepLast <= head.Sequence
+}

@@ -1,0 +1,86 @@
+package validate
+
+import (
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/nuvola-labs/tine/client"
+	"github.com/nuvola-labs/tine/test/fault/history"
+)
+
+// checkGraceDeadline compares writes with the daemon's own deadline, and with the recorded isolations of their host.
+// Faults are recorded only where they share a clock with the traffic.
+func (c *checker) checkGraceDeadline() {
+	var isolations, stops []*history.Operation
+	for _, o := range c.operations {
+		if o.Fault != nil && len(o.Fault.IsolatedShards) > 0 && o.Result != nil {
+			isolations = append(isolations, o)
+		} else if o.Fault != nil && len(o.Fault.StoppedShards) > 0 {
+			stops = append(stops, o)
+		}
+	}
+	for _, write := range c.operations {
+		if !write.IsAcknowledged() || write.Kind != history.Probe && (write.Kind != history.Edit || !hasContent(write.Files)) {
+			continue
+		}
+		if write.Result.IsPastDeadline {
+			c.fail(GraceDeadline, "%v succeeded at %s, while its daemon reported no remaining grace", write, write.Time.SinceBoot)
+			continue
+		}
+		for _, isolation := range isolations {
+			deadline := isolation.Time.SinceBoot + isolation.Fault.Grace
+			// Only a write that ended within the isolation is known to have had no new lease.
+			isLate := slices.Contains(isolation.Fault.IsolatedShards, write.Shard) && write.Time.SinceBoot > deadline && write.Result.Time.SinceBoot < isolation.Result.Time.SinceBoot
+			if isLate && !wasStopped(stops, write.Shard, isolation.Time.SinceBoot, write.Time.SinceBoot) {
+				c.fail(GraceDeadline, "%v succeeded %s after the deadline of fault %s", write, write.Time.SinceBoot-deadline, isolation.ID)
+			}
+		}
+	}
+}
+
+// hasContent is false for an edit that may have written nothing, because it only removes files.
+func hasContent(files history.Files) bool {
+	return slices.ContainsFunc(slices.Collect(maps.Values(files)), func(content string) bool { return content != "" })
+}
+
+func wasStopped(stops []*history.Operation, shard int, from, to time.Duration) bool {
+	return slices.ContainsFunc(stops, func(stop *history.Operation) bool {
+		return slices.Contains(stop.Fault.StoppedShards, shard) && stop.Time.SinceBoot <= to && (stop.Result == nil || stop.Result.Time.SinceBoot >= from)
+	})
+}
+
+// checkProgress requires that every agent finished, and that each fenced mount has a cause.
+func (c *checker) checkProgress() {
+	lastOperations, rivals := map[[2]int]*history.Operation{}, map[string][]*history.Operation{}
+	for _, o := range c.operations {
+		if o.Shard >= 0 && o.Agent >= 0 {
+			lastOperations[[2]int{o.Shard, o.Agent}] = o
+		}
+		// A mount that failed may have held the lease briefly, unless it was refused because another had it.
+		if o.Kind == history.Mount && (o.Result == nil || o.Result.WasUnknown || !o.HasFailedWith(client.LeaseHeld)) || o.Kind == history.Delete && !c.isRefused(o) {
+			rivals[o.Workspace] = append(rivals[o.Workspace], o)
+		}
+	}
+	for _, last := range lastOperations {
+		if last.Kind != history.Finish {
+			c.fail(Progress, "an agent did not finish: its last operation is %v, with result %+v", last, last.Result)
+		}
+	}
+	for _, o := range c.operations {
+		opening := c.byID[o.MountID]
+		if opening == nil || o.Result == nil || o.Result.Code != client.Fenced && o.Result.State != "fenced" || c.hasLostDisk(o.Shard, opening.Time, o.Result.Time) {
+			continue
+		}
+		if !slices.ContainsFunc(rivals[opening.Workspace], func(rival *history.Operation) bool { return mayFence(rival, opening) }) {
+			c.fail(Progress, "%v found its mount fenced, but nobody took the workspace: %+v", o, o.Result)
+		}
+	}
+}
+
+// mayFence is false if epochs show that rival took the lease before opening did.
+func mayFence(rival, opening *history.Operation) bool {
+	rivalHead, hasRivalHead := rival.GetCheckpoint()
+	head, _ := opening.GetCheckpoint()
+	return rival != opening && (!hasRivalHead || rivalHead.Epoch > head.Epoch)
+}

@@ -1,0 +1,187 @@
+package validate
+
+import (
+	"github.com/nuvola-labs/tine/client"
+	"github.com/nuvola-labs/tine/test/fault/history"
+)
+
+// mountModel follows the contents of one mount through the operations of its agent. It uses no clock.
+type mountModel struct {
+	*checker
+	opening *history.Operation
+	// files is nil while nothing is known.
+	files history.Files
+	// equalRefs are checkpoints that the next scan must equal.
+	equalRefs []string
+	// unsyncedPaths may hold anything after a power loss, and unsavedPaths after a return on an old disk.
+	unsyncedPaths, unsavedPaths map[string]bool
+	// hasPartialRestore is true if unknown paths are unsynced and unsaved too.
+	hasPartialRestore bool
+	// headRef is empty if a call may have moved the head without saying so.
+	headRef string
+	// startIndex is the last start of the recorder that has been applied.
+	startIndex int
+	// mayBeGone is true after a discard was sent, or the host lost its disk.
+	mayBeGone bool
+	// savedFiles is set after a return on an old disk. A mount that then lacks them must be fenced.
+	savedFiles      history.Files
+	isBehindItsHead bool
+}
+
+// checkMounts replays every mount. published holds the checkpoints that calls published, acknowledged or not.
+func (c *checker) checkMounts(published map[string]history.Checkpoint) {
+	mounts := map[string]*mountModel{}
+	for _, o := range c.operations {
+		checkpoint, hasCheckpoint := o.GetCheckpoint()
+		if (o.Kind == history.Fork || o.Kind == history.Mount) && hasCheckpoint {
+			m := &mountModel{
+				checker: c, opening: o, headRef: checkpoint.GetRef(), equalRefs: []string{checkpoint.GetRef()}, startIndex: o.Result.Time.StartIndex,
+				unsyncedPaths: map[string]bool{}, unsavedPaths: map[string]bool{},
+			}
+			if mounts[o.MountID] = m; o.Kind == history.Fork && checkpoint.Sequence == 0 {
+				m.equalRefs = append(m.equalRefs, o.Ref)
+			}
+		} else if m := mounts[o.MountID]; m != nil {
+			m.applyStarts(o.Time.StartIndex)
+			if o.Result != nil {
+				m.applyStarts(o.Result.Time.StartIndex)
+			}
+			if own, isPublished := published[o.ID]; isPublished && o.Kind != history.Restore {
+				m.addClaim(own.GetRef(), m.files, o)
+			}
+			m.apply(o)
+		}
+	}
+}
+
+// applyStarts accounts for the power losses and disk replacements up to a start of the recorder.
+func (m *mountModel) applyStarts(startIndex int) {
+	for ; m.startIndex < startIndex; m.startIndex++ {
+		if forgetPaths(m.files, m.unsyncedPaths); m.hasPartialRestore {
+			m.files = nil
+		}
+		if m.starts[m.opening.Shard][m.startIndex+1].Disk == "" {
+			continue
+		}
+		if forgetPaths(m.files, m.unsavedPaths); m.files != nil {
+			m.savedFiles = m.files
+		}
+		m.files, m.equalRefs, m.headRef, m.mayBeGone = nil, nil, "", true
+	}
+}
+
+func forgetPaths(files history.Files, paths map[string]bool) {
+	for path := range paths {
+		if files != nil {
+			files[path] = anyContent
+		}
+	}
+}
+
+func (m *mountModel) apply(o *history.Operation) {
+	m.mayBeGone = m.mayBeGone || o.Kind == history.Discard
+	if o.Kind == history.Status && o.HasFailedWith(client.NotFound) && !m.mayBeGone {
+		m.fail(LocalChanges, "the mount of %v vanished before %v: %s", m.opening, o, o.Result.Message)
+	}
+	if m.isBehindItsHead && o.IsAcknowledged() && (o.Kind == history.Save || o.Kind == history.Restore) {
+		m.fail(LocalChanges, "%v succeeded on an old disk that lacks an acknowledged checkpoint", o)
+	}
+	switch o.Kind {
+	case history.Edit:
+		m.applyEdit(o)
+	case history.Scan:
+		if o.IsAcknowledged() {
+			m.applyScan(o)
+		}
+	case history.Save, history.Restore:
+		m.applySave(o)
+	case history.Unmount:
+		m.applyUnmount(o)
+	}
+}
+
+func (m *mountModel) applyEdit(o *history.Operation) {
+	m.equalRefs = nil
+	for path, content := range o.Files {
+		m.unsavedPaths[path] = true
+		if m.unsyncedPaths[path] = true; o.IsAcknowledged() && o.IsSynced {
+			delete(m.unsyncedPaths, path)
+		}
+		switch {
+		case m.files == nil:
+		case !o.IsAcknowledged():
+			m.files[path] = anyContent
+		case content == "":
+			delete(m.files, path)
+		default:
+			m.files[path] = content
+		}
+	}
+}
+
+func (m *mountModel) applyScan(o *history.Operation) {
+	scanned := getFiles(o)
+	if difference := findDifference(m.files, scanned); m.files != nil && difference != "" {
+		m.fail(LocalChanges, "%v: %s", o, difference)
+	}
+	if m.savedFiles != nil {
+		m.isBehindItsHead, m.savedFiles = findDifference(m.savedFiles, scanned) != "", nil
+	}
+	for _, ref := range m.equalRefs {
+		m.addClaim(ref, scanned, o)
+	}
+	m.files, m.equalRefs = scanned, nil
+}
+
+func (m *mountModel) applySave(o *history.Operation) {
+	checkpoint, isSaved := o.GetCheckpoint()
+	if !isSaved {
+		if !m.isRefused(o) || o.Kind == history.Restore {
+			m.headRef = ""
+		}
+		if o.Kind == history.Restore {
+			m.applyFailedRestore(o)
+		}
+		return
+	}
+	m.headRef = checkpoint.GetRef()
+	if m.hasLostDisk(o.Shard, o.Time, o.Result.Time) {
+		// The answer may be that of a try on the lost disk.
+		m.headRef, m.savedFiles = "", nil
+		return
+	}
+	m.equalRefs = []string{m.headRef}
+	if o.Kind == history.Save {
+		m.addClaim(m.headRef, m.files, o)
+	} else {
+		if o.HasPublished() {
+			m.addClaim(history.FormatRef(o.Workspace, checkpoint.Sequence-1), m.files, o)
+		}
+		m.files, m.equalRefs = nil, append(m.equalRefs, o.Ref)
+	}
+	// A checkpoint with no changes syncs nothing, so a write that was undone may come back.
+	if o.HasPublished() {
+		clear(m.unsyncedPaths)
+		clear(m.unsavedPaths)
+		m.hasPartialRestore = false
+	}
+}
+
+// applyFailedRestore forgets the contents if the restore may have begun to write.
+func (m *mountModel) applyFailedRestore(o *history.Operation) {
+	if o.HasFailedWith(client.Unavailable) || o.HasFailedWith(client.NotFound) {
+		return
+	}
+	m.files, m.savedFiles, m.equalRefs, m.hasPartialRestore = nil, nil, nil, true
+}
+
+// applyUnmount requires an unmounted mount's contents to be its last checkpoint.
+func (m *mountModel) applyUnmount(o *history.Operation) {
+	if checkpoint, exists := o.GetCheckpoint(); exists {
+		m.addClaim(checkpoint.GetRef(), m.files, o)
+	} else if o.IsAcknowledged() {
+		m.addClaim(m.headRef, m.files, o)
+	} else if o.IsSaving {
+		m.headRef = ""
+	}
+}

@@ -1,0 +1,119 @@
+package validate
+
+import (
+	"fmt"
+	"io"
+	"maps"
+	"slices"
+	"strings"
+
+	"github.com/nuvola-labs/tine/test/fault/history"
+)
+
+const maxPrintedViolationCount = 20
+
+// Report is the verdict on a history, and what that history exercised.
+type Report struct {
+	Violations []Violation
+	// FaultCounts is by FaultDetails.Name.
+	FaultCounts map[string]int
+	// OutcomeCounts is by "KIND OUTCOME", where the outcome is ok, unresolved or an error code.
+	OutcomeCounts map[string]int
+	// CheckpointCount counts the acknowledged calls that published a new checkpoint.
+	CheckpointCount int
+	ReadBackCount   int
+	// RetriedCount counts the calls that were resolved after an unknown outcome.
+	RetriedCount int
+	// RefusedLateWriteCount counts the probes that failed, as they must, after the grace deadline.
+	RefusedLateWriteCount int
+}
+
+func newReport(operations []*history.Operation) *Report {
+	r := &Report{FaultCounts: map[string]int{}, OutcomeCounts: map[string]int{}}
+	for _, o := range operations {
+		outcome := "ok"
+		switch {
+		case o.Kind == history.Fault:
+			r.FaultCounts[o.Fault.Name]++
+			continue
+		case o.Kind == history.Start, o.Kind == history.Finish:
+		case o.Result == nil:
+			outcome = "unresolved"
+		default:
+			r.countResult(o)
+			if !o.IsAcknowledged() {
+				outcome = string(o.Result.Code)
+			}
+		}
+		r.OutcomeCounts[string(o.Kind)+" "+outcome]++
+	}
+	return r
+}
+
+func (r *Report) countResult(o *history.Operation) {
+	if o.Result.WasUnknown {
+		r.RetriedCount++
+	}
+	switch {
+	case o.HasPublished():
+		r.CheckpointCount++
+	case o.Kind == history.ReadBack && o.IsAcknowledged():
+		r.ReadBackCount++
+	case o.Result.IsPastDeadline && !o.IsAcknowledged():
+		r.RefusedLateWriteCount++
+	}
+}
+
+// Add accumulates the report of another run.
+func (r *Report) Add(other *Report) {
+	if r.FaultCounts == nil {
+		r.FaultCounts, r.OutcomeCounts = map[string]int{}, map[string]int{}
+	}
+	for name, count := range other.FaultCounts {
+		r.FaultCounts[name] += count
+	}
+	for name, count := range other.OutcomeCounts {
+		r.OutcomeCounts[name] += count
+	}
+	r.Violations = append(r.Violations, other.Violations...)
+	r.CheckpointCount += other.CheckpointCount
+	r.ReadBackCount += other.ReadBackCount
+	r.RetriedCount += other.RetriedCount
+	r.RefusedLateWriteCount += other.RefusedLateWriteCount
+}
+
+// HasViolation reports whether rule was broken.
+func (r *Report) HasViolation(rule Rule) bool {
+	return slices.ContainsFunc(r.Violations, func(violation Violation) bool { return violation.Rule == rule })
+}
+
+// Summarize returns the totals in one line.
+func (r *Report) Summarize() string {
+	faultCount := 0
+	for _, count := range r.FaultCounts {
+		faultCount += count
+	}
+	return fmt.Sprintf("%d faults, %d acknowledged checkpoints, %d checkpoints read back, %d unknown outcomes resolved, %d late writes refused, %d violations",
+		faultCount, r.CheckpointCount, r.ReadBackCount, r.RetriedCount, r.RefusedLateWriteCount, len(r.Violations))
+}
+
+// Print writes the counts, the first violations of each rule, and the totals.
+func (r *Report) Print(output io.Writer) {
+	fmt.Fprintln(output, "faults:", formatCounts(r.FaultCounts))
+	fmt.Fprintln(output, "operations:", formatCounts(r.OutcomeCounts))
+	printedCounts := map[Rule]int{}
+	for _, violation := range r.Violations {
+		if printedCounts[violation.Rule]++; printedCounts[violation.Rule] <= maxPrintedViolationCount {
+			fmt.Fprintf(output, "VIOLATION %s: %s\n", violation.Rule, violation.Message)
+		}
+	}
+	fmt.Fprintln(output, r.Summarize())
+}
+
+func formatCounts(counts map[string]int) string {
+	var parts []string
+	for _, name := range slices.Sorted(maps.Keys(counts)) {
+		parts = append(parts, fmt.Sprint(name, " ", counts[name]))
+	}
+	return strings.Join(parts, ", ")
+}

@@ -1,0 +1,60 @@
+package validate
+
+import (
+	"cmp"
+	"maps"
+	"slices"
+
+	"github.com/nuvola-labs/tine/test/fault/history"
+)
+
+// checkSingleHistory compares every description of a checkpoint with every other. It uses no clock.
+// It returns the checkpoint that each operation id published, acknowledged or not.
+func (c *checker) checkSingleHistory() map[string]history.Checkpoint {
+	byRef, published := map[string]history.Checkpoint{}, map[string]history.Checkpoint{}
+	for _, o := range c.operations {
+		if !o.IsAcknowledged() {
+			continue
+		}
+		for _, seen := range o.Result.Checkpoints {
+			if o.Result.State != "" {
+				seen.Epoch = 0 // A mount is described with the epoch of its lease.
+			}
+			first, exists := byRef[seen.GetRef()]
+			if exists && (first.Digest != seen.Digest || first.Message != seen.Message || first.Epoch != 0 && seen.Epoch != 0 && first.Epoch != seen.Epoch) {
+				c.fail(SingleHistory, "%v saw %+v, and another operation saw %+v", o, seen, first)
+			}
+			if !exists || first.Epoch == 0 {
+				byRef[seen.GetRef()] = seen
+			}
+		}
+	}
+	checkpoints := slices.SortedFunc(maps.Values(byRef), func(a, b history.Checkpoint) int {
+		return cmp.Or(cmp.Compare(a.Workspace, b.Workspace), cmp.Compare(a.Sequence, b.Sequence))
+	})
+	var previous history.Checkpoint
+	for _, checkpoint := range checkpoints {
+		if checkpoint.Epoch != 0 {
+			if previous.Workspace == checkpoint.Workspace && previous.Epoch > checkpoint.Epoch {
+				c.fail(SingleHistory, "%+v has a lower epoch than the earlier %+v", checkpoint, previous)
+			}
+			previous = checkpoint
+		}
+		// Checkpoint 0 of a fork is not a publication.
+		if o := c.byID[checkpoint.Message]; o != nil && checkpoint.Sequence > 0 {
+			c.checkPublisher(o, checkpoint, published)
+			published[o.ID] = checkpoint
+		}
+	}
+	return published
+}
+
+func (c *checker) checkPublisher(o *history.Operation, checkpoint history.Checkpoint, published map[string]history.Checkpoint) {
+	if first, exists := published[o.ID]; exists {
+		c.fail(SingleHistory, "%v published both %s and %s", o, first.GetRef(), checkpoint.GetRef())
+	}
+	// `unmount --checkpoint` saves first, and may then refuse the unmount.
+	if c.isRefused(o) && o.Kind != history.Unmount {
+		c.fail(RefusedCall, "%v was refused with %s (%s), but published %s", o, o.Result.Code, o.Result.Message, checkpoint.GetRef())
+	}
+}

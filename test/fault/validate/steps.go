@@ -1,0 +1,94 @@
+package validate
+
+import (
+	"github.com/nuvola-labs/tine/client"
+	"github.com/nuvola-labs/tine/test/fault/history"
+	"github.com/nuvola-labs/tine/test/fault/model"
+)
+
+// getSteps returns what an operation tells about its workspace. The steps happen at any times within the operation.
+func (c *checker) getSteps(o *history.Operation) []model.Step {
+	if o.IsAcknowledged() {
+		return getAcknowledgedSteps(o)
+	}
+	var steps []model.Step
+	addOptional := func(action model.Action, sequence uint64) {
+		steps = append(steps, model.Step{Action: action, Sequence: sequence, IsOptional: true})
+	}
+	isRefused := c.isRefused(o)
+	switch o.Kind {
+	case history.Log, history.FinalLog:
+		if o.HasFailedWith(client.NotFound) {
+			return []model.Step{{Action: model.ReadAbsent}}
+		}
+	case history.Fork:
+		if !isRefused {
+			// A fork that cannot be mounted deletes its workspace again.
+			addOptional(model.Create, 0)
+			addOptional(model.Delete, 0)
+		}
+	case history.Rescue:
+		if !isRefused {
+			addOptional(model.Create, 1)
+		}
+		return steps
+	case history.Delete:
+		if !isRefused {
+			addOptional(model.Delete, 0)
+		}
+	case history.Save:
+		if !isRefused {
+			addOptional(model.Publish, 0)
+		}
+	case history.Restore:
+		// A restore first saves unsaved changes, and that checkpoint stays if the restore itself is refused.
+		if addOptional(model.Publish, 0); !isRefused {
+			addOptional(model.Publish, 0)
+		}
+	case history.Unmount:
+		if o.IsSaving {
+			addOptional(model.Publish, 0)
+		}
+	}
+	if o.HasFailedWith(client.Fenced) {
+		steps = append(steps, model.Step{Action: model.Release})
+	}
+	return steps
+}
+
+func getAcknowledgedSteps(o *history.Operation) []model.Step {
+	checkpoint, hasCheckpoint := o.GetCheckpoint()
+	newStep := func(action model.Action) model.Step { return model.Step{Action: action, Sequence: checkpoint.Sequence} }
+	saved := newStep(model.Confirm)
+	if o.HasPublished() {
+		saved = newStep(model.Publish)
+	}
+	switch o.Kind {
+	case history.Fork:
+		return []model.Step{{Action: model.Create}, newStep(model.Acquire)}
+	case history.Mount:
+		return []model.Step{newStep(model.Acquire)}
+	case history.Rescue:
+		return []model.Step{newStep(model.Create)}
+	case history.Save:
+		return []model.Step{saved}
+	case history.Restore:
+		return []model.Step{{Action: model.Publish, IsOptional: true}, saved}
+	case history.Unmount:
+		if o.HasPublished() {
+			return []model.Step{saved}
+		}
+	case history.Status:
+		if o.Result.State == "fenced" {
+			return []model.Step{{Action: model.Release}}
+		}
+	case history.Delete:
+		return []model.Step{{Action: model.Delete}}
+	case history.Log, history.FinalLog:
+		if !hasCheckpoint {
+			return []model.Step{{Action: model.ReadAbsent}}
+		}
+		return []model.Step{newStep(model.Read)}
+	}
+	return nil
+}
