@@ -35,7 +35,7 @@ The probe was a GET at first, and the test that pauses a node failed once in 50 
 stalled on the live nodes too, and the client kept abandoning PUTs that would have finished. HeadBucket is answered by one node.
 
 One window remains: a cancelled PUT that the network delays past its retry, and that Garage then interrupts in its last step.
-A client cannot close it without a new key.
+A client cannot close it without a new key, which is what [uploads-in-doubt.md](uploads-in-doubt.md) does.
 
 ## The 40 ms
 

@@ -9,6 +9,7 @@ import (
 	"crypto/sha256"
 	"encoding/hex"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"io"
 	"slices"
@@ -20,9 +21,10 @@ import (
 )
 
 const (
-	formatVersion  = 1
-	partBytes      = 16 << 20
-	manifestSuffix = ".json"
+	formatVersion   = 1
+	partBytes       = 16 << 20
+	manifestSuffix  = ".json"
+	maxAttemptCount = 3
 	// A name is its creation time in this layout and a random suffix, so names sort by age and keys are never reused.
 	timeLayout = "20060102T150405.000Z"
 )
@@ -78,8 +80,17 @@ func (w *partWriter) Write(data []byte) (int, error) {
 	return len(data), nil
 }
 
-// Create stores what produce writes as a new backup.
+// Create stores what produce writes as a new backup. After a write in doubt it starts again under a new name.
 func (r Repository) Create(ctx context.Context, produce func(context.Context, io.Writer) error) (*Manifest, error) {
+	for count := 1; ; count++ {
+		manifest, err := r.createOnce(ctx, produce)
+		if !errors.Is(err, errcode.ErrWriteInDoubt) || count == maxAttemptCount {
+			return manifest, err
+		}
+	}
+}
+
+func (r Repository) createOnce(ctx context.Context, produce func(context.Context, io.Writer) error) (*Manifest, error) {
 	manifest := &Manifest{FormatVersion: formatVersion, CreatedAt: time.Now().UTC()}
 	manifest.Name = manifest.CreatedAt.Format(timeLayout) + "-" + rand.Text()[:8]
 	writer := &partWriter{upload: func(part []byte) error {

@@ -12,6 +12,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/nuvola-labs/tine/internal/errcode"
+	"github.com/nuvola-labs/tine/internal/store"
 	"github.com/nuvola-labs/tine/internal/store/memory"
 )
 
@@ -70,4 +71,21 @@ func TestPruneKeepsTheNewestCompleteBackups(t *testing.T) {
 			require.Equal(t, expected, string(restored))
 		}
 	})
+}
+
+func TestBackupStartsAgainAfterAWriteInDoubt(t *testing.T) {
+	var keys []string
+	r := Repository{ClusterID: "cluster"}
+	r.Store = store.WithInterceptor(memory.New(), func(_ context.Context, _ store.Operation, key string, proceed func() error) error {
+		if keys = append(keys, key); len(keys) == 1 {
+			return errcode.ErrWriteInDoubt
+		}
+		return proceed()
+	})
+	manifest, err := createBackup(t, r, []byte("catalog"), nil)
+	require.NoError(t, err)
+	restored, err := readBackup(t, r, manifest.Name)
+	require.NoError(t, err)
+	require.Equal(t, "catalog", string(restored))
+	require.NotContains(t, keys[1:], keys[0])
 }

@@ -38,6 +38,10 @@ const (
 	SourceGone Code = "source_gone"
 )
 
+// ErrWriteInDoubt marks a failed write to the object store that may still take effect. Its key must never be written
+// again or referenced; the same data may be written under a new key. It is not a class: such an error has a Code too.
+var ErrWriteInDoubt = errors.New("the store may still apply this write")
+
 func (c Code) Error() string { return string(c) }
 
 // ExitStatus returns the process exit status that reports c.

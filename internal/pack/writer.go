@@ -2,7 +2,6 @@ package pack
 
 import (
 	"context"
-	"fmt"
 	"sync"
 
 	"golang.org/x/sync/errgroup"
@@ -38,6 +37,9 @@ const (
 type Info struct {
 	ID   ID
 	Size int64
+	// OriginalID is the ID in the extents that Append returned. It differs from ID if its upload was left in doubt.
+	// Nothing that is published may then refer to it.
+	OriginalID ID
 }
 
 // WriterConfig configures a Writer.
@@ -45,6 +47,7 @@ type WriterConfig struct {
 	// Workspace, Epoch and Attempt name the new packs.
 	Workspace, Epoch, Attempt uint64
 	// Upload stores a pack durably. It is called concurrently, and may keep data.
+	// After errcode.ErrWriteInDoubt it is called again with the same data and a new ID.
 	Upload func(ctx context.Context, id ID, data []byte) error
 }
 
@@ -52,12 +55,13 @@ type WriterConfig struct {
 type Writer struct {
 	config  WriterConfig
 	ctx     context.Context // It scopes the uploads, which outlive the Append that starts them.
+	cancel  context.CancelFunc
 	uploads *errgroup.Group
 
 	mutex       sync.Mutex
 	sharedBytes int
 	open        [streamCount]openPack
-	packs       []Info
+	packs       []*Info
 }
 
 type openPack struct {
@@ -65,12 +69,13 @@ type openPack struct {
 	data []byte
 }
 
-// NewWriter returns a Writer whose uploads end with ctx. The caller must call Finish.
+// NewWriter returns a Writer whose uploads end with ctx. The caller must call Finish or Abort.
 // All streams share one pack for the first sharedBytes bytes, so a small checkpoint is one upload.
 func NewWriter(ctx context.Context, config WriterConfig, sharedBytes int) *Writer {
+	ctx, cancel := context.WithCancel(ctx)
 	uploads, ctx := errgroup.WithContext(ctx)
 	uploads.SetLimit(maxConcurrentUploads)
-	return &Writer{config: config, ctx: ctx, uploads: uploads, sharedBytes: sharedBytes}
+	return &Writer{config: config, ctx: ctx, cancel: cancel, uploads: uploads, sharedBytes: sharedBytes}
 }
 
 // Append adds the result of EncodeFrame to stream. It blocks while too many uploads are running.
@@ -86,7 +91,7 @@ func (w *Writer) Append(stream Stream, frame []byte) (Extent, error) {
 	}
 	open := &w.open[stream]
 	if open.data == nil {
-		*open = openPack{id: NewID(w.config.Workspace, w.config.Epoch, w.config.Attempt), data: []byte(Header)}
+		*open = openPack{id: w.newID(), data: []byte(Header)}
 	}
 	if len(open.data) > targetSize/8 && cap(open.data) < targetSize {
 		open.data = append(make([]byte, 0, targetSize+targetSize/16), open.data...)
@@ -102,17 +107,22 @@ func (w *Writer) Append(stream Stream, frame []byte) (Extent, error) {
 func (w *Writer) startUpload(open *openPack) {
 	full := *open
 	*open = openPack{}
-	w.packs = append(w.packs, Info{ID: full.id, Size: int64(len(full.data))})
-	w.uploads.Go(func() error {
-		if err := w.config.Upload(w.ctx, full.id, full.data); err != nil {
-			return fmt.Errorf("upload pack %s: %w", full.id, err)
-		}
-		return nil
-	})
+	info := &Info{ID: full.id, Size: int64(len(full.data)), OriginalID: full.id}
+	w.packs = append(w.packs, info)
+	w.uploads.Go(func() error { return w.upload(info, full.data) })
+}
+
+func (w *Writer) newID() ID { return NewID(w.config.Workspace, w.config.Epoch, w.config.Attempt) }
+
+// Abort cancels the uploads and waits for them to end.
+func (w *Writer) Abort() {
+	w.cancel()
+	_ = w.uploads.Wait() // Nothing will refer to these packs.
 }
 
 // Finish uploads the open packs and returns all packs once every one is durable.
 func (w *Writer) Finish() ([]Info, error) {
+	defer w.cancel()
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
 	if w.ctx.Err() != nil {
@@ -124,5 +134,12 @@ func (w *Writer) Finish() ([]Info, error) {
 			w.startUpload(&w.open[stream])
 		}
 	}
-	return w.packs, w.uploads.Wait()
+	if err := w.uploads.Wait(); err != nil {
+		return nil, err
+	}
+	packs := make([]Info, len(w.packs))
+	for index, info := range w.packs {
+		packs[index] = *info
+	}
+	return packs, nil
 }

@@ -49,10 +49,9 @@ func (r *BuildResult) GetUploadedBytes() int64 {
 }
 
 // Build applies changes, uploads the objects that are new, and returns the resulting snapshot.
-// If that equals the head, it returns the head and no packs.
+// It reads its own new packs through reader if an upload is left in doubt.
+// If the snapshot equals the head, it returns the head and no packs.
 func Build(ctx context.Context, reader *Reader, changes Change, config BuildConfig) (*BuildResult, error) {
-	ctx, cancel := context.WithCancel(ctx)
-	defer cancel()
 	sharedBytes := 0
 	if config.Head != nil || config.Base != nil {
 		sharedBytes = singlePackBytes
@@ -61,20 +60,18 @@ func Build(ctx context.Context, reader *Reader, changes Change, config BuildConf
 	b.writer = pack.NewWriter(ctx, config.Packs, sharedBytes)
 	b.rewriter = newRewriter(reader, config.Rewrite)
 	root, err := b.run(ctx, changes)
-	isUnchanged := err == nil && config.Head != nil && root.IsEquivalent(config.Head)
-	if err != nil || isUnchanged {
-		cancel()
-	}
-	packs, uploadErr := b.writer.Finish()
-	switch {
-	case err != nil:
+	if err != nil {
+		b.writer.Abort()
 		return nil, err
-	case isUnchanged:
-		return &BuildResult{Root: *config.Head}, nil
-	case uploadErr != nil:
-		return nil, uploadErr
 	}
-	result := &BuildResult{Root: root, Packs: packs}
+	if config.Head != nil && root.IsEquivalent(config.Head) {
+		b.writer.Abort()
+		return &BuildResult{Root: *config.Head}, nil
+	}
+	result, err := b.finishPacks(ctx, root)
+	if err != nil {
+		return nil, err
+	}
 	for index := range config.References {
 		if b.isReferenceUsed[index].Load() {
 			result.UsedReferences = append(result.UsedReferences, index)

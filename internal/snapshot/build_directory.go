@@ -54,16 +54,21 @@ func (b *builder) storeDirectory(ctx context.Context, d *directory) error {
 }
 
 func (b *builder) storeSingleLeaf(result *tree.Entry, entries []tree.Entry, reusable reusableObjects) error {
-	layout := planLayout(entries)
-	stream := pack.LargeTrees
-	if layout.Complete {
-		stream = pack.SmallTrees
-	}
+	layout, stream := planLeaf(entries)
 	stored, isNew, err := b.storeNode(&tree.Node{Entries: entries}, tree.Directory, stream, reusable)
 	if result.Ref, result.Layout = stored.ref, stored.layout; isNew {
 		result.Layout = addOwnNode(layout, stored.ref)
 	}
 	return err
+}
+
+// planLeaf returns the layout of a directory with the given entries, and the stream for its node.
+func planLeaf(entries []tree.Entry) (*tree.Layout, pack.Stream) {
+	layout := planLayout(entries)
+	if layout.Complete {
+		return layout, pack.SmallTrees
+	}
+	return layout, pack.LargeTrees
 }
 
 // applyEdits merges d.edits into the leaves of d.origin, and reads only the leaves that change.

@@ -20,9 +20,9 @@ type Store interface {
 	// Put stores data under key. When it returns nil, the object is durable and every later Get returns it.
 	// A reader sees the whole object or none. Put does not use data after it returns.
 	//
-	// A request may be sent twice, and may take effect after Put has returned, with or without an error, even after
-	// a later Delete. So a key must never be written with two different values. Nor may two Puts of one key overlap,
-	// or one follow a Put that succeeded: on some stores a failed Put destroys the object that it replaces.
+	// A key is written at most once, since on some stores a failed PUT destroys the object that another one stored.
+	// So Put fails with errcode.ErrWriteInDoubt where other calls would send their request again, and the caller
+	// continues under a new key. After any error the object may still appear, even after a later Delete.
 	Put(ctx context.Context, key string, data []byte) error
 
 	// Get returns length bytes of the object from offset on. The result is shorter only where the object ends,

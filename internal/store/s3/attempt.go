@@ -16,6 +16,9 @@ const (
 	minHedgeDelay = 10 * time.Millisecond
 	// An endpoint that has answered nothing for silenceTimeout, not even a probe, is left whatever the budget.
 	silenceTimeout = 500 * time.Millisecond
+	// A PUT is left only after this fraction of its timeout, if that is longer: 1.3 s for 8 MiB.
+	// Its work is lost, and large bodies delay the probes that share their link.
+	putSilenceDivisor = 20
 	// maxConcurrentAttempts lets a call outlast two stalled endpoints.
 	maxConcurrentAttempts = 3
 )
@@ -86,18 +89,25 @@ func (c *call[Result]) checkProgress(ctx context.Context) {
 	if len(s.endpoints) > 1 && silence >= silenceTimeout {
 		s.markUnhealthy(latest.endpoint, errSilent)
 	}
-	isStuck := silence >= silenceTimeout && c.hasHealthyAlternative(latest.endpoint)
+	isStuck := silence >= c.getSilenceTimeout() && c.hasHealthyAlternative(latest.endpoint)
 	if len(s.endpoints) == 1 || !c.isExclusive { // One name may stand for many servers, and a new connection reach another.
 		isStuck = isStuck || age >= c.timeout/2
 	}
 	switch {
 	case isStuck && c.isExclusive:
 		latest.isAbandoned = true
-		latest.cancel() // The next attempt starts when this one has ended.
+		latest.cancel() // How the attempt ends decides whether another may start.
 	case isStuck || (c.isLate(age) && s.hedgeBudget.Withdraw()):
 		s.hedges.Inc()
 		c.startAttempt(ctx)
 	}
+}
+
+func (c *call[Result]) getSilenceTimeout() time.Duration {
+	if c.isExclusive {
+		return max(silenceTimeout, c.timeout/putSilenceDivisor)
+	}
+	return silenceTimeout
 }
 
 // hasHealthyAlternative reports whether an endpoint other than silent is healthy. It probes those that are not,

@@ -2,6 +2,8 @@ package s3
 
 import (
 	"context"
+	"errors"
+	"fmt"
 	"math/rand/v2"
 	"slices"
 	"time"
@@ -20,13 +22,13 @@ const (
 	maxBackoff = 2 * time.Second
 )
 
-// request describes one idempotent S3 request.
+// request describes one S3 request.
 type request[Result any] struct {
 	operation, key string
 	size           int64
 	// latency is set for requests that are hedged as soon as they are later than usual.
 	latency *hedge.Estimator
-	// isExclusive forbids overlapping attempts.
+	// isExclusive forbids overlapping attempts, and any attempt after one that fails with errcode.ErrWriteInDoubt.
 	isExclusive bool
 	send        func(context.Context, *minio.Core) (Result, error)
 }
@@ -59,13 +61,16 @@ func execute[Result any](ctx context.Context, s *Store, r request[Result]) (Resu
 	c.startAttempt(timeoutContext)
 	timer := time.NewTimer(c.getCheckDelay())
 	defer timer.Stop()
-	for {
+	for expired := timeoutContext.Done(); ; {
 		select {
 		case a := <-c.finished:
 			c.running = slices.DeleteFunc(c.running, func(other *attempt[Result]) bool { return other == a })
 			if a.err == nil {
 				c.recordSuccess(a)
 				return a.result, nil
+			}
+			if ctx.Err() == nil && errors.Is(a.err, errcode.ErrWriteInDoubt) {
+				return *new(Result), c.recordDoubt(a)
 			}
 			if timeoutContext.Err() != nil {
 				return *new(Result), c.describeTimeout(ctx, timeoutContext)
@@ -87,8 +92,12 @@ func execute[Result any](ctx context.Context, s *Store, r request[Result]) (Resu
 				c.checkProgress(timeoutContext)
 			}
 			timer.Reset(c.getCheckDelay())
-		case <-timeoutContext.Done():
-			return *new(Result), c.describeTimeout(ctx, timeoutContext)
+		case <-expired:
+			if !c.isExclusive || len(c.running) == 0 {
+				return *new(Result), c.describeTimeout(ctx, timeoutContext)
+			}
+			expired = nil // The cancelled attempt ends at once, and tells whether it is in doubt.
+			timer.Stop()
 		}
 	}
 }
@@ -108,6 +117,15 @@ func (c *call[Result]) recordSuccess(winner *attempt[Result]) {
 			c.store.markUnhealthy(a.endpoint, a.err)
 		}
 	}
+}
+
+// recordDoubt returns the error of a write that must not be sent again, and steers the caller's next one elsewhere.
+func (c *call[Result]) recordDoubt(a *attempt[Result]) error {
+	if a.isAbandoned {
+		a.err = fmt.Errorf("%w (%w)", errSilent, errcode.ErrWriteInDoubt)
+	}
+	c.store.markUnhealthy(a.endpoint, a.err)
+	return c.describeFailure(a)
 }
 
 // recordFailure reports whether a's error is the result of the call. A refusal needs a second opinion where there is

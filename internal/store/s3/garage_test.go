@@ -1,6 +1,8 @@
 package s3_test
 
 import (
+	"context"
+	"errors"
 	"fmt"
 	"slices"
 	"strings"
@@ -11,8 +13,10 @@ import (
 	"github.com/minio/minio-go/v7"
 	"github.com/minio/minio-go/v7/pkg/credentials"
 	"github.com/stretchr/testify/require"
+	"golang.org/x/sync/errgroup"
 
 	"github.com/nuvola-labs/tine/internal/garage/garagetest"
+	"github.com/nuvola-labs/tine/internal/pack"
 	"github.com/nuvola-labs/tine/internal/store"
 	"github.com/nuvola-labs/tine/internal/store/backend"
 	"github.com/nuvola-labs/tine/internal/store/s3"
@@ -55,27 +59,68 @@ func TestGarageNodeFaultsCauseNoError(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			cluster, s := startGarage(t)
-			objectCount := writeAndReadAll(t, s, 0)
+			objects := map[pack.ID][]byte{}
+			writeAndReadAll(t, s, objects)
 			for _, apply := range steps {
 				apply(cluster)
-				objectCount = writeAndReadAll(t, s, objectCount)
+				writeAndReadAll(t, s, objects)
 			}
 		})
 	}
 }
 
-// writeAndReadAll adds to objectCount earlier objects, checks all of them, and returns their number.
-func writeAndReadAll(t *testing.T, s store.Store, objectCount uint64) uint64 {
+// uploadPack stores one frame as the host does, under a new key after each PUT in doubt.
+func uploadPack(ctx context.Context, s store.Store, frame []byte) (pack.Info, error) {
+	writer := pack.NewWriter(ctx, pack.WriterConfig{
+		Upload: func(ctx context.Context, id pack.ID, data []byte) error { return s.Put(ctx, id.Key("cluster"), data) },
+	}, 0)
+	_, appendErr := writer.Append(pack.SmallFiles, frame)
+	packs, err := writer.Finish()
+	if err := errors.Join(appendErr, err); err != nil {
+		return pack.Info{}, err
+	}
+	return packs[0], nil
+}
+
+// writeAndReadAll adds to objects, and checks all of them.
+func writeAndReadAll(t *testing.T, s store.Store, objects map[pack.ID][]byte) {
 	for range 8 {
-		require.NoError(t, s.Put(t.Context(), fmt.Sprint("object", objectCount), storetest.GenerateData(objectCount, 8000)))
-		objectCount++
-	}
-	for index := range objectCount {
-		data, err := s.Get(t.Context(), fmt.Sprint("object", index), 0, store.ToEnd)
+		frame := storetest.GenerateData(uint64(len(objects)), 8000)
+		info, err := uploadPack(t.Context(), s, frame)
 		require.NoError(t, err)
-		require.Equal(t, storetest.GenerateData(index, 8000), data)
+		objects[info.ID] = frame
 	}
-	return objectCount
+	for id, expected := range objects {
+		data, err := s.Get(t.Context(), id.Key("cluster"), int64(len(pack.Header)), store.ToEnd)
+		require.NoError(t, err)
+		require.Equal(t, expected, data)
+	}
+}
+
+// A paused node's kernel accepts a PUT, which the node runs when it resumes, after the client has left.
+func TestKeyThatAPausedGarageNodeReceivedIsNotAcknowledged(t *testing.T) {
+	t.Parallel()
+	cluster, s := startGarage(t)
+	cluster.SignalNode(0, syscall.SIGSTOP)
+	// Requests go to the endpoint with the fewest in flight, so some of these reach node 0.
+	infos := make([]pack.Info, 12)
+	var group errgroup.Group
+	for index := range infos {
+		group.Go(func() (err error) {
+			infos[index], err = uploadPack(t.Context(), s, storetest.GenerateData(uint64(index), 8000))
+			return err
+		})
+	}
+	require.NoError(t, group.Wait())
+	require.True(t, slices.ContainsFunc(infos, func(info pack.Info) bool { return info.ID != info.OriginalID }))
+
+	cluster.SignalNode(0, syscall.SIGCONT)
+	cluster.WaitUntilReady()
+	for index, info := range infos {
+		data, err := s.Get(t.Context(), info.ID.Key("cluster"), int64(len(pack.Header)), store.ToEnd)
+		require.NoError(t, err)
+		require.Equal(t, storetest.GenerateData(uint64(index), 8000), data)
+	}
 }
 
 // BenchmarkGarage reports the latency of serial requests to three local nodes, with one of them paused in the last runs.
@@ -110,7 +155,8 @@ func BenchmarkGarage(b *testing.B) {
 		}
 		for _, size := range []int{2 << 10, 16 << 10, 8 << 20} {
 			run(fmt.Sprintf("%s/put-%dKiB", state, size>>10), func(index uint64) error {
-				return s.Put(b.Context(), fmt.Sprint("object", index), storetest.GenerateData(index, size))
+				_, err := uploadPack(b.Context(), s, storetest.GenerateData(index, size))
+				return err
 			})
 		}
 	}

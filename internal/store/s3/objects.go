@@ -1,17 +1,13 @@
 package s3
 
 import (
-	"bytes"
 	"context"
-	"crypto/sha256"
-	"encoding/hex"
 	"errors"
 	"fmt"
 	"io"
 	"net/http"
 	"slices"
 	"strings"
-	"sync"
 
 	"github.com/minio/minio-go/v7"
 
@@ -26,50 +22,6 @@ const (
 	// deleteCostPerKey is the size of a transfer that takes as long as one such deletion.
 	deleteCostPerKey = 256 << 10
 )
-
-// Put implements store.Store with a single PUT, whose signature covers the SHA-256 of data.
-//
-// Its attempts never overlap. On Garage, a PUT that is interrupted in its last step destroys the object that an earlier
-// PUT stored, so cancelling the loser of a hedge loses acknowledged data. See journal/s3-client.md.
-func (s *Store) Put(ctx context.Context, key string, data []byte) error {
-	if err := store.CheckKey(key); err != nil {
-		return err
-	}
-	digest := sha256.Sum256(data)
-	size := int64(len(data))
-	body := &revocableBytes{data: data}
-	defer body.revoke()
-	_, err := execute(ctx, s, request[minio.UploadInfo]{
-		operation: "put", key: key, size: size, isExclusive: true,
-		send: func(ctx context.Context, client *minio.Core) (minio.UploadInfo, error) {
-			// DisableContentSha256 turns off only the signing of each chunk, which some stores lack.
-			return client.PutObject(ctx, s.bucket, key, io.NewSectionReader(body, 0, size), size, "",
-				hex.EncodeToString(digest[:]), minio.PutObjectOptions{DisableContentSha256: true})
-		},
-	})
-	return err
-}
-
-// revocableBytes keeps a cancelled attempt from reading the caller's buffer after Put has returned.
-type revocableBytes struct {
-	mutex sync.RWMutex
-	data  []byte
-}
-
-func (b *revocableBytes) ReadAt(buffer []byte, offset int64) (int, error) {
-	b.mutex.RLock()
-	defer b.mutex.RUnlock()
-	if b.data == nil {
-		return 0, context.Canceled
-	}
-	return bytes.NewReader(b.data).ReadAt(buffer, offset)
-}
-
-func (b *revocableBytes) revoke() {
-	b.mutex.Lock()
-	defer b.mutex.Unlock()
-	b.data = nil
-}
 
 // Get implements store.Store.
 func (s *Store) Get(ctx context.Context, key string, offset, length int64) ([]byte, error) {

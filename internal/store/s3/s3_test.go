@@ -2,6 +2,8 @@ package s3
 
 import (
 	"context"
+	"crypto/rand"
+	"errors"
 	"fmt"
 	"io"
 	"net"
@@ -69,6 +71,11 @@ func (f *fakeEndpoints) takeRequests() (requests []*http.Request) {
 
 func respondAfter(delay time.Duration, status int, body string) respondFunc {
 	return func(request *http.Request) (*http.Response, error) {
+		if request.Body != nil {
+			if _, err := io.Copy(io.Discard, request.Body); err != nil {
+				return nil, err
+			}
+		}
 		select {
 		case <-time.After(delay):
 		case <-request.Context().Done():
@@ -127,7 +134,13 @@ func getObject(ctx context.Context, s *Store) error {
 	return err
 }
 
-func putObject(ctx context.Context, s *Store) error { return s.Put(ctx, "key", []byte("x")) }
+// putObject takes a new key once if the first is left in doubt.
+func putObject(ctx context.Context, s *Store) error {
+	if err := s.Put(ctx, rand.Text(), []byte("x")); !errors.Is(err, errcode.ErrWriteInDoubt) {
+		return err
+	}
+	return s.Put(ctx, rand.Text(), []byte("x"))
+}
 
 // repeatCall returns how much longer than usual count calls took.
 func repeatCall(t *testing.T, s *Store, count int, call func(context.Context, *Store) error) time.Duration {
