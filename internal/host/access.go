@@ -109,7 +109,7 @@ func (d *daemon) reattach(m *mount, mayWrite bool) error {
 	if err := m.layer.SetReadOnly(d.lifetime); err != nil {
 		return err
 	}
-	target, _, err := localdir.OpenOwnedDirectory(m.record.Path, getPathCreator(m.record))
+	target, err := localdir.ReopenOwnedDirectory(m.record.Path, getPathCreator(m.record))
 	if err != nil {
 		return err
 	}

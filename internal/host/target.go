@@ -70,5 +70,5 @@ func (d *daemon) releaseTarget(saved *record.Mount) error {
 	if !saved.IsPathCreated && !saved.IsPathGenerated {
 		return nil
 	}
-	return getPathCreator(saved).Do(func() error { return os.Remove(saved.Path) })
+	return localdir.RemoveDirectory(saved.Path, getPathCreator(saved))
 }
