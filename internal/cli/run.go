@@ -132,12 +132,17 @@ func (r *runCommand) newJob(arguments []string, mount *tinev1.Mount) job.Job {
 	return created
 }
 
+// deriveRequestID includes the epoch, because a repeated run mounts the workspace again and needs its own cleanup.
+func (r *runCommand) deriveRequestID(mount *tinev1.Mount, step string) string {
+	return fmt.Sprintf("%s-%d-%s", r.fork.RequestId, mount.GetCheckpoint().GetEpoch(), step)
+}
+
 func (r *runCommand) saveFork(ctx context.Context, mount *tinev1.Mount) (*tinev1.UnmountResponse, error) {
-	r.unmount.Mount, r.unmount.RequestId = mount.GetPath(), r.fork.RequestId+"-unmount"
+	r.unmount.Mount, r.unmount.RequestId = mount.GetPath(), r.deriveRequestID(mount, "unmount")
 	saved, err := callWithProgress(ctx, r.application, "Saving", r.getClient().Unmount, r.unmount)
 	if errors.Is(err, client.Busy) || errors.Is(err, client.UnsavedChanges) {
 		// The mount has to stay, but what can be saved should not depend on this host's disk.
-		request := &tinev1.CreateCheckpointRequest{RequestId: r.fork.RequestId + "-checkpoint", Mount: mount.GetPath(), Message: r.unmount.Message}
+		request := &tinev1.CreateCheckpointRequest{RequestId: r.deriveRequestID(mount, "checkpoint"), Mount: mount.GetPath(), Message: r.unmount.Message}
 		if checkpointed, checkpointErr := r.getClient().CreateCheckpoint(ctx, request); checkpointErr == nil {
 			mount.Checkpoint = checkpointed.GetCheckpoint()
 		}
@@ -155,10 +160,10 @@ func (r *runCommand) saveFork(ctx context.Context, mount *tinev1.Mount) (*tinev1
 
 func (r *runCommand) removeFork(ctx context.Context, mount *tinev1.Mount) error {
 	name := mount.GetCheckpoint().GetWorkspace()
-	if _, err := r.getClient().Discard(ctx, &tinev1.DiscardRequest{RequestId: r.fork.RequestId + "-discard", Mount: mount.GetPath()}); err != nil {
+	if _, err := r.getClient().Discard(ctx, &tinev1.DiscardRequest{RequestId: r.deriveRequestID(mount, "discard"), Mount: mount.GetPath()}); err != nil {
 		return fmt.Errorf("the command exited with status %d; finish with `tine discard %s` and `tine delete %[2]s`: %w", r.exitStatus, name, err)
 	}
-	if _, err := r.getClient().Delete(ctx, &tinev1.DeleteRequest{RequestId: r.fork.RequestId + "-delete", Name: name}); err != nil {
+	if _, err := r.getClient().Delete(ctx, &tinev1.DeleteRequest{RequestId: r.deriveRequestID(mount, "delete"), Name: name}); err != nil {
 		return fmt.Errorf("the command exited with status %d; finish with `tine delete %s`: %w", r.exitStatus, name, err)
 	}
 	return nil

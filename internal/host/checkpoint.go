@@ -26,14 +26,9 @@ func (d *daemon) CreateCheckpoint(ctx context.Context, request *connect.Request[
 
 func (d *daemon) createCheckpoint(ctx context.Context, request *tinev1.CreateCheckpointRequest) (result outcome, err error) {
 	c := getCall(ctx)
-	m, err := d.findMount(ctx, request.GetMount(), lease.Held)
-	if errors.Is(err, errcode.NotFound) && c.mayHaveCommitted {
-		if result, isFound, lookupErr := d.findPublished(ctx, ""); isFound || lookupErr != nil {
-			return result, lookupErr
-		}
-	}
-	if err != nil {
-		return outcome{}, err
+	m, result, err := d.findMountToSave(ctx, request.GetMount())
+	if m == nil {
+		return result, err
 	}
 	err = m.runLocked(ctx, func(ctx context.Context) (err error) {
 		if c.mayHaveCommitted {
@@ -50,6 +45,24 @@ func (d *daemon) createCheckpoint(ctx context.Context, request *tinev1.CreateChe
 		_ = d.enforce(m) // A caller who is told that the mount is fenced finds it read-only. The enforcer retries.
 	}
 	return result, err
+}
+
+// findMountToSave returns a mount that has or had a lease. If there is none, it returns a nil mount, and either an
+// error or the checkpoint that an earlier call with this request id published.
+func (d *daemon) findMountToSave(ctx context.Context, selector string) (*mount, outcome, error) {
+	m, err := d.findMount(ctx, selector, lease.Held)
+	if err == nil && !m.record.IsReadOnly {
+		return m, outcome{}, nil
+	}
+	if (err == nil || errors.Is(err, errcode.NotFound)) && getCall(ctx).mayHaveCommitted {
+		if result, isFound, err := d.findPublished(ctx, ""); isFound || err != nil {
+			return nil, result, err
+		}
+	}
+	if err == nil {
+		err = m.lease.GetState().CheckHeld()
+	}
+	return nil, outcome{}, err
 }
 
 type saveOptions struct {

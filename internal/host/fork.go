@@ -3,6 +3,7 @@ package host
 import (
 	"context"
 	"errors"
+	"fmt"
 	"time"
 
 	"connectrpc.com/connect"
@@ -32,7 +33,8 @@ func (d *daemon) Fork(ctx context.Context, request *connect.Request[tinev1.ForkR
 	if message.GetNoMount() {
 		described, err = d.forkWithoutMount(ctx, fork, message.GetPath())
 	} else {
-		described, err = d.openMount(ctx, message.GetPath(), message.GetMountOptions(), func(ctx context.Context) (*lease.Lease, bool, error) {
+		subject := fmt.Sprintf("fork %q as %q", message.GetRef(), message.GetName())
+		described, err = d.openMount(ctx, subject, message.GetPath(), message.GetMountOptions(), func(ctx context.Context) (*lease.Lease, bool, error) {
 			held, isReplayed, err := d.keeper.Fork(ctx, fork)
 			return held, !isReplayed, err
 		})
@@ -77,7 +79,8 @@ func (d *daemon) MountWorkspace(ctx context.Context, request *connect.Request[ti
 	if message.GetReadOnly() && (message.GetForce() || message.GetMountOptions().GetAutosave().AsDuration() != 0) {
 		return nil, errcode.InvalidArgument.Errorf("a read-only mount takes no lease, so force and autosave do not apply")
 	}
-	described, err := d.openMount(ctx, message.GetPath(), message.GetMountOptions(), func(ctx context.Context) (held *lease.Lease, _ bool, err error) {
+	subject := fmt.Sprintf("mount %q, read-only %t", message.GetRef(), message.GetReadOnly())
+	described, err := d.openMount(ctx, subject, message.GetPath(), message.GetMountOptions(), func(ctx context.Context) (held *lease.Lease, _ bool, err error) {
 		if message.GetReadOnly() {
 			held, err = d.keeper.Pin(ctx, message.GetRef())
 		} else {

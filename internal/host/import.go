@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"path/filepath"
+	"slices"
 	"time"
 
 	"connectrpc.com/connect"
@@ -95,6 +96,12 @@ func (d *daemon) Import(ctx context.Context, request *connect.Request[tinev1.Imp
 }
 
 func (d *daemon) importWithLease(ctx context.Context, held *lease.Lease, request *tinev1.ImportRequest) (outcome, error) {
+	// Options apply only to a new workspace. Ignoring a pattern would upload files that the caller wants left out.
+	for _, pattern := range request.GetWorkspaceOptions().GetExclude() {
+		if !slices.Contains(held.GetState().Options.GetExcludePatterns(), pattern) {
+			return outcome{}, errcode.FailedPrecondition.Errorf("workspace %q exists and does not exclude %q: add that with `tine set --exclude`", request.GetName(), pattern)
+		}
+	}
 	var references []*controlv1.Checkpoint
 	if request.GetBase() != "" {
 		base, err := callControl(ctx, held.AddPin, request.GetBase())

@@ -29,15 +29,20 @@ type opening struct {
 }
 
 // openMount makes a mount, or leaves nothing behind. After a crash, recovery keeps it exactly if its record was saved.
-func (d *daemon) openMount(ctx context.Context, path string, options *tinev1.MountOptions, takeLease takeLeaseFunc) (*tinev1.Mount, error) {
+// subject describes the call, so that another call with the same request id is not taken for a repetition.
+func (d *daemon) openMount(ctx context.Context, subject, path string, options *tinev1.MountOptions, takeLease takeLeaseFunc) (*tinev1.Mount, error) {
 	c := getCall(ctx)
 	if repeated := d.mounts.filter(func(m *mount) bool { return m.record.RequestID == c.requestID }); len(repeated) > 0 {
+		if first := repeated[0].record.RequestSubject; first != subject {
+			return nil, errcode.InvalidArgument.Errorf("request id %q was used for another call (%s): choose a new one", c.requestID, first)
+		}
 		return d.describeRepeated(ctx, repeated[0]), nil
 	}
 	saved, err := d.newRecord(c, options)
 	if err != nil {
 		return nil, err
 	}
+	saved.RequestSubject = subject
 	o := &opening{record: saved}
 	m, err := d.runOpening(ctx, o, path, takeLease)
 	if o.target != nil {

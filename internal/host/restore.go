@@ -11,25 +11,22 @@ import (
 	"github.com/nuvola-labs/tine/internal/errcode"
 	"github.com/nuvola-labs/tine/internal/failpoint"
 	"github.com/nuvola-labs/tine/internal/host/record"
-	"github.com/nuvola-labs/tine/internal/lease"
 	"github.com/nuvola-labs/tine/internal/localdir"
 )
 
 // Restore implements the API.
 func (d *daemon) Restore(ctx context.Context, request *connect.Request[tinev1.RestoreRequest]) (*connect.Response[tinev1.RestoreResponse], error) {
-	m, err := d.findMount(ctx, request.Msg.GetMount(), lease.Held)
-	if err != nil {
-		return nil, err
+	m, result, err := d.findMountToSave(ctx, request.Msg.GetMount())
+	if m != nil {
+		err = m.runLocked(ctx, func(ctx context.Context) (err error) {
+			result, err = d.restore(ctx, m, request.Msg)
+			if err != nil && m.record.Restore != nil {
+				d.background.Go(func() { d.resumeRestore(m.lifetime, m) })
+				return errcode.OutcomeUnknown.Errorf("the restore has begun, and the daemon finishes it when it can: %w", err)
+			}
+			return err
+		})
 	}
-	var result outcome
-	err = m.runLocked(ctx, func(ctx context.Context) (err error) {
-		result, err = d.restore(ctx, m, request.Msg)
-		if err != nil && m.record.Restore != nil {
-			d.background.Go(func() { d.resumeRestore(m.lifetime, m) })
-			return errcode.OutcomeUnknown.Errorf("the restore has begun, and the daemon finishes it when it can: %w", err)
-		}
-		return err
-	})
 	if err != nil {
 		return nil, err
 	}
@@ -37,9 +34,6 @@ func (d *daemon) Restore(ctx context.Context, request *connect.Request[tinev1.Re
 }
 
 func (d *daemon) restore(ctx context.Context, m *mount, request *tinev1.RestoreRequest) (outcome, error) {
-	if m.record.IsReadOnly {
-		return outcome{}, m.lease.GetState().CheckHeld()
-	}
 	result, err := confirmHead(ctx, m.lease, request.GetRequestId())
 	if err != nil || result.isReplayed {
 		return result, err

@@ -19,14 +19,23 @@ import (
 // is gone, so a repeat never removes a later mount of the same name.
 func (d *daemon) findMountToRemove(ctx context.Context, selector string, preferredPhase lease.Phase) (*mount, error) {
 	c := getCall(ctx)
-	getBinding := func(m *mount) string { return c.requestID + "\x00" + m.record.ID }
+	// The request log holds the kind of the first call, and the name and id of its mount.
+	kindKey := c.requestID + "\x00remove"
 	m, err := d.findMount(ctx, selector, preferredPhase)
-	if c.mayHaveCommitted && (errors.Is(err, errcode.NotFound) || (err == nil && !d.requests.Contains(getBinding(m)))) {
+	if errors.Is(err, errcode.NotFound) && c.mayHaveCommitted && d.requests.Contains(kindKey) {
 		return nil, nil
 	} else if err != nil {
 		return nil, err
 	}
-	return m, d.requests.Add(getBinding(m), c.requestID)
+	nameKey, idKey := kindKey+"\x00"+m.getName(), c.requestID+"\x00"+m.record.ID
+	switch {
+	case !c.mayHaveCommitted || d.requests.Contains(idKey):
+		return m, d.requests.Add(kindKey, nameKey, idKey, c.requestID)
+	case d.requests.Contains(nameKey):
+		return nil, nil
+	default:
+		return nil, errcode.InvalidArgument.Errorf("request id %q was used for another call: choose a new one", c.requestID)
+	}
 }
 
 // Unmount implements the API.

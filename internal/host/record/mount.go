@@ -25,7 +25,9 @@ type Mount struct {
 	// ID names the record, the layer and the lease.
 	ID        string `json:"id"`
 	RequestID string `json:"request_id"`
-	Path      string `json:"path"`
+	// RequestSubject holds the arguments that a repetition of the request must share.
+	RequestSubject string `json:"request_subject"`
+	Path           string `json:"path"`
 	// IsPathCreated is true if the directory at Path was made for this mount.
 	IsPathCreated bool `json:"path_created"`
 	// IsPathGenerated is true if the daemon chose Path.
