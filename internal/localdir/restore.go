@@ -26,13 +26,15 @@ type RestoreConfig struct {
 	// IsExcluded selects paths to leave alone.
 	IsExcluded     func(path string, isDirectory bool) bool
 	ReportProgress func(fileCount, byteCount int64)
+	// IsAfterCrash also replaces the files of an earlier call whose names a power loss kept without all of their data.
+	IsAfterCrash bool
 }
 
 // Restore changes directory from one snapshot to another in place, while jobs may use it.
 // It fails with errcode.UnsavedChanges rather than remove anything that From does not hold.
 // After a crash or a failure, a call with the same snapshots continues the work.
 func Restore(ctx context.Context, reader *snapshot.Reader, directory *os.File, config RestoreConfig) error {
-	r := &restorer{isExcluded: config.IsExcluded, writer: writer{
+	r := &restorer{isExcluded: config.IsExcluded, isAfterCrash: config.IsAfterCrash, writer: writer{
 		reader: reader, owner: &config.Owner, fileModeMask: tree.ModeMask,
 		reportProgress: config.ReportProgress, slots: make(chan struct{}, maxConcurrentDirectories),
 	}}
@@ -41,7 +43,8 @@ func Restore(ctx context.Context, reader *snapshot.Reader, directory *os.File, c
 
 type restorer struct {
 	writer
-	isExcluded func(path string, isDirectory bool) bool
+	isExcluded   func(path string, isDirectory bool) bool
+	isAfterCrash bool
 }
 
 func (r *restorer) restoreChildren(ctx context.Context, directory *os.File, parent snapshot.Difference) error {
@@ -72,8 +75,8 @@ func (r *restorer) restoreEntry(ctx context.Context, directory *os.File, d snaps
 				return err
 			}
 		}
-		if err := unix.Mkdirat(int(directory.Fd()), name, 0o700); err != nil && !errors.Is(err, unix.EEXIST) {
-			return os.NewSyscallError("mkdir", err)
+		if err := r.createDirectory(directory, name); err != nil {
+			return err
 		}
 		return r.restoreSubdirectory(ctx, directory, name, d)
 	case isDirectory(d.Old) && isLocalDirectory(directory, name):
@@ -89,6 +92,16 @@ func (r *restorer) restoreEntry(ctx context.Context, directory *os.File, d snaps
 		return nil
 	}
 	return leaf.run(ctx)
+}
+
+// createDirectory sets the owner at once, so a restore that stops leaves nothing that the job cannot enter or remove.
+func (r *restorer) createDirectory(parent *os.File, name string) error {
+	if err := unix.Mkdirat(int(parent.Fd()), name, 0o700); errors.Is(err, unix.EEXIST) {
+		return nil
+	} else if err != nil {
+		return os.NewSyscallError("mkdir", err)
+	}
+	return os.NewSyscallError("chown", unix.Fchownat(int(parent.Fd()), name, int(r.owner.UID), int(r.owner.GID), unix.AT_SYMLINK_NOFOLLOW))
 }
 
 func (r *restorer) restoreSubdirectory(ctx context.Context, parent *os.File, name string, d snapshot.Difference) error {

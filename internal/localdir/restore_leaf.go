@@ -80,6 +80,16 @@ func (l *leafReplacement) isEqual(ctx context.Context, name string, entry *tree.
 	return isEqual, err
 }
 
+// isReplaceable reports whether name equals one of entries, or is a partial copy of the new file.
+func (l *leafReplacement) isReplaceable(ctx context.Context, name string, entries ...*tree.Entry) (bool, error) {
+	for _, entry := range entries {
+		if isEqual, err := l.isEqual(ctx, name, entry); isEqual || err != nil {
+			return isEqual, err
+		}
+	}
+	return l.isPartialCopy(ctx, name)
+}
+
 // hasWriter relies on the kernel refusing a read lease exactly while the file is open for writing.
 func (l *leafReplacement) hasWriter(name string) bool {
 	file, err := openAt(l.directory, name, unix.O_RDONLY, 0)
@@ -96,12 +106,10 @@ func (l *leafReplacement) removeLeftovers(ctx context.Context) error {
 	if err := l.unlink(l.draftName); err != nil {
 		return err
 	}
-	for _, entry := range []*tree.Entry{nil, l.oldEntry, l.newEntry} {
-		if isEqual, err := l.isEqual(ctx, l.swapName, entry); err != nil {
-			return err
-		} else if isEqual {
-			return l.unlink(l.swapName)
-		}
+	if isReplaceable, err := l.isReplaceable(ctx, l.swapName, nil, l.oldEntry, l.newEntry); err != nil {
+		return err
+	} else if isReplaceable {
+		return l.unlink(l.swapName)
 	}
 	return errcode.UnsavedChanges.Errorf("it was written during the restore, and that version is kept beside it as %q", l.swapName)
 }
@@ -110,25 +118,30 @@ func (l *leafReplacement) run(ctx context.Context) error {
 	if isDone, err := l.isEqual(ctx, l.name, l.newEntry); err != nil || isDone {
 		return err
 	}
-	if isOld, err := l.isEqual(ctx, l.name, l.oldEntry); err != nil {
+	isOld, err := l.isEqual(ctx, l.name, l.oldEntry)
+	isPartial := false
+	if err == nil && !isOld {
+		isPartial, err = l.isPartialCopy(ctx, l.name)
+	}
+	if err != nil {
 		return err
-	} else if !isOld {
+	} else if !isOld && !isPartial {
 		return errConflict
 	}
-	err := l.swap(ctx)
+	err = l.swap(ctx, isPartial || l.oldEntry != nil)
 	if cleanupErr := l.removeLeftovers(context.WithoutCancel(ctx)); cleanupErr != nil {
 		return cleanupErr
 	}
 	return err
 }
 
-func (l *leafReplacement) swap(ctx context.Context) error {
+func (l *leafReplacement) swap(ctx context.Context, isNameUsed bool) error {
 	flags := uint(unix.RENAME_NOREPLACE)
 	if l.newEntry != nil {
 		if err := l.restorer.createLeaf(ctx, l.directory, l.draftName, l.newEntry); err != nil {
 			return err
 		}
-		if l.oldEntry == nil {
+		if !isNameUsed {
 			return l.rename(l.draftName, l.name, unix.RENAME_NOREPLACE)
 		}
 		if err := l.rename(l.draftName, l.swapName, unix.RENAME_NOREPLACE); err != nil {
@@ -141,8 +154,8 @@ func (l *leafReplacement) swap(ctx context.Context) error {
 		return err
 	}
 	failpoint.Reach("restore-after-swap")
-	isOld, err := l.isEqual(ctx, l.swapName, l.oldEntry)
-	if isOld {
+	isReplaceable, err := l.isReplaceable(ctx, l.swapName, l.oldEntry)
+	if isReplaceable {
 		return l.unlink(l.swapName)
 	}
 	if err == nil {

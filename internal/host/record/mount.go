@@ -51,6 +51,8 @@ type Restore struct {
 	Message   string     `json:"message"`
 	From      Checkpoint `json:"from"`
 	To        Checkpoint `json:"to"`
+	// IsRecovered is true if an earlier process began the restore.
+	IsRecovered bool `json:"-"`
 }
 
 // Head is the last that is known of a mount's lease. It is a hint: a reconciliation corrects it.
@@ -100,6 +102,9 @@ func (s Store) LoadMount(id string) (*Mount, Head, error) {
 	mount := &Mount{}
 	if err := readFile(s.getMountPath(id, mountSuffix), mount); err != nil {
 		return nil, Head{}, err
+	}
+	if mount.Restore != nil {
+		mount.Restore.IsRecovered = true
 	}
 	var head Head
 	if readFile(s.getMountPath(id, headSuffix), &head) != nil {
