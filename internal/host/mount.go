@@ -44,6 +44,12 @@ type mount struct {
 	// stopServices ends autosave and the control socket, and is nil while they are stopped. operationLock guards it.
 	stopServices func()
 
+	// layerUsers is read-locked by each status, whose capture must be closed before the layer is destroyed.
+	// removal ends once the record is deleted, which cancels them.
+	layerUsers    sync.RWMutex
+	removal       context.Context // It scopes the calls that do not hold operationLock.
+	signalRemoval context.CancelFunc
+
 	// baseline is the checkpoint that the layer's last committed capture was published as.
 	// baselineMutex keeps it in step with the layer for a concurrent status.
 	baselineMutex sync.RWMutex
@@ -67,6 +73,7 @@ func (d *daemon) newMount(saved *record.Mount, held *lease.Lease) (*mount, error
 	if m.lowerPath, err = d.lower.Attach(*m.base, saved.Owner.UID, saved.Owner.GID); err != nil {
 		return nil, err
 	}
+	m.removal, m.signalRemoval = context.WithCancel(context.Background())
 	m.lifetime, m.cancel = context.WithCancel(d.lifetime)
 	return m, nil
 }
@@ -97,9 +104,29 @@ func (m *mount) lock(ctx context.Context) error {
 	}
 	if m.isRemoved.Load() {
 		m.unlock()
-		return errcode.NotFound.Errorf("workspace %q has been unmounted", m.getName())
+		return m.newRemovedError()
 	}
 	return nil
+}
+
+func (m *mount) newRemovedError() error {
+	return errcode.NotFound.Errorf("workspace %q has been unmounted", m.getName())
+}
+
+// runShared runs an operation that only reads the layer, beside any other.
+func (m *mount) runShared(ctx context.Context, operation func(ctx context.Context) error) (err error) {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	defer context.AfterFunc(m.removal, cancel)()
+	m.layerUsers.RLock()
+	defer m.layerUsers.RUnlock()
+	if !m.isRemoved.Load() {
+		err = operation(ctx)
+	}
+	if m.isRemoved.Load() {
+		return m.newRemovedError()
+	}
+	return err
 }
 
 func (m *mount) unlock() { <-m.operationLock }

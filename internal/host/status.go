@@ -24,6 +24,15 @@ func (d *daemon) GetStatus(ctx context.Context, request *connect.Request[tinev1.
 	if err != nil {
 		return nil, err
 	}
+	var response *tinev1.GetStatusResponse
+	err = m.runShared(ctx, func(ctx context.Context) (err error) {
+		response, err = d.describeStatus(ctx, m)
+		return err
+	})
+	return connect.NewResponse(response), err
+}
+
+func (d *daemon) describeStatus(ctx context.Context, m *mount) (*tinev1.GetStatusResponse, error) {
 	unsaved, err := d.findUnsaved(ctx, m, maxListedChangeCount, false)
 	if (errors.Is(err, errcode.Unavailable) || errors.Is(err, snapshot.ErrChanged)) && ctx.Err() == nil {
 		unsaved.isTruncated = true
@@ -48,7 +57,7 @@ func (d *daemon) GetStatus(ctx context.Context, request *connect.Request[tinev1.
 	if phase := m.lease.GetState().Phase; phase == lease.Held || phase == lease.Unconfirmed {
 		response.GraceRemainingSeconds = d.keeper.GetStatus().Deadline.GetRemaining().Seconds()
 	}
-	return connect.NewResponse(response), nil
+	return response, nil
 }
 
 // explainState says why a mount is not writable.

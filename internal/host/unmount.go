@@ -178,9 +178,12 @@ func (d *daemon) removeMount(ctx context.Context, m *mount) error {
 	m.cancel()
 	m.access.isDetaching.Store(true)
 	d.endServices(m)
+	m.signalRemoval()
+	m.layerUsers.Lock()
 	m.access.mutex.Lock()
 	err = m.layer.Destroy()
 	m.access.mutex.Unlock()
+	m.layerUsers.Unlock()
 	failpoint.Reach("removal-after-layer")
 	if err := errors.Join(err, d.releaseTarget(m.record), d.removeControlSocket(m)); err != nil {
 		d.logger.Warn("a removed mount left something behind", "path", m.record.Path, "error", err)
