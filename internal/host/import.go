@@ -11,6 +11,7 @@ import (
 
 	"github.com/nuvola-labs/tine/api/controlv1"
 	"github.com/nuvola-labs/tine/api/tinev1"
+	"github.com/nuvola-labs/tine/internal/caller"
 	"github.com/nuvola-labs/tine/internal/errcode"
 	"github.com/nuvola-labs/tine/internal/exclude"
 	"github.com/nuvola-labs/tine/internal/gitrepo/gitmount"
@@ -115,16 +116,16 @@ func (d *daemon) importWithLease(ctx context.Context, held *lease.Lease, request
 		if request.GetGit() {
 			return d.importCommit(ctx, p, request)
 		}
-		return d.importDirectory(ctx, p, request.GetPath())
+		return d.importDirectory(ctx, p, request.GetPath(), getCall(ctx).identity)
 	})
 }
 
-func (d *daemon) importDirectory(ctx context.Context, p *publication, path string) (outcome, error) {
+func (d *daemon) importDirectory(ctx context.Context, p *publication, path string, identity caller.Identity) (outcome, error) {
 	excluded, err := exclude.Compile(p.attempt.Options.GetExcludePatterns())
 	if err != nil {
 		return outcome{}, err
 	}
-	scan, err := localdir.NewScan(path, getCall(ctx).identity, excluded.Match)
+	scan, err := localdir.NewScan(path, identity, excluded.Match)
 	if err != nil {
 		return outcome{}, err
 	}

@@ -105,7 +105,10 @@ func (d *daemon) recoverMount(ctx context.Context, id string, hasLayer, isOverla
 }
 
 func getSavedState(saved *record.Mount, head record.Head) lease.State {
-	state := lease.State{WorkspaceID: saved.Base.GetWorkspaceId(), Name: saved.Base.GetWorkspace(), Head: head.Checkpoint.Checkpoint, Reason: head.LostReason}
+	state := lease.State{
+		WorkspaceID: saved.Base.GetWorkspaceId(), Name: saved.Base.GetWorkspace(),
+		Head: head.Checkpoint.Checkpoint, Base: saved.Base.Checkpoint, Reason: head.LostReason,
+	}
 	if saved.IsReadOnly {
 		state.Phase = lease.Pinned
 	} else if head.LostReason != "" {

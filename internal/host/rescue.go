@@ -9,10 +9,12 @@ import (
 
 	"github.com/nuvola-labs/tine/api/controlv1"
 	"github.com/nuvola-labs/tine/api/tinev1"
+	"github.com/nuvola-labs/tine/internal/caller"
 	"github.com/nuvola-labs/tine/internal/errcode"
 	"github.com/nuvola-labs/tine/internal/failpoint"
 	"github.com/nuvola-labs/tine/internal/layer"
 	"github.com/nuvola-labs/tine/internal/lease"
+	"github.com/nuvola-labs/tine/internal/localdir"
 	"github.com/nuvola-labs/tine/internal/snapshot"
 )
 
@@ -54,19 +56,42 @@ func (d *daemon) rescue(ctx context.Context, m *mount, request *tinev1.RescueReq
 	m.baselineMutex.Lock()
 	m.layer.Reset()
 	m.baselineMutex.Unlock()
+	// A restored catalog may lack the head, and the base too. Each refusal drops one source.
+	references, base := []*controlv1.Checkpoint{m.lease.GetState().Head}, m.record.Base.Checkpoint
 	return runAttempts(ctx, held, func(attempt lease.Attempt, earlierErrors error) (outcome, error) {
+		p := &publication{
+			lease: held, attempt: attempt, requestID: request.GetRequestId(), message: cmp.Or(request.GetMessage(), "rescued from "+m.getName()),
+			base: base, references: references,
+		}
+		if base == nil {
+			return d.publishWholeMount(ctx, m, p)
+		}
 		capture, err := m.layer.Capture(ctx, layer.CaptureOptions{CopyAll: errors.Is(earlierErrors, snapshot.ErrChanged)})
 		if err != nil {
 			return outcome{}, err
 		}
 		defer capture.Close()
-		p := &publication{
-			lease: held, attempt: attempt, requestID: request.GetRequestId(), message: cmp.Or(request.GetMessage(), "rescued from "+m.getName()),
-			changes: *capture.Change, git: m.git, base: m.record.Base.Checkpoint,
+		p.changes, p.git = *capture.Change, m.git
+		result, err := d.publish(ctx, p)
+		if errors.Is(err, errcode.SourceGone) {
+			if references == nil {
+				base = nil
+			}
+			references = nil
 		}
-		if !errors.Is(earlierErrors, errcode.SourceGone) {
-			p.references = []*controlv1.Checkpoint{m.lease.GetState().Head}
-		}
-		return d.publish(ctx, p)
+		return result, err
 	})
+}
+
+// publishWholeMount uploads every file that the mount shows, so the result depends on no other checkpoint.
+func (d *daemon) publishWholeMount(ctx context.Context, m *mount, p *publication) (outcome, error) {
+	if err := d.enforce(m); err != nil {
+		return outcome{}, err
+	}
+	root, err := m.layer.OpenRoot()
+	if err != nil {
+		return outcome{}, err
+	}
+	defer func() { _ = root.Close() }()
+	return d.importDirectory(ctx, p, localdir.GetDescriptorPath(root), caller.Identity{})
 }

@@ -88,6 +88,9 @@ type unsavedChanges struct {
 
 // findUnsaved lists at most limit changes. It neither pauses writers nor uploads.
 func (d *daemon) findUnsaved(ctx context.Context, m *mount, limit int, isFullScan bool) (unsavedChanges, error) {
+	if state := m.lease.GetState(); state.Phase == lease.Lost {
+		m.rebase(state.Head) // No pin protects a baseline that a restored catalog lacks.
+	}
 	m.baselineMutex.RLock()
 	headCheckpoint, baselineCheckpoint := m.lease.GetState().Head, m.baseline
 	capture, err := m.layer.Capture(ctx, layer.CaptureOptions{NeverFreeze: true, FullScan: isFullScan})

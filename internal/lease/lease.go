@@ -33,7 +33,9 @@ type State struct {
 	Name        string
 	Epoch       uint64
 	// Head is the last checkpoint that this lease started from or published. It is nil in a workspace that has none.
-	Head    *controlv1.Checkpoint
+	Head *controlv1.Checkpoint
+	// Base is the first Head.
+	Base    *controlv1.Checkpoint
 	Options *controlv1.WorkspaceOptions
 }
 
@@ -88,7 +90,7 @@ func (l *Lease) update(change func()) {
 func (l *Lease) markHeld(workspace *controlv1.Workspace) {
 	l.state = State{
 		Phase: Held, WorkspaceID: workspace.GetId(), Name: workspace.GetName(), Epoch: workspace.GetEpoch(),
-		Head: workspace.GetHead(), Options: workspace.GetOptions(),
+		Head: workspace.GetHead(), Base: l.state.Base, Options: workspace.GetOptions(),
 	}
 }
 

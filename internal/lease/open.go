@@ -51,6 +51,7 @@ func (k *Keeper) holdOrAcquire(ctx context.Context, l *Lease, identity *controlv
 		}
 		workspace = response.GetWorkspace()
 	}
+	l.state.Base = workspace.GetHead()
 	l.markHeld(workspace)
 	return nil
 }
@@ -60,7 +61,7 @@ func (k *Keeper) Pin(ctx context.Context, ref string) (*Lease, error) {
 	return k.open(ctx, func(ctx context.Context, l *Lease, identity *controlv1.MountIdentity) error {
 		response, err := k.config.Service.Pin(ctx, &controlv1.PinRequest{Mount: identity, Ref: ref})
 		head := response.GetCheckpoint()
-		l.state = State{Phase: Pinned, WorkspaceID: head.GetWorkspaceId(), Name: head.GetWorkspace(), Head: head, Options: response.GetOptions()}
+		l.state = State{Phase: Pinned, WorkspaceID: head.GetWorkspaceId(), Name: head.GetWorkspace(), Head: head, Base: head, Options: response.GetOptions()}
 		return err
 	})
 }

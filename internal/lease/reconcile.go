@@ -1,6 +1,7 @@
 package lease
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"time"
@@ -97,19 +98,17 @@ func (k *Keeper) reconcile(ctx context.Context) error {
 func (l *Lease) applyClaimResult(result *controlv1.ClaimResult) {
 	switch result.GetState() {
 	case controlv1.ClaimState_CLAIM_STATE_HELD:
-		// After a restore of the catalog the head may be older than this mount's last checkpoint. The layer holds
-		// everything since its base, so the next checkpoint continues from that head and loses nothing.
 		if l.state.Phase != Lost {
 			l.markHeld(result.GetWorkspace())
 		}
 	case controlv1.ClaimState_CLAIM_STATE_PINNED:
 		l.state.Phase = Pinned
 	case controlv1.ClaimState_CLAIM_STATE_LOST:
-		if published := result.GetPublished(); published != nil {
-			l.state.Head = published
-		}
+		// A restored catalog may lack checkpoints that this lease published. Their changes are then unsaved again.
+		l.state.Head = cmp.Or(result.GetPublished(), l.state.Base)
 		l.markLost(result.GetReason())
 	default:
+		l.state.Head = l.state.Base
 		l.markLost("the control service has no record of this mount")
 	}
 }
