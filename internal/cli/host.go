@@ -25,6 +25,10 @@ func newHostCommand(a *application) *cobra.Command {
 }
 
 func runSupervisor(command *cobra.Command, node *config.Node, logger *slog.Logger) error {
+	// Otherwise the error would be that the certificate cannot be read.
+	if err := host.CheckPrivileges(); err != nil {
+		return err
+	}
 	if err := node.DetectPeerAddress(); err != nil {
 		return err
 	}

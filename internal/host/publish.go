@@ -3,6 +3,7 @@ package host
 import (
 	"context"
 	"errors"
+	"fmt"
 	"slices"
 	"time"
 
@@ -133,7 +134,7 @@ func (d *daemon) upload(ctx context.Context, id pack.ID, data []byte) error {
 	}
 	defer d.uploadSlots.Release(1)
 	if err := d.store.Put(ctx, id.Key(d.identity.ClusterID), data); err != nil {
-		return err
+		return fmt.Errorf("nothing was saved, because the object store failed: %w", err)
 	}
 	getCall(ctx).reportProgress(1, 0)
 	if len(data) <= maxCachedPackBytes {

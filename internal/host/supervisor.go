@@ -34,10 +34,18 @@ const (
 
 func (c *Config) getRuntimePath(name string) string { return filepath.Join(c.RuntimeDirectory, name) }
 
-// RunSupervisor runs a host daemon until ctx ends. Its mounts are then detached, and come back at the next start.
-func RunSupervisor(ctx context.Context, config Config) error {
+// CheckPrivileges fails unless the process is root.
+func CheckPrivileges() error {
 	if os.Geteuid() != 0 {
 		return errcode.PermissionDenied.Errorf("the host daemon mounts filesystems, so it needs root, but runs as uid %d: start it with sudo", os.Geteuid())
+	}
+	return nil
+}
+
+// RunSupervisor runs a host daemon until ctx ends. Its mounts are then detached, and come back at the next start.
+func RunSupervisor(ctx context.Context, config Config) error {
+	if err := CheckPrivileges(); err != nil {
+		return err
 	}
 	if err := errors.Join(os.MkdirAll(filepath.Dir(config.SocketPath), 0o755), os.MkdirAll(config.MountDirectory, 0o755), os.MkdirAll(config.RuntimeDirectory, 0o755)); err != nil {
 		return err

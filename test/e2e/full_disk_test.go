@@ -1,0 +1,168 @@
+package e2e
+
+import (
+	"fmt"
+	"os"
+	"path/filepath"
+	"strings"
+	"syscall"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/nuvola-labs/tine/internal/devcluster"
+)
+
+const smallDiskBytes = 384 << 20
+
+// startHostsWithSmallDisk starts a cluster whose first host has its data directory on an ext4 filesystem of its own,
+// and takes failpoints from its node directory.
+func startHostsWithSmallDisk(t *testing.T) (first, second host, diskPath string) {
+	t.Helper()
+	directory := t.TempDir()
+	diskPath = filepath.Join(directory, "disk")
+	host{T: t}.runScript(directory, fmt.Sprintf("mkdir disk; mkfs.ext4 -q -b 4096 -m 0 image %dk; mount -o loop,noinit_itable image disk", smallDiskBytes>>10))
+	t.Cleanup(func() { require.NoError(t, syscall.Unmount(diskPath, syscall.MNT_DETACH)) })
+	first, second = startHosts(t, devcluster.Options{ServerCount: 1, CustomizeNode: func(node *devcluster.Node) {
+		if node.Name == "host0" {
+			node.DataDirectory = filepath.Join(diskPath, "data")
+			node.Environment = []string{"TINE_FAILPOINT_DIR=" + node.Directory}
+		}
+	}})
+	return first, second, diskPath
+}
+
+func (h host) getCacheBytes() (byteCount int64) {
+	_, err := fmt.Sscan(h.runScript(h.node.DataDirectory, "du -sB1 cache || true"), &byteCount)
+	require.NoError(h, err)
+	return byteCount
+}
+
+// fillFile appends to path until ENOSPC, and returns the file's size. All that was accepted must reach the disk.
+func (h host) fillFile(path string) int64 {
+	h.Helper()
+	file, err := os.OpenFile(path, os.O_WRONLY|os.O_CREATE|os.O_APPEND, 0o644)
+	if err != nil {
+		require.ErrorIs(h, err, syscall.ENOSPC)
+		return 0
+	}
+	for _, blockSize := range []int{1 << 20, 4096} {
+		block := []byte(strings.Repeat("0123456789abcdef", blockSize/16))
+		for err = nil; err == nil; {
+			_, err = file.Write(block)
+		}
+		require.ErrorIs(h, err, syscall.ENOSPC)
+	}
+	require.NoError(h, file.Sync())
+	info, err := file.Stat()
+	require.NoError(h, err)
+	require.NoError(h, file.Close())
+	return info.Size()
+}
+
+func (h host) restartDaemon() {
+	h.Helper()
+	require.NoError(h, h.cluster.Kill(h.Context(), h.node.Name))
+	require.NoError(h, h.cluster.DetachMounts(h.Context(), h.node.Name))
+	require.NoError(h, h.cluster.Start(h.Context(), h.node.Name))
+}
+
+// forkUntilRefused uses up the volumes that were ready before the disk filled.
+func (h host) forkUntilRefused() (refusal reply) {
+	h.Helper()
+	h.waitUntil("a refused fork", func() bool {
+		if refusal = h.tryTine("fork", "main", "--name", "refused"); refusal.exitStatus == 0 {
+			h.runTine("discard", "refused")
+			h.runTine("delete", "refused")
+		}
+		return refusal.exitStatus != 0
+	})
+	return refusal
+}
+
+func (h host) waitUntilWritable(path string, byteCount int) {
+	h.Helper()
+	h.waitUntil("free space", func() bool {
+		err := os.WriteFile(path, make([]byte, byteCount), 0o644)
+		if err != nil {
+			require.ErrorIs(h, err, syscall.ENOSPC)
+		}
+		return err == nil
+	})
+}
+
+func TestJobFillsTheHostDisk(t *testing.T) {
+	t.Parallel()
+	const snapshotBytes = 120 << 20
+	first, second, _ := startHostsWithSmallDisk(t)
+	source := second.importScript("main", fmt.Sprint("head -c ", snapshotBytes, " /dev/urandom > cached"))
+	filler, bystander := first.runTine("fork", "main", "--name", "filler"), first.runTine("fork", "main", "--name", "bystander")
+	first.runScript(bystander.Path, "cat cached > /dev/null; echo saved > saved; tine checkpoint; echo unsaved > unsaved")
+	require.Greater(t, first.getCacheBytes(), int64(snapshotBytes*3/4))
+
+	first.waitUntil("a file that fits only without the cache", func() bool {
+		return first.fillFile(filler.Path+"/large") > smallDiskBytes-snapshotBytes-(32<<20)
+	})
+	require.Less(t, first.getCacheBytes(), int64(snapshotBytes/8))
+	require.ErrorIs(t, os.WriteFile(bystander.Path+"/refused", make([]byte, 32<<20), 0o644), syscall.ENOSPC)
+	first.runTine("checkpoint", "filler")
+	requireEqualTrees(t, filler.Path, second.runTine("fork", "filler").Path)
+
+	expected := describeTree(t, bystander.Path, true)
+	first.restartDaemon()
+	first.waitForState("bystander", "writable")
+	require.Equal(t, expected, describeTree(t, bystander.Path, true))
+	first.runScript(bystander.Path, "cmp cached "+source+"/cached")
+
+	first.runTine("discard", "filler")
+	first.waitUntilWritable(bystander.Path+"/later", 100<<20)
+	first.runTine("checkpoint", "bystander")
+	requireEqualTrees(t, bystander.Path, first.runTine("fork", "bystander").Path)
+	second.runTine("verify", "--all")
+}
+
+func TestAnotherProgramFillsTheHostDisk(t *testing.T) {
+	t.Parallel()
+	first, second, diskPath := startHostsWithSmallDisk(t)
+	second.importScript("main", "echo base > uncached")
+	paths := map[string]string{}
+	for _, name := range []string{"saved", "kept", "discarded"} {
+		paths[name] = first.runTine("fork", "main", "--name", name).Path
+		first.runScript(paths[name], "echo saved > saved; tine checkpoint; seq 100000 > unsaved; sync -f .")
+	}
+	// The program takes whatever the daemon frees, too.
+	refillDisk := func() { first.fillFile(diskPath + "/foreign") }
+	refillDisk()
+	first.waitUntil("ENOSPC in a mount", func() bool {
+		refillDisk()
+		return first.runScript(paths["discarded"], "df --output=avail . | tail -1 | tr -d ' '") == "0\n"
+	})
+	require.ErrorIs(t, os.WriteFile(paths["discarded"]+"/refused", make([]byte, 1<<20), 0o644), syscall.ENOSPC)
+	require.Equal(t, "base\n", first.runScript(paths["saved"], "cat uncached"))
+
+	refillDisk()
+	first.runTine("checkpoint", "saved")
+	requireEqualTrees(t, paths["saved"], second.runTine("fork", "saved").Path)
+	refusal := first.forkUntilRefused()
+	require.Equal(t, "no_space", refusal.Error.Code, refusal.Error.Message)
+	second.requireError("not_found", "refused", "log", "refused")
+
+	expected := describeTree(t, paths["kept"], true)
+	require.NoError(t, first.cluster.Kill(t.Context(), first.node.Name))
+	refillDisk()
+	first.restartDaemon()
+	require.Len(t, first.runTine("list", "--local").Workspaces, 3)
+	require.Equal(t, []change{{"unsaved", "added"}}, first.runTine("status", "kept").Changes)
+	require.Equal(t, expected, describeTree(t, paths["kept"], true))
+	refillDisk()
+	first.runTine("discard", "discarded")
+	refillDisk()
+	first.runTine("unmount", "saved")
+
+	require.NoError(t, os.Remove(diskPath+"/foreign"))
+	first.waitForState("kept", "writable")
+	first.waitUntilWritable(paths["kept"]+"/later", 50<<20)
+	first.runTine("checkpoint", "kept")
+	requireEqualTrees(t, paths["kept"], first.runTine("fork", "kept").Path)
+	second.runTine("verify", "--all")
+}

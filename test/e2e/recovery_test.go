@@ -1,0 +1,114 @@
+package e2e
+
+import (
+	"os"
+	"path/filepath"
+	"sync"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+	"golang.org/x/sys/unix"
+
+	"github.com/nuvola-labs/tine/api/tinev1"
+	"github.com/nuvola-labs/tine/client"
+	"github.com/nuvola-labs/tine/internal/devcluster"
+	"github.com/nuvola-labs/tine/internal/devcluster/devclustertest"
+)
+
+func TestRestartMountsNothingThroughASymlinkThatAJobPlanted(t *testing.T) {
+	t.Parallel()
+	h, _ := startHosts(t, devcluster.Options{ServerCount: 1})
+	h.importScript("main", "touch file")
+	home, protected := h.newDirectory(), h.newDirectory()
+	h.runScript(home, "mkdir parent; chown -R "+jobOwner+" .; touch "+protected+"/original")
+	mount := h.runTine("fork", "main", home+"/parent/mount", "--name", "job", "--owner", jobOwner)
+	for _, script := range []string{"rm -r parent; mkdir parent; ln -s " + protected + " parent/mount", "rm -r parent; ln -s " + protected + " parent"} {
+		require.NoError(t, h.cluster.Kill(t.Context(), h.node.Name))
+		require.NoError(t, h.cluster.DetachMounts(t.Context(), h.node.Name))
+		h.asUser(jobUser).runScript(home, script)
+		require.NoError(t, h.cluster.Start(t.Context(), h.node.Name))
+		reason := h.runTine("status", "job").Reason
+		require.Equal(t, "original\n", h.runScript(protected, "ls"))
+		require.Contains(t, reason, "symlink")
+	}
+	h.asUser(jobUser).runScript(home, "rm parent")
+	h.waitForState("job", "writable")
+	require.FileExists(t, mount.Path+"/file")
+}
+
+func TestStatusThatRacesADiscardFindsTheMountOrNothing(t *testing.T) {
+	t.Parallel()
+	h, _ := startHosts(t, devcluster.Options{ServerCount: 1})
+	h.importScript("main", "true")
+	daemon := h.cluster.NewClient(0)
+	for range 10 {
+		mount := h.runTine("fork", "main")
+		h.runScript(mount.Path, "seq 2000 | split -l 1 -a 4")
+		var group sync.WaitGroup
+		errs := make([]error, 4)
+		for index := range errs {
+			group.Go(func() {
+				for errs[index] == nil {
+					_, errs[index] = daemon.GetStatus(t.Context(), &tinev1.GetStatusRequest{Mount: mount.Workspace})
+				}
+			})
+		}
+		h.runTine("discard", mount.Workspace)
+		group.Wait()
+		for _, err := range errs {
+			require.ErrorIs(t, err, client.NotFound)
+		}
+	}
+}
+
+// cutPower drops what the host's disk has not committed, and restarts the daemon.
+func (h host) cutPower(diskPath string) {
+	h.Helper()
+	const shutdownRequest, noLogFlush = 0x8004587D, 2
+	require.NoError(h, h.cluster.Kill(h.Context(), h.node.Name))
+	disk, err := os.Open(diskPath)
+	require.NoError(h, err)
+	require.NoError(h, unix.IoctlSetPointerInt(int(disk.Fd()), shutdownRequest, noLogFlush))
+	require.NoError(h, disk.Close())
+	require.NoError(h, h.cluster.DetachMounts(h.Context(), h.node.Name))
+	h.waitUntil("an idle disk", func() bool { return unix.Unmount(diskPath, 0) == nil })
+	h.runScript(filepath.Dir(diskPath), "mount -o loop,noinit_itable image disk")
+	require.NoError(h, h.cluster.Start(h.Context(), h.node.Name))
+}
+
+func TestRestoreFinishesAfterAPowerLoss(t *testing.T) {
+	t.Parallel()
+	first, second, diskPath := startHostsWithSmallDisk(t)
+	second.importScript("main", "seq 1000 > replaced")
+	expected := second.importScript("target", "seq 2 100000 > replaced; seq 50 > added")
+	mount := first.runTine("fork", "main", "--name", "job")
+
+	pausePath := filepath.Join(first.node.Directory, "restore-before-checkpoint.pause")
+	require.NoError(t, os.WriteFile(pausePath, nil, 0o600))
+	restore := first.newCommand("", devclustertest.GetBinary(), "restore", "job", "target")
+	require.NoError(t, restore.Start())
+	first.waitUntil("the restored files", func() bool {
+		_, err := os.Stat(filepath.Join(first.node.Directory, "restore-before-checkpoint.reached"))
+		return err == nil
+	})
+	// This commits the renames, as ext4 does every 5 s. It leaves the files' data unwritten for up to 30 s.
+	first.runScript(mount.Path, "sync .")
+	require.NoError(t, restore.Process.Kill())
+	require.Error(t, restore.Wait())
+	first.cutPower(diskPath)
+	require.NoError(t, os.Remove(pausePath))
+
+	first.waitForState("job", "writable")
+	require.Equal(t, second.runTine("log", "target").Checkpoints[0].Digest, first.runTine("checkpoint", "job").Digest)
+	requireEqualTrees(t, expected, mount.Path)
+}
+
+func TestStoppedRestoreLeavesNewDirectoriesToTheirOwner(t *testing.T) {
+	t.Parallel()
+	h, _ := startHosts(t, devcluster.Options{ServerCount: 1})
+	h.importScript("main", "true")
+	h.importScript("target", "mkdir new; head -c 8M /dev/urandom > new/large")
+	mount := h.runTine("fork", "main", "--name", "job", "--owner", jobOwner, "--max-bytes", "4MiB")
+	h.requireError("no_space", "new/large", "restore", "job", "target")
+	require.Equal(t, "./new\n", h.asUser(jobUser).runScript(mount.Path, "find . -mindepth 1"))
+}
