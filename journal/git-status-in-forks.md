@@ -74,6 +74,12 @@ misses that too, so the test now waits for the next second. 200 runs then agreed
 
 ## What stays slow at 2M files
 
+The target for the first status is 1.5 s, and it is missed more often than met here: 1.15 and 1.29 s in the first two
+runs, 1.38 to 1.74 s in ten later ones, and medians of 1.5 to 2.2 s in four runs of `tine bench git`. A second status, in which
+Tine does nothing but answer the hook, took 1.1 to 1.8 s in the same runs. In one trace git spent 0.18 s loading the index,
+0.35 s and 0.15 s in two single-threaded passes over entries that it then skips, and 0.07 s in the untracked cache.
+`index.threads` of 4, 8 and 16, `core.preloadIndex=false` and tracing were all within the noise, over five alternating runs.
+
 git's own index write takes about 2 s, so `add`, `commit` and the first status after an edit take 2 to 4 s,
 `stash` 17 to 19 s and `add -A` 9 to 19 s. `index.skipHash` is off: git 2.39's `fsck` rejects such an index, and `git status`
 relies on the checksum to notice that another command has replaced the index.

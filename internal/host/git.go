@@ -67,7 +67,7 @@ func (m *mount) attachGitMonitor() error {
 		if m.access.isDetaching.Load() {
 			return nil, errDetaching
 		}
-		return m.layer.OpenRoot()
+		return m.layer.OpenAttachedRoot()
 	})
 }
 

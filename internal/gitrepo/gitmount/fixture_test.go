@@ -100,7 +100,7 @@ func (m *mount) startMonitor() {
 	m.monitor = gitmount.NewMonitor(gitmount.MonitorConfig{
 		ChangeLog: m.layer, GetHead: func() (*tree.Entry, error) { return m.head.Load(), nil }, Reader: m.reader, Relocator: m.relocator,
 	})
-	require.NoError(m, m.monitor.Attach(m.layer.OpenRoot))
+	require.NoError(m, m.monitor.Attach(m.layer.OpenAttachedRoot))
 }
 
 // withoutDaemon makes the hook's wait for a daemon end at once.

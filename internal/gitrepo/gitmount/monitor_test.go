@@ -132,7 +132,7 @@ func TestHookWaitsForARestartingDaemon(t *testing.T) {
 		m.monitor.Detach()
 		go func() {
 			_, err := os.ReadFile(filepath.Join(m.path, "../waiting"))
-			assert.NoError(t, errors.Join(err, m.monitor.Attach(m.layer.OpenRoot), os.WriteFile(filepath.Join(m.path, "../restarted"), nil, 0)))
+			assert.NoError(t, errors.Join(err, m.monitor.Attach(m.layer.OpenAttachedRoot), os.WriteFile(filepath.Join(m.path, "../restarted"), nil, 0)))
 		}()
 		output, cost := m.measureStatus("PATH=$PWD/../bin:$PATH")
 		require.Empty(t, output)
