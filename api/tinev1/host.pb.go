@@ -594,8 +594,10 @@ type ImportRequest struct {
 	Message string `protobuf:"bytes,8,opt,name=message,proto3" json:"message,omitempty"`
 	// Applied if the import creates the workspace.
 	WorkspaceOptions *WorkspaceOptions `protobuf:"bytes,9,opt,name=workspace_options,json=workspaceOptions,proto3" json:"workspace_options,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// Make the hosts load what this import uploaded into their shared cache, in the background.
+	Warm          bool `protobuf:"varint,10,opt,name=warm,proto3" json:"warm,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ImportRequest) Reset() {
@@ -689,6 +691,13 @@ func (x *ImportRequest) GetWorkspaceOptions() *WorkspaceOptions {
 		return x.WorkspaceOptions
 	}
 	return nil
+}
+
+func (x *ImportRequest) GetWarm() bool {
+	if x != nil {
+		return x.Warm
+	}
+	return false
 }
 
 type ImportResponse struct {
@@ -3385,7 +3394,7 @@ const file_tine_v1_host_proto_rawDesc = "" +
 	"\x04kind\x18\x02 \x01(\tR\x04kind\x12\"\n" +
 	"\n" +
 	"path_bytes\x18\x03 \x01(\fH\x00R\tpathBytes\x88\x01\x01B\r\n" +
-	"\v_path_bytes\"\x90\x02\n" +
+	"\v_path_bytes\"\xa4\x02\n" +
 	"\rImportRequest\x12\x1d\n" +
 	"\n" +
 	"request_id\x18\x01 \x01(\tR\trequestId\x12\x12\n" +
@@ -3396,7 +3405,9 @@ const file_tine_v1_host_proto_rawDesc = "" +
 	"\x05force\x18\x06 \x01(\bR\x05force\x12\x12\n" +
 	"\x04base\x18\a \x01(\tR\x04base\x12\x18\n" +
 	"\amessage\x18\b \x01(\tR\amessage\x12F\n" +
-	"\x11workspace_options\x18\t \x01(\v2\x19.tine.v1.WorkspaceOptionsR\x10workspaceOptions\"l\n" +
+	"\x11workspace_options\x18\t \x01(\v2\x19.tine.v1.WorkspaceOptionsR\x10workspaceOptions\x12\x12\n" +
+	"\x04warm\x18\n" +
+	" \x01(\bR\x04warm\"l\n" +
 	"\x0eImportResponse\x123\n" +
 	"\n" +
 	"checkpoint\x18\x01 \x01(\v2\x13.tine.v1.CheckpointR\n" +

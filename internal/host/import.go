@@ -112,7 +112,7 @@ func (d *daemon) importWithLease(ctx context.Context, held *lease.Lease, request
 		references = append(references, base)
 	}
 	return runAttempts(ctx, held, func(attempt lease.Attempt, _ error) (outcome, error) {
-		p := &publication{lease: held, attempt: attempt, requestID: request.GetRequestId(), message: request.GetMessage(), references: references}
+		p := &publication{lease: held, attempt: attempt, requestID: request.GetRequestId(), message: request.GetMessage(), references: references, shouldWarm: request.GetWarm()}
 		if request.GetGit() {
 			return d.importCommit(ctx, p, request)
 		}

@@ -40,6 +40,10 @@ type publication struct {
 	// base is what changes may name as an origin. references are other checkpoints to share data with.
 	base       *controlv1.Checkpoint
 	references []*controlv1.Checkpoint
+	// shouldWarm makes the new packs' owners load them, so that the first storm waits for peers instead of the store.
+	// It is off by default because the store then serves every byte, needed or not. Turn it on for a trunk that storms
+	// follow. See journal/prefetch.md.
+	shouldWarm bool
 	// syncLocalState, if set, runs beside the upload, and must succeed before the checkpoint is published.
 	syncLocalState func() error
 }
@@ -79,6 +83,11 @@ func (d *daemon) publish(ctx context.Context, p *publication) (outcome, error) {
 		return outcome{}, err
 	}
 	failpoint.Reach("checkpoint-after-publish")
+	if p.shouldWarm {
+		for _, info := range result.Packs {
+			d.peers.Warm(pack.Extent{Pack: info.ID, Length: uint32(info.Size)})
+		}
+	}
 	return outcome{checkpoint: response.GetCheckpoint(), uploadedBytes: response.GetUploadedBytes(), isReplayed: !isPublished}, nil
 }
 

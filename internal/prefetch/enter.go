@@ -2,9 +2,11 @@ package prefetch
 
 import (
 	"context"
+	"os"
 	"slices"
 	"time"
 
+	"github.com/nuvola-labs/tine/internal/cache"
 	"github.com/nuvola-labs/tine/internal/lowerfs"
 	"github.com/nuvola-labs/tine/internal/pack"
 	"github.com/nuvola-labs/tine/internal/tree"
@@ -13,8 +15,10 @@ import (
 const (
 	// maxLargeTreeBytes is the most that entering a large directory fetches of the large directories below it.
 	maxLargeTreeBytes = 256 << 10
-	// maxWarmBytes bounds what the first mount of a snapshot on a host makes the fleet load.
-	maxWarmBytes = 64 << 20
+	// The first mount of a snapshot on a host fetches its large directories if they take at most maxMountBytes,
+	// and otherwise makes their owners load up to maxWarmBytes.
+	maxMountBytes = 16 << 20
+	maxWarmBytes  = 64 << 20
 	// maxUnreadCount is how many subtrees may be entered with no read before a snapshot's jobs count as reading no data.
 	maxUnreadCount = 16
 	// crawlListingCount listings of large directories, each within crawlPause of the last, are a crawl.
@@ -32,14 +36,17 @@ func (p *Prefetcher) ObserveMount(root tree.Entry) {
 	isKnown := p.snapshots.Contains(root.Ref)
 	getState(p.snapshots, root.Ref)
 	p.mutex.Unlock()
-	switch size := pack.SumLengths(root.Layout.Trees); {
-	case isKnown:
-	case size <= maxLargeTreeBytes:
-		p.reader.Prefetch(root.Layout.Trees...)
-	default:
-		p.reader.Prefetch(root.Ref.Locator.Extent)
+	if isKnown {
+		return
+	}
+	size := pack.SumLengths(root.Layout.Trees)
+	if size > maxLargeTreeBytes {
 		p.warm(limitExtents(slices.Clone(root.Layout.Trees), maxWarmBytes)...)
 	}
+	if size <= maxMountBytes && os.Getenv("X_NOPULL") == "" {
+		p.reader.Prefetch(root.Layout.Trees...)
+	}
+	p.reader.Prefetch(root.Ref.Locator.Extent)
 }
 
 // ObserveDirectory fetches a small subtree whole, in the round trip that its own node needs anyway.
@@ -55,6 +62,9 @@ func (p *Prefetcher) ObserveDirectory(directory *lowerfs.Directory, isListing bo
 		state.isEntered = true
 		if layout.Complete {
 			jobs.unreadCount++
+			if os.Getenv("X_TREEWARM") != "" {
+				defer p.warmStripes(layout.Trees)
+			}
 		}
 		if layout.Complete && jobs.unreadCount <= maxUnreadCount {
 			p.reader.Prefetch(slices.Concat(layout.Trees, layout.Data)...)
@@ -96,4 +106,12 @@ func limitExtents(extents []pack.Extent, byteCount uint32) []pack.Extent {
 		byteCount -= extents[index].Length
 	}
 	return extents
+}
+
+// warmStripes makes the owners load the whole stripes around the nodes of a small subtree. Nodes are a small part of a
+// snapshot, so a storm soon has all of them, and a package then costs the store one request instead of two.
+func (p *Prefetcher) warmStripes(extents []pack.Extent) {
+	for _, extent := range extents {
+		p.warm(pack.Extent{Pack: extent.Pack, Offset: extent.Offset / cache.StripeSize * cache.StripeSize, Length: cache.StripeSize})
+	}
 }

@@ -42,6 +42,8 @@ type snapshotState struct {
 	// listingCount is the number of large directories listed with no long pause between them.
 	listingCount  int
 	lastListingAt time.Time
+	// readBytes is the stored size of the small subtrees that jobs have read. At widenAtBytes, widening is tried again.
+	readBytes, widenAtBytes int64
 }
 
 type directoryState struct {

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/nuvola-labs/tine/internal/lowerfs"
+	"github.com/nuvola-labs/tine/internal/pack"
 	"github.com/nuvola-labs/tine/internal/snapshot"
 	"github.com/nuvola-labs/tine/internal/tree"
 )
@@ -30,12 +31,16 @@ func (p *Prefetcher) ObserveRead(directory *lowerfs.Directory, _ tree.Ref) {
 	}
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	getState(p.snapshots, directory.GetRoot().Entry.Ref).unreadCount = 0
+	root := directory.GetRoot().Entry.Ref
+	jobs := getState(p.snapshots, root)
+	jobs.unreadCount = 0
 	state := getState(p.directories, directory.Entry.Ref)
 	switch state.ownReadCount++; {
 	case state.ownReadCount == 1 && isSmall(directory):
 		p.reader.Prefetch(directory.Entry.Layout.Data...)
 		p.submit(func(ctx context.Context) { p.prefetchLargeFiles(ctx, directory.Entry.Ref) })
+		jobs.readBytes += pack.SumLengths(directory.Entry.Layout.Data)
+		p.widen(root, jobs)
 	case state.ownReadCount == 1:
 		p.submit(func(ctx context.Context) {
 			if entries, err := p.reader.ReadEntries(ctx, directory.Entry.Ref, 0); err == nil {

@@ -9,7 +9,7 @@ import (
 )
 
 // minEntryCost makes the byte budget bound a walk over empty entries too.
-const minEntryCost = 64
+const minEntryCost = 16
 
 // walker prefetches entries in path order until its budget is spent.
 type walker struct {
@@ -18,20 +18,32 @@ type walker struct {
 	includesData   bool
 	// isRecursive descends into large directories. A crawl does not need that, since it will list each of them.
 	isRecursive bool
-	extents     []pack.Extent
+	// send, if set, gets the extents instead of the reader's source.
+	send       func(...pack.Extent)
+	extents    []pack.Extent
+	lastByPack map[pack.ID]pack.Extent
 }
 
 func (w *walker) add(extents ...pack.Extent) {
+	if w.lastByPack == nil {
+		w.lastByPack = map[pack.ID]pack.Extent{}
+	}
 	for _, extent := range extents {
-		if len(w.extents) == 0 || w.extents[len(w.extents)-1] != extent {
-			w.extents = append(w.extents, extent)
-			w.remainingBytes -= int64(extent.Length)
+		// Neighbours share frames, so the budget pays only for what the last extent of the same pack does not hold.
+		last := w.lastByPack[extent.Pack]
+		overlap := max(int64(min(last.End(), extent.End()))-int64(max(last.Offset, extent.Offset)), 0)
+		if overlap < int64(extent.Length) {
+			w.extents, w.lastByPack[extent.Pack] = append(w.extents, extent), extent
+			w.remainingBytes -= int64(extent.Length) - overlap
 		}
 	}
 }
 
 func (w *walker) flush() {
-	w.reader.Prefetch(pack.Coalesce(w.extents, 0)...)
+	if w.send == nil {
+		w.send = w.reader.Prefetch
+	}
+	w.send(pack.Coalesce(w.extents, 0)...)
 	w.extents = nil
 }
 

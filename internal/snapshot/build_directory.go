@@ -2,6 +2,7 @@ package snapshot
 
 import (
 	"context"
+	"slices"
 	"sort"
 
 	"github.com/nuvola-labs/tine/internal/object"
@@ -38,7 +39,16 @@ func (b *builder) storeDirectory(ctx context.Context, d *directory) error {
 	case len(leaves) == 1 && leaves[0].entries != nil:
 		return b.storeSingleLeaf(d.result, leaves[0].entries, reusable)
 	}
+	return b.storeLeaves(d, leaves, reusable)
+}
+
+func (b *builder) storeLeaves(d *directory, leaves []leaf, reusable reusableObjects) (err error) {
 	parts := make([]tree.Child, len(leaves))
+	var largeTrees []pack.Extent
+	if slices.ContainsFunc(leaves, func(part leaf) bool { return part.entries == nil }) {
+		// What is below the leaves that were not read has not moved.
+		largeTrees = slices.Clone(getLayout(d.origin).Trees)
+	}
 	for index, part := range leaves {
 		if parts[index] = part.unchanged; part.entries != nil {
 			stored, _, err := b.storeNode(&tree.Node{Entries: part.entries}, tree.Directory, pack.LargeTrees, reusable)
@@ -46,10 +56,11 @@ func (b *builder) storeDirectory(ctx context.Context, d *directory) error {
 				return err
 			}
 			parts[index] = tree.Child{FirstName: part.entries[0].Name, Ref: stored.ref}
+			largeTrees = append(append(largeTrees, listLargeTrees(part.entries)...), stored.ref.Locator.Extent)
 		}
 	}
 	d.result.Ref, err = b.storeIndex(parts, tree.Directory, reusable)
-	d.result.Layout = addOwnNode(&tree.Layout{}, d.result.Ref)
+	d.result.Layout = addOwnNode(planIncompleteLayout(largeTrees), d.result.Ref)
 	return err
 }
 

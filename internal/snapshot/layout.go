@@ -37,14 +37,11 @@ func ListFileExtents(entries []tree.Entry) []pack.Extent {
 // planLayout returns the layout of a directory with the given entries, except for the directory's own node.
 func planLayout(entries []tree.Entry) *tree.Layout {
 	complete := &tree.Layout{Complete: true, Data: ListFileExtents(entries)}
-	incomplete := &tree.Layout{}
 	for index := range entries {
 		if entry := &entries[index]; entry.Type == tree.Directory && entry.Ref.Size > 0 {
-			if child := getLayout(entry); child.Complete {
-				complete.Trees, complete.Data = append(complete.Trees, child.Trees...), append(complete.Data, child.Data...)
-			} else {
-				complete.Complete, incomplete.Trees = false, append(incomplete.Trees, child.Trees...)
-			}
+			child := getLayout(entry)
+			complete.Complete = complete.Complete && child.Complete
+			complete.Trees, complete.Data = append(complete.Trees, child.Trees...), append(complete.Data, child.Data...)
 		}
 	}
 	complete.Trees, complete.Data = pack.Coalesce(complete.Trees, maxExtentGap), pack.Coalesce(complete.Data, maxExtentGap)
@@ -52,10 +49,25 @@ func planLayout(entries []tree.Entry) *tree.Layout {
 		pack.SumLengths(complete.Trees)+pack.SumLengths(complete.Data) <= maxCompleteBytes {
 		return complete
 	}
-	incomplete.Trees = pack.Coalesce(incomplete.Trees, maxExtentGap)
-	slices.SortStableFunc(incomplete.Trees, func(a, b pack.Extent) int { return cmp.Compare(b.Length, a.Length) })
-	incomplete.Trees = incomplete.Trees[:min(len(incomplete.Trees), maxIncompleteExtentCount-1)]
-	return incomplete
+	return planIncompleteLayout(listLargeTrees(entries))
+}
+
+// listLargeTrees returns the node extents of the directories among entries whose layout is not complete.
+func listLargeTrees(entries []tree.Entry) []pack.Extent {
+	var extents []pack.Extent
+	for index := range entries {
+		if layout := getLayout(&entries[index]); !layout.Complete {
+			extents = append(extents, layout.Trees...)
+		}
+	}
+	return extents
+}
+
+// planIncompleteLayout keeps the longest of extents, and leaves room for the directory's own node.
+func planIncompleteLayout(extents []pack.Extent) *tree.Layout {
+	extents = pack.Coalesce(slices.DeleteFunc(extents, func(extent pack.Extent) bool { return extent.Length == 0 }), maxExtentGap)
+	slices.SortStableFunc(extents, func(a, b pack.Extent) int { return cmp.Compare(b.Length, a.Length) })
+	return &tree.Layout{Trees: extents[:min(len(extents), maxIncompleteExtentCount-1)]}
 }
 
 func addOwnNode(layout *tree.Layout, node tree.Ref) *tree.Layout {

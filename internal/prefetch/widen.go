@@ -1,0 +1,42 @@
+package prefetch
+
+import (
+	"context"
+	"math"
+
+	"github.com/nuvola-labs/tine/internal/pack"
+	"github.com/nuvola-labs/tine/internal/tree"
+)
+
+const (
+	// Once a host's jobs have read 1/widenFactor of a snapshot, in whatever order, the rest is fetched.
+	widenFactor = 8
+	// Below minWidenReadBytes that is one job's ordinary working set. Above maxWidenBytes it would evict too much.
+	minWidenReadBytes = 2 << 20
+	maxWidenBytes     = 128 << 20
+)
+
+// widen fetches a whole snapshot if jobs have read enough of it. A snapshot's size is not stored, so widen walks its
+// large directories until the budget is spent, and repeats that after each growth of the budget by a quarter. It needs p.mutex.
+func (p *Prefetcher) widen(root tree.Ref, jobs *snapshotState) {
+	if jobs.readBytes < max(jobs.widenAtBytes, minWidenReadBytes) {
+		return
+	}
+	budget := min(widenFactor*jobs.readBytes, maxWidenBytes)
+	if jobs.widenAtBytes = jobs.readBytes + jobs.readBytes/4; budget == maxWidenBytes {
+		jobs.widenAtBytes = math.MaxInt64
+	}
+	p.submit(func(ctx context.Context) {
+		var extents []pack.Extent
+		w := &walker{reader: p.reader, remainingBytes: budget, includesData: true, isRecursive: true}
+		w.send = func(found ...pack.Extent) { extents = append(extents, found...) }
+		w.walkDirectory(ctx, root)
+		if w.flush(); w.remainingBytes <= 0 {
+			return
+		}
+		p.reader.Prefetch(pack.Coalesce(extents, 0)...)
+		p.mutex.Lock()
+		defer p.mutex.Unlock()
+		jobs.widenAtBytes = math.MaxInt64
+	})
+}
