@@ -2767,9 +2767,11 @@ func (x *VerifyResponse) GetErrors() []string {
 }
 
 type CollectGarbageRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	RequestId     string                 `protobuf:"bytes,1,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
-	DryRun        bool                   `protobuf:"varint,2,opt,name=dry_run,json=dryRun,proto3" json:"dry_run,omitempty"`
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	RequestId string                 `protobuf:"bytes,1,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
+	DryRun    bool                   `protobuf:"varint,2,opt,name=dry_run,json=dryRun,proto3" json:"dry_run,omitempty"`
+	// List the whole store for packs that no checkpoint registered, instead of the next 10,000 keys.
+	FullScan      bool `protobuf:"varint,3,opt,name=full_scan,json=fullScan,proto3" json:"full_scan,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2814,6 +2816,13 @@ func (x *CollectGarbageRequest) GetRequestId() string {
 func (x *CollectGarbageRequest) GetDryRun() bool {
 	if x != nil {
 		return x.DryRun
+	}
+	return false
+}
+
+func (x *CollectGarbageRequest) GetFullScan() bool {
+	if x != nil {
+		return x.FullScan
 	}
 	return false
 }
@@ -3580,11 +3589,12 @@ const file_tine_v1_host_proto_rawDesc = "" +
 	"\fobject_count\x18\x01 \x01(\x04R\vobjectCount\x12\x1f\n" +
 	"\verror_count\x18\x02 \x01(\x04R\n" +
 	"errorCount\x12\x16\n" +
-	"\x06errors\x18\x03 \x03(\tR\x06errors\"O\n" +
+	"\x06errors\x18\x03 \x03(\tR\x06errors\"l\n" +
 	"\x15CollectGarbageRequest\x12\x1d\n" +
 	"\n" +
 	"request_id\x18\x01 \x01(\tR\trequestId\x12\x17\n" +
-	"\adry_run\x18\x02 \x01(\bR\x06dryRun\"k\n" +
+	"\adry_run\x18\x02 \x01(\bR\x06dryRun\x12\x1b\n" +
+	"\tfull_scan\x18\x03 \x01(\bR\bfullScan\"k\n" +
 	"\x16CollectGarbageResponse\x12,\n" +
 	"\x12deleted_pack_count\x18\x01 \x01(\x04R\x10deletedPackCount\x12#\n" +
 	"\rdeleted_bytes\x18\x02 \x01(\x04R\fdeletedBytes\"3\n" +

@@ -30,6 +30,7 @@ func newGCCommand(a *application) *cobra.Command {
 		},
 	}
 	command.Flags().BoolVar(&request.DryRun, "dry-run", false, "only report what would be deleted")
+	command.Flags().BoolVar(&request.FullScan, "full-scan", false, "list the whole store for orphaned packs, instead of the next 10,000 keys")
 	addRequestIDFlag(command, &request.RequestId)
 	return command
 }

@@ -131,6 +131,6 @@ func (d *daemon) CollectGarbage(ctx context.Context, request *connect.Request[ti
 			getCall(ctx).reportProgress(1, 0)
 		}
 	}()
-	response, err := d.control.Collect(ctx, &controlv1.CollectRequest{DryRun: request.Msg.GetDryRun(), FullScan: true})
+	response, err := d.control.Collect(ctx, &controlv1.CollectRequest{DryRun: request.Msg.GetDryRun(), FullScan: request.Msg.GetFullScan()})
 	return connect.NewResponse(&tinev1.CollectGarbageResponse{DeletedPackCount: response.GetDeletedPackCount(), DeletedBytes: response.GetDeletedBytes()}), err
 }

@@ -2,7 +2,6 @@ package prefetch
 
 import (
 	"context"
-	"os"
 	"slices"
 	"time"
 
@@ -43,7 +42,7 @@ func (p *Prefetcher) ObserveMount(root tree.Entry) {
 	if size > maxLargeTreeBytes {
 		p.warm(limitExtents(slices.Clone(root.Layout.Trees), maxWarmBytes)...)
 	}
-	if size <= maxMountBytes && os.Getenv("X_NOPULL") == "" {
+	if size <= maxMountBytes {
 		p.reader.Prefetch(root.Layout.Trees...)
 	}
 	p.reader.Prefetch(root.Ref.Locator.Extent)
@@ -62,9 +61,7 @@ func (p *Prefetcher) ObserveDirectory(directory *lowerfs.Directory, isListing bo
 		state.isEntered = true
 		if layout.Complete {
 			jobs.unreadCount++
-			if os.Getenv("X_TREEWARM") != "" {
-				defer p.warmStripes(layout.Trees)
-			}
+			defer p.warmStripes(layout.Trees)
 		}
 		if layout.Complete && jobs.unreadCount <= maxUnreadCount {
 			p.reader.Prefetch(slices.Concat(layout.Trees, layout.Data)...)

@@ -3,7 +3,6 @@ package prefetch
 import (
 	"context"
 	"math"
-	"os"
 
 	"github.com/nuvola-labs/tine/internal/pack"
 	"github.com/nuvola-labs/tine/internal/tree"
@@ -20,7 +19,7 @@ const (
 // widen fetches a whole snapshot if jobs have read enough of it. A snapshot's size is not stored, so widen walks its
 // large directories until the budget is spent, and repeats that after each growth of the budget by a quarter. It needs p.mutex.
 func (p *Prefetcher) widen(root tree.Ref, jobs *snapshotState) {
-	if os.Getenv("X_NOWIDEN") != "" || jobs.readBytes < max(jobs.widenAtBytes, minWidenReadBytes) {
+	if jobs.readBytes < max(jobs.widenAtBytes, minWidenReadBytes) {
 		return
 	}
 	budget := min(widenFactor*jobs.readBytes, maxWidenBytes)
