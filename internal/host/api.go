@@ -51,6 +51,7 @@ func newSocketServer(handler http.Handler) *http.Server {
 func (d *daemon) newAPIHandler(authorize authorizeFunc) (string, http.Handler) {
 	// Compressing for a local socket costs more than it saves.
 	return tinev1connect.NewHostServiceHandler(d, connect.WithReadMaxBytes(maxRequestBytes), connect.WithCompressMinBytes(1<<30),
+		connect.WithCodec(jsonCodec("json")), connect.WithCodec(jsonCodec("json; charset=utf-8")),
 		connect.WithInterceptors(&interceptor{daemon: d, authorize: authorize}))
 }
 
