@@ -18,7 +18,9 @@ import (
 
 const (
 	// retryWindow bounds the retries after a broken connection. A killed worker is replaced well within it.
-	retryWindow     = 5 * time.Second
+	retryWindow = 5 * time.Second
+	// refusalWindow bounds the wait for a socket that has no listener, as a control socket has between two workers.
+	refusalWindow   = 2 * time.Second
 	firstRetryDelay = 5 * time.Millisecond
 	maxRetryDelay   = 250 * time.Millisecond
 )
@@ -95,8 +97,8 @@ func call[Request, Response any, Pointer messagePointer[Request]](
 func (c *Client) send(ctx context.Context, isMutating bool, requestID string, attempt func(context.Context) error) *Error {
 	var hasConnected atomic.Bool
 	ctx = httptrace.WithClientTrace(ctx, &httptrace.ClientTrace{GotConn: func(httptrace.GotConnInfo) { hasConnected.Store(true) }})
-	var retryDeadline time.Time
-	mayHaveRun := false
+	var firstFailureTime time.Time
+	mayHaveRun, wasRefused := false, false
 	for delay := firstRetryDelay; ; delay = min(2*delay, maxRetryDelay) {
 		err := attempt(ctx)
 		if err == nil {
@@ -111,12 +113,18 @@ func (c *Client) send(ctx context.Context, isMutating bool, requestID string, at
 			mayHaveRun = hasConnected.Load()
 			failure = c.newTransportError(cmp.Or(context.Cause(ctx), err))
 		}
-		if retryDeadline.IsZero() {
-			retryDeadline = time.Now().Add(retryWindow)
+		if firstFailureTime.IsZero() {
+			firstFailureTime = time.Now()
 		}
-		isRepeatable := !isMutating || requestID != ""
-		isBacklogFull := errors.Is(err, syscall.EAGAIN)
-		if (mayHaveRun && isRepeatable || !mayHaveRun && isBacklogFull) && time.Now().Before(retryDeadline) && sleep(ctx, delay) {
+		wasRefused = wasRefused || errors.Is(err, syscall.ECONNREFUSED)
+		var window time.Duration
+		switch isRepeatable := !isMutating || requestID != ""; {
+		case mayHaveRun && isRepeatable, !mayHaveRun && errors.Is(err, syscall.EAGAIN): // EAGAIN is a full backlog.
+			window = retryWindow
+		case !mayHaveRun && wasRefused:
+			window = refusalWindow
+		}
+		if time.Since(firstFailureTime) < window && sleep(ctx, delay) {
 			continue
 		}
 		if mayHaveRun && isMutating {

@@ -7,9 +7,12 @@ import (
 	"fmt"
 	"net"
 	"net/http"
+	"net/http/httptrace"
+	"os"
 	"path/filepath"
 	"sync"
 	"sync/atomic"
+	"syscall"
 	"testing"
 	"time"
 
@@ -111,6 +114,32 @@ func startDaemon(t *testing.T, timeout time.Duration, steps ...step) (*fakeDaemo
 	go func() { _ = server.Serve(listener) }()
 	t.Cleanup(func() { require.NoError(t, server.Close()) })
 	return daemon, client.New(client.Config{Socket: socket, Timeout: timeout})
+}
+
+func TestSocketWithoutListenerIsRetried(t *testing.T) {
+	socket := filepath.Join(t.TempDir(), "s")
+	descriptor, err := syscall.Socket(syscall.AF_UNIX, syscall.SOCK_STREAM|syscall.SOCK_CLOEXEC, 0)
+	require.NoError(t, err)
+	file := os.NewFile(uintptr(descriptor), socket)
+	defer func() { require.NoError(t, file.Close()) }()
+	require.NoError(t, syscall.Bind(descriptor, &syscall.SockaddrUnix{Name: socket}))
+	host := client.New(client.Config{Socket: socket})
+	_, err = host.Fork(t.Context(), nil)
+	require.ErrorIs(t, err, client.Unavailable)
+
+	_, handler := tinev1connect.NewHostServiceHandler(&fakeDaemon{steps: []step{succeed}})
+	server := &http.Server{Handler: handler}
+	defer func() { require.NoError(t, server.Close()) }()
+	// The daemon starts to listen once the first connection has been refused.
+	ctx := httptrace.WithClientTrace(t.Context(), &httptrace.ClientTrace{ConnectDone: func(_, _ string, err error) {
+		if err != nil && syscall.Listen(descriptor, 1) == nil {
+			if listener, err := net.FileListener(file); err == nil {
+				go func() { _ = server.Serve(listener) }()
+			}
+		}
+	}})
+	_, err = host.Fork(ctx, nil)
+	require.NoError(t, err)
 }
 
 func TestReusedRequestGetsNewID(t *testing.T) {
