@@ -8,6 +8,7 @@ import (
 
 func newCheckpointCommand(a *application) *cobra.Command {
 	request := &tinev1.CreateCheckpointRequest{}
+	var printsOnlyRef bool
 	command := &cobra.Command{
 		Use:               "checkpoint [MOUNT]",
 		Short:             "Save a mount durably",
@@ -22,9 +23,13 @@ func newCheckpointCommand(a *application) *cobra.Command {
 			if err != nil {
 				return err
 			}
+			if printsOnlyRef {
+				return a.printResult(response, func() { a.printLine("%s", formatRef(response.GetCheckpoint())) })
+			}
 			return a.printSavedCheckpoint(response)
 		},
 	}
+	command.Flags().BoolVarP(&printsOnlyRef, "quiet", "q", false, "print only the checkpoint's NAME@SEQUENCE")
 	addMessageFlag(command, &request.Message)
 	addRequestIDFlag(command, &request.RequestId)
 	return command
