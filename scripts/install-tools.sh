@@ -6,6 +6,7 @@ tools_directory=$PWD/.tools
 
 # Each Debian package, by a command that it provides.
 declare -A debian_packages=(
+  [busybox]=busybox-static [bwrap]=bubblewrap [catatonit]=catatonit [podman]=podman [runc]=runc
   [curl]=curl [gcc]=gcc [getfattr]=attr [git]=git [ip]=iproute2 [jq]=jq [losetup]=mount [make]=make
   [mkfs.ext4]=e2fsprogs [nft]=nftables [ps]=procps [python3]=python3 [rg]=ripgrep [rsync]=rsync
   [shellcheck]=shellcheck [spin]=spin [sqlite3]=sqlite3 [strace]=strace [unshare]=util-linux
@@ -47,5 +48,17 @@ install_pinned_tools() {
   echo "$versions" >"$tools_directory/versions"
 }
 
+# Installing Debian's prometheus package would start a service, so only its two programs are unpacked.
+unpack_prometheus() {
+  [[ ! -x $tools_directory/bin/promtool ]] || return 0
+  mkdir -p "$tools_directory/prometheus"
+  cd "$tools_directory/prometheus"
+  apt-get download -qq prometheus || { apt-get update -qq && apt-get download -qq prometheus; }
+  dpkg-deb --extract prometheus_*.deb .
+  rm prometheus_*.deb
+  ln -s ../prometheus/usr/bin/{prometheus,promtool} "$tools_directory/bin/"
+}
+
 install_debian_packages
 install_pinned_tools
+unpack_prometheus

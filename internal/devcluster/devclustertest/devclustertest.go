@@ -37,7 +37,7 @@ func RunTests(m interface{ Run() int }) {
 	if err == nil {
 		binary = filepath.Join(directory, "tine")
 		build := exec.Command("go", "build", "-tags", "failpoint", "-buildvcs=false", "-o", binary, "github.com/nuvola-labs/tine/cmd/tine")
-		build.Stderr = os.Stderr
+		build.Env, build.Stderr = append(os.Environ(), "CGO_ENABLED=0"), os.Stderr // Static, as in a release.
 		err = errors.Join(os.Chmod(directory, 0o755), build.Run())
 	}
 	status := 1

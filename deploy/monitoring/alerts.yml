@@ -1,0 +1,166 @@
+# Prometheus alert rules for one cluster. alerts_test.yml has their unit tests.
+groups:
+  - name: tine-control
+    rules:
+      - alert: TineNoLeader
+        expr: (max(tine_consensus_is_leader) or vector(0)) == 0
+        for: 30s
+        labels: { severity: critical }
+        annotations:
+          summary: "No server leads. Forks and checkpoints are refused, and mounts turn read-only after the grace window."
+          runbook_url: https://github.com/nuvola-labs/tine/blob/main/docs/operations.md#no-leader
+      - alert: TineServerDown
+        expr: up{job="tine-server"} == 0 or tine_consensus_is_rejoining == 1
+        for: 5m
+        labels: { severity: warning }
+        annotations:
+          summary: "{{ $labels.instance }} is down or has not rejoined, so it does not vote."
+          runbook_url: https://github.com/nuvola-labs/tine/blob/main/docs/operations.md#a-server-is-down
+      - alert: TineServerUnreachable
+        expr: tine_consensus_unreachable_members > 0
+        for: 5m
+        labels: { severity: warning }
+        annotations:
+          summary: "The leader {{ $labels.instance }} cannot reach {{ $value }} of the servers."
+          runbook_url: https://github.com/nuvola-labs/tine/blob/main/docs/operations.md#a-server-is-down
+      - alert: TineControlOverloaded
+        expr: sum(tine_server_queued_calls) > 100 or max(rate(tine_consensus_apply_seconds_total[5m])) > 0.8
+        for: 10m
+        labels: { severity: warning }
+        annotations:
+          summary: "Calls wait for admission, or the catalog is near saturation."
+          runbook_url: https://github.com/nuvola-labs/tine/blob/main/docs/operations.md#forks-or-checkpoints-are-slow
+      - alert: TineBackupStale
+        expr: time() - max(tine_server_last_backup_timestamp_seconds) > 3 * 3600
+        for: 90m
+        labels: { severity: warning }
+        annotations:
+          summary: "The newest backup of the catalog is over three hours old."
+          runbook_url: https://github.com/nuvola-labs/tine/blob/main/docs/operations.md#the-catalog-is-lost
+      - alert: TineCertificateExpiring
+        expr: tine_certificate_expiry_timestamp_seconds - time() < 30 * 86400
+        for: 10m
+        labels: { severity: warning }
+        annotations:
+          summary: "The certificate of {{ $labels.instance }} expires within 30 days."
+          runbook_url: https://github.com/nuvola-labs/tine/blob/main/docs/operations.md#a-certificate-expires
+  - name: tine-hosts
+    rules:
+      - alert: TineHostDown
+        expr: up{job="tine-host"} == 0
+        for: 2m
+        labels: { severity: warning }
+        annotations:
+          summary: "The daemon on {{ $labels.instance }} does not answer."
+          runbook_url: https://github.com/nuvola-labs/tine/blob/main/docs/operations.md#a-host-is-down
+      - alert: TineHostDisconnected
+        expr: tine_host_connected == 0
+        for: 30s
+        labels: { severity: warning }
+        annotations:
+          summary: "{{ $labels.instance }} cannot renew its leases."
+          runbook_url: https://github.com/nuvola-labs/tine/blob/main/docs/operations.md#a-mount-is-read-only
+      - alert: TineMountsReadOnly
+        expr: sum(tine_host_mounts{state="read_only"}) > 0
+        for: 30s
+        labels: { severity: critical }
+        annotations:
+          summary: "{{ $value }} mounts are read-only for lack of a confirmed lease."
+          runbook_url: https://github.com/nuvola-labs/tine/blob/main/docs/operations.md#a-mount-is-read-only
+      - alert: TineMountsFenced
+        expr: tine_host_mounts{state="fenced"} > 0
+        for: 15m
+        labels: { severity: warning }
+        annotations:
+          summary: "{{ $value }} mounts on {{ $labels.instance }} have lost their workspace and need rescue or discard."
+          runbook_url: https://github.com/nuvola-labs/tine/blob/main/docs/operations.md#a-mount-is-fenced
+      - alert: TineMountsUnrecovered
+        expr: tine_host_unrecovered_mounts > 0
+        for: 1m
+        labels: { severity: critical }
+        annotations:
+          summary: "{{ $labels.instance }} could not open {{ $value }} of its mounts at start-up."
+          runbook_url: https://github.com/nuvola-labs/tine/blob/main/docs/operations.md#a-host-is-down
+      - alert: TineWorkerRestarting
+        expr: delta(tine_host_worker_generation[15m]) > 3
+        labels: { severity: warning }
+        annotations:
+          summary: "The worker on {{ $labels.instance }} is replaced repeatedly."
+          runbook_url: https://github.com/nuvola-labs/tine/blob/main/docs/operations.md#a-host-is-down
+      - alert: TineHostDiskLow
+        expr: tine_layer_allowance_bytes < 5e9
+        for: 5m
+        labels: { severity: warning }
+        annotations:
+          summary: "Layers on {{ $labels.instance }} may take only {{ $value | humanize }}B more before writers get ENOSPC."
+          runbook_url: https://github.com/nuvola-labs/tine/blob/main/docs/operations.md#a-disk-is-full
+      - alert: TineAutosaveFailing
+        expr: increase(tine_host_autosave_failures_total[5m]) > 0
+        for: 10m
+        labels: { severity: warning }
+        annotations:
+          summary: "Autosaves fail on {{ $labels.instance }}, so changes exist only on its disk."
+          runbook_url: https://github.com/nuvola-labs/tine/blob/main/docs/operations.md#the-store-fails
+      - alert: TineForksSlow
+        expr: histogram_quantile(0.99, sum by (le) (rate(tine_host_call_duration_seconds_bucket{method="Fork", code="ok"}[5m]))) > 1
+        for: 10m
+        labels: { severity: warning }
+        annotations:
+          summary: "The p99 of fork is {{ $value | humanizeDuration }}."
+          runbook_url: https://github.com/nuvola-labs/tine/blob/main/docs/operations.md#forks-or-checkpoints-are-slow
+      - alert: TineCheckpointsSlow
+        expr: histogram_quantile(0.9, sum by (le) (rate(tine_host_call_duration_seconds_bucket{method="CreateCheckpoint", code="ok"}[5m]))) > 2
+        for: 10m
+        labels: { severity: warning }
+        annotations:
+          summary: "The p90 of checkpoint is {{ $value | humanizeDuration }}."
+          runbook_url: https://github.com/nuvola-labs/tine/blob/main/docs/operations.md#forks-or-checkpoints-are-slow
+  - name: tine-data
+    rules:
+      - alert: TineReadsFailing
+        expr: increase(tine_fuse_errors_total[5m]) > 0
+        labels: { severity: critical }
+        annotations:
+          summary: "Jobs on {{ $labels.instance }} get EIO."
+          runbook_url: https://github.com/nuvola-labs/tine/blob/main/docs/operations.md#the-store-fails
+      - alert: TineStoreFailing
+        expr: sum(rate(tine_store_errors_total[5m])) / sum(rate(tine_store_request_duration_seconds_count[5m])) > 0.05
+        for: 5m
+        labels: { severity: critical }
+        annotations:
+          summary: "{{ $value | humanizePercentage }} of the calls to the object store fail."
+          runbook_url: https://github.com/nuvola-labs/tine/blob/main/docs/operations.md#the-store-fails
+      - alert: TineStoreEndpointDown
+        expr: avg by (endpoint) (tine_store_endpoint_healthy) < 1
+        for: 10m
+        labels: { severity: warning }
+        annotations:
+          summary: "Nodes avoid the store endpoint {{ $labels.endpoint }}."
+          runbook_url: https://github.com/nuvola-labs/tine/blob/main/docs/operations.md#the-store-fails
+      - alert: TineCacheCorrupt
+        expr: increase(tine_cache_corrupt_blocks_total[1h]) > 10
+        labels: { severity: warning }
+        annotations:
+          summary: "The disk of {{ $labels.instance }} returns damaged cache blocks."
+          runbook_url: https://github.com/nuvola-labs/tine/blob/main/docs/operations.md#data-is-damaged
+      - alert: TineSnapshotDamaged
+        expr: max(tine_gc_damaged_workspaces) > 0
+        for: 10m
+        labels: { severity: critical }
+        annotations:
+          summary: "Collection cannot read the trees of {{ $value }} workspaces."
+          runbook_url: https://github.com/nuvola-labs/tine/blob/main/docs/operations.md#data-is-damaged
+      - alert: TineCollectionStalled
+        expr: time() - max(tine_gc_last_cycle_timestamp_seconds) > 3600 unless max(tine_gc_suspended) == 1
+        for: 1h
+        labels: { severity: warning }
+        annotations:
+          summary: "No garbage collection has finished for over an hour."
+          runbook_url: https://github.com/nuvola-labs/tine/blob/main/docs/operations.md#garbage-is-not-collected
+      - alert: TineCollectionSuspended
+        expr: max(tine_gc_suspended) == 1
+        for: 1d
+        labels: { severity: warning }
+        annotations:
+          summary: "Garbage collection has been suspended for a day."
+          runbook_url: https://github.com/nuvola-labs/tine/blob/main/docs/operations.md#garbage-is-not-collected

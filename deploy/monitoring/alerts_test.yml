@@ -1,0 +1,46 @@
+# promtool test rules alerts_test.yml
+rule_files: [alerts.yml]
+evaluation_interval: 15s
+tests:
+  - name: an election is silent, and an outage in which no server answers is not
+    interval: 15s
+    input_series:
+      - { series: 'tine_consensus_is_leader{instance="server1"}', values: "1 0 0 0 0 0 0 0 stale" }
+      - { series: 'tine_consensus_is_leader{instance="server2"}', values: "0 0 1 1 1 1 1 1 stale" }
+    promql_expr_test:
+      - { eval_time: 45s, expr: 'ALERTS{alertname="TineNoLeader", alertstate="firing"}', exp_samples: [] }
+      - eval_time: 3m
+        expr: count(ALERTS{alertname="TineNoLeader", alertstate="firing"})
+        exp_samples: [{ value: 1 }]
+
+  - name: followers, which report no backup, do not hide or cause a stale one
+    interval: 1m
+    input_series:
+      - { series: 'tine_server_last_backup_timestamp_seconds{instance="server1"}', values: "0x600" }
+      - { series: 'tine_server_last_backup_timestamp_seconds{instance="server2"}', values: "0+60x240 14400x360" }
+    promql_expr_test:
+      - { eval_time: 6h, expr: 'ALERTS{alertname="TineBackupStale"}', exp_samples: [] }
+      - eval_time: 9h
+        expr: count(ALERTS{alertname="TineBackupStale", alertstate="firing"})
+        exp_samples: [{ value: 1 }]
+
+  - name: a suspended collection is not a stalled one
+    interval: 1m
+    input_series:
+      - { series: tine_gc_last_cycle_timestamp_seconds, values: "0x360" }
+      - { series: tine_gc_suspended, values: "1x180 0x180" }
+    promql_expr_test:
+      - { eval_time: 170m, expr: 'ALERTS{alertname="TineCollectionStalled"}', exp_samples: [] }
+      - eval_time: 5h
+        expr: count(ALERTS{alertname="TineCollectionStalled", alertstate="firing"})
+        exp_samples: [{ value: 1 }]
+
+  - name: one upgrade is silent, and a crash loop is not
+    interval: 1m
+    input_series:
+      - { series: 'tine_host_worker_generation{instance="upgraded"}', values: "1x10 2x10" }
+      - { series: 'tine_host_worker_generation{instance="crashing"}', values: "1+1x20" }
+    promql_expr_test:
+      - eval_time: 15m
+        expr: count by (instance) (ALERTS{alertname="TineWorkerRestarting"})
+        exp_samples: [{ labels: '{instance="crashing"}', value: 1 }]

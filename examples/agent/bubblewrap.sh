@@ -1,0 +1,18 @@
+#!/bin/sh
+# Runs an agent as uid 4242 in its own user, mount, PID and network namespaces, with the host's /usr read-only.
+# Its files are saved as the workspace NAME.
+# Usage: bubblewrap.sh REF NAME COMMAND...
+set -eu
+ref=$1 name=$2
+shift 2
+# The container gets the socket's directory, because the daemon creates the socket again when its worker is replaced.
+control_directory=$(mktemp -d)
+trap 'rmdir "$control_directory"' EXIT
+chmod 755 "$control_directory"
+
+tine run "$ref" --name "$name" --owner 4242:4242 --control-socket "$control_directory/tine.sock" \
+  --autosave "${AUTOSAVE:-60s}" --exclude node_modules/ --discard-excluded -- \
+  bwrap --unshare-all --unshare-user --die-with-parent --new-session --clearenv --proc /proc --dev /dev --tmpfs /tmp \
+  --ro-bind /usr /usr --symlink usr/bin /bin --symlink usr/lib /lib --symlink usr/lib64 /lib64 \
+  --ro-bind "$(command -v tine)" /opt/bin/tine --setenv PATH /opt/bin:/usr/bin --setenv HOME /tmp \
+  --ro-bind "$control_directory" /run/tine --bind . /workspace --chdir /workspace -- "$@"

@@ -1,0 +1,6 @@
+#!/bin/sh
+# Runs a command in a temporary fork of a trunk commit, and exits with the command's status.
+# Usage: ci-job.sh COMMIT COMMAND...
+commit=$1
+shift
+exec tine run "main@git:$commit" --wait --timeout 10m --rm -- "$@"
