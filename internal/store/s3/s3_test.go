@@ -26,7 +26,7 @@ const usualLatency = 20 * time.Millisecond
 
 type respondFunc func(*http.Request) (*http.Response, error)
 
-// fakeEndpoints is the transport of endpoints named node0, node1 and so on.
+// fakeEndpoints is the transport of endpoints named store0, store1 and so on.
 type fakeEndpoints struct {
 	mutex      sync.Mutex
 	responders map[string]respondFunc
@@ -58,7 +58,7 @@ func (f *fakeEndpoints) setResponder(respond respondFunc, indexes ...int) {
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
 	for _, index := range indexes {
-		f.responders[fmt.Sprint("node", index)] = respond
+		f.responders[fmt.Sprint("store", index)] = respond
 	}
 }
 
@@ -111,7 +111,7 @@ func openFakeStore(t *testing.T, endpointCount int, credentialsFile string) (*St
 	fake := &fakeEndpoints{responders: map[string]respondFunc{}}
 	config := Config{Bucket: "bucket", CredentialsFile: credentialsFile}
 	for index := range endpointCount {
-		config.Endpoints = append(config.Endpoints, fmt.Sprint("http://node", index))
+		config.Endpoints = append(config.Endpoints, fmt.Sprint("http://store", index))
 		fake.setResponder(respondNormally, index)
 	}
 	s, err := Open(config)
@@ -274,8 +274,8 @@ func TestBadConfigIsRefusedWithoutQuotingSecrets(t *testing.T) {
 	valid := writeCredentials(t, validCredentials)
 	for _, config := range []Config{
 		{Bucket: "Bad Name", CredentialsFile: valid},
-		{Bucket: "bucket", CredentialsFile: valid, Endpoints: []string{"node0:9000"}},
-		{Bucket: "bucket", CredentialsFile: valid, Endpoints: []string{"https://key:SECRET@node0"}},
+		{Bucket: "bucket", CredentialsFile: valid, Endpoints: []string{"store0:9000"}},
+		{Bucket: "bucket", CredentialsFile: valid, Endpoints: []string{"https://key:SECRET@store0"}},
 		{Bucket: "bucket", CredentialsFile: writeCredentials(t, "SECRET\n")},
 		{Bucket: "bucket", CredentialsFile: valid + ".missing"},
 	} {
