@@ -23,14 +23,14 @@ func (r *recorder) getSourcePath(workspace string) string {
 
 // importTrees creates the trunk and the bulk tree, unless an earlier process did.
 func (r *recorder) importTrees(ctx context.Context, earlier []*history.Operation) error {
-	for _, name := range []string{r.getName("trunk"), r.getName("bulk")} {
+	for _, name := range []string{r.getName("trunk"), GetBulkName(r.Seed)} {
 		if slices.ContainsFunc(earlier, func(o *history.Operation) bool {
 			return o.Kind == history.Import && o.Workspace == name && o.IsAcknowledged()
 		}) {
 			continue
 		}
 		contents, files := generateTree(r.Seed, trunkFileCount, getTrunkPath), history.Files{}
-		if name == r.getName("bulk") {
+		if name == GetBulkName(r.Seed) {
 			contents = generateTree(r.Seed, bulkFileCount, getBulkPath)
 		}
 		if err := writeTree(r.getSourcePath(name), contents); err != nil {

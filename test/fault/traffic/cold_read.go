@@ -22,7 +22,7 @@ const (
 )
 
 func (r *recorder) runColdReads(ctx, loadCtx context.Context, random *rand.Rand) error {
-	return r.runServiceMounts(ctx, loadCtx, r.getName("bulk"), func(mountPath string) error {
+	return r.runServiceMounts(ctx, loadCtx, GetBulkName(r.Seed), func(mountPath string) error {
 		for count := 0; count < coldReadsPerMount && sleep(loadCtx, coldReadInterval); count++ {
 			operation := &history.Operation{Kind: history.ColdRead, Agent: serviceAgent, Time: r.writer.GetTime()}
 			operation.Result = r.readColdFiles(mountPath, random.IntN(bulkFileCount-filesPerColdRead))

@@ -42,6 +42,8 @@ type Config struct {
 	DrainTimeout time.Duration
 	// Disk is history.OldDisk or history.EmptyDisk if the host has returned on one since the last start.
 	Disk string
+	// OnStart is called once this start is durable in the history.
+	OnStart func()
 }
 
 // GetHistoryPath returns where the recorder of shard writes in directory.
@@ -78,6 +80,7 @@ func Record(ctx context.Context, config Config) (err error) {
 	if err := r.writer.Begin(start); err != nil {
 		return err
 	}
+	config.OnStart()
 	return r.runAgents(ctx, append(earlier, start))
 }
 
@@ -135,7 +138,12 @@ func (r *recorder) getMountPath(mountID string) string {
 }
 
 // getName returns a workspace name or label that no run with another seed has.
-func (r *recorder) getName(suffix string) string { return fmt.Sprintf("fault%d-%s", r.Seed, suffix) }
+func (r *recorder) getName(suffix string) string { return formatName(r.Seed, suffix) }
+
+func formatName(seed uint64, suffix string) string { return fmt.Sprintf("fault%d-%s", seed, suffix) }
+
+// GetBulkName returns the workspace that shard 0 imports last.
+func GetBulkName(seed uint64) string { return formatName(seed, "bulk") }
 
 // sleep reports whether ctx is still live after duration.
 func sleep(ctx context.Context, duration time.Duration) bool {

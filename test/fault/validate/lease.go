@@ -9,6 +9,9 @@ import (
 	"github.com/nuvola-labs/tine/test/fault/history"
 )
 
+// resumeAllowance is how long a daemon that was stopped at its deadline has to stop the writes once it runs again.
+const resumeAllowance = 2 * time.Second
+
 // checkGraceDeadline compares writes with the daemon's own deadline, and with the recorded isolations of their host.
 // Faults are recorded only where they share a clock with the traffic.
 func (c *checker) checkGraceDeadline() {
@@ -24,7 +27,7 @@ func (c *checker) checkGraceDeadline() {
 		if !write.IsAcknowledged() || write.Kind != history.Probe && (write.Kind != history.Edit || !hasContent(write.Files)) {
 			continue
 		}
-		if write.Result.IsPastDeadline {
+		if write.Result.IsPastDeadline && !wasStopped(stops, write.Shard, write.Time.SinceBoot-resumeAllowance, write.Time.SinceBoot) {
 			c.fail(GraceDeadline, "%v succeeded at %s, while its daemon reported no remaining grace", write, write.Time.SinceBoot)
 			continue
 		}

@@ -13,7 +13,7 @@ import (
 
 func main() {
 	root := &cobra.Command{Use: "tine-fault", Short: "Check Tine's guarantees under load and faults", SilenceUsage: true, SilenceErrors: true}
-	root.AddCommand(newRecordCommand(), newValidateCommand())
+	root.AddCommand(newRunCommand(), newRecordCommand(), newValidateCommand())
 	ctx, stop := signal.NotifyContext(context.Background(), syscall.SIGINT, syscall.SIGTERM)
 	// The first signal starts an orderly end, and the second ends the process.
 	context.AfterFunc(ctx, stop)

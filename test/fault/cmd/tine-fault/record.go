@@ -23,6 +23,7 @@ func newRecordCommand() *cobra.Command {
 			if config.Shard < 0 || config.AgentCount < 1 {
 				return fmt.Errorf("--shard is %d and --agents is %d, expected at least 0 and 1", config.Shard, config.AgentCount)
 			}
+			config.OnStart = func() { fmt.Println("recording to", traffic.GetHistoryPath(config.Directory, config.Shard)) }
 			return traffic.Record(command.Context(), config)
 		},
 	}

@@ -1,0 +1,170 @@
+package inject
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"syscall"
+	"time"
+)
+
+// stepTimeout is how long a random fault waits for its step. If the traffic does not reach that, no fault is counted.
+const stepTimeout = 2 * time.Second
+
+// HostSteps are the failpoints between the steps of fork, mount, checkpoint, restore, rescue, unmount and discard.
+var HostSteps = []string{
+	"mount-before-lease", "mount-after-lease", "layer-create", "mount-after-layer", "mount-after-record", "mount-after-overlay",
+	"checkpoint-after-capture", "checkpoint-before-upload", "checkpoint-before-publish", "checkpoint-after-publish",
+	"restore-after-intent", "restore-before-swap", "restore-after-swap", "restore-before-checkpoint", "rescue-after-lease",
+	"unmount-before-detach", "unmount-after-detach", "unmount-before-removal", "discard-before-removal",
+	"removal-after-record", "layer-destroy", "removal-after-layer",
+}
+
+// Crash says what ends at a step.
+type Crash string
+
+// The kinds of Crash.
+const (
+	CrashWorker Crash = "worker-crash"
+	CrashHost   Crash = "host-crash"
+	CrashPower  Crash = "host-power-loss"
+)
+
+// ListHostFaults returns the faults of a host.
+func ListHostFaults() []Fault {
+	newRandomCrash := func(crash Crash) Fault {
+		return Fault{Name: string(crash) + "-at-step", Weight: 4, inject: func(i *injection) error {
+			_, err := i.crashAtStep(crash, HostSteps[i.random.IntN(len(HostSteps))], stepTimeout)
+			return err
+		}}
+	}
+	return []Fault{
+		{Name: "worker-kill", Weight: 6, inject: func(i *injection) error { return i.record(i.killWorker, i.node) }},
+		{Name: "worker-pause", Weight: 1, inject: (*injection).pauseWorker},
+		{Name: "host-kill", Weight: 3, inject: func(i *injection) error { return i.restartNodes(i.drawShortDuration(), i.node) }},
+		{Name: "host-pause", Weight: 2, inject: func(i *injection) error { return i.pauseNodes(i.drawShortDuration(), i.node) }},
+		{Name: "host-pause-past-grace", Weight: 1, inject: func(i *injection) error { return i.pauseNodes(i.drawLongDuration(), i.node) }},
+		{Name: "host-power-loss", Weight: 4, inject: func(i *injection) error { return i.cutPower(i.node) }},
+		{Name: "host-old-disk", Weight: 2, inject: (*injection).returnOnOldDisk},
+		{Name: "host-empty-disk", Weight: 1, inject: (*injection).returnOnEmptyDisk},
+		{Name: "host-full-disk", Weight: 2, inject: (*injection).fillDisk},
+		{Name: "host-partition-past-grace", Weight: 2, inject: (*injection).isolateHost},
+		{Name: "host-dropped-replies", Weight: 3, inject: func(i *injection) error { return i.dropReplies([]*Node{i.node}, i.listServices()) }},
+		{Name: "host-delayed-replies", Weight: 2, inject: func(i *injection) error {
+			return i.filterFor(i.drawShortDuration(), matchPackets(i.listServices(), []*Node{i.node}, dropAll))
+		}},
+		{Name: "host-delayed-requests", Weight: 2, inject: func(i *injection) error {
+			return i.filterFor(i.drawShortDuration(), matchPackets([]*Node{i.node}, i.listServices(), dropAll))
+		}},
+		{Name: "host-packet-loss", Weight: 1, inject: func(i *injection) error {
+			return i.filterFor(i.drawShortDuration(), matchBothWays([]*Node{i.node}, i.listAllNodes(), dropSome))
+		}},
+		{Name: "host-data-partition", Weight: 2, inject: func(i *injection) error {
+			return i.filterFor(i.drawShortDuration(), matchBothWays([]*Node{i.node}, slices.Concat(i.Hosts, i.Stores), dropAll))
+		}},
+		newRandomCrash(CrashWorker), newRandomCrash(CrashHost), newRandomCrash(CrashPower),
+	}
+}
+
+// NewCrashAtStep returns a fault that fails unless the traffic reaches step.
+func NewCrashAtStep(crash Crash, step string) Fault {
+	return Fault{Name: string(crash) + "-at-" + step, inject: func(i *injection) error {
+		isReached, err := i.crashAtStep(crash, step, recoveryTimeout)
+		if err == nil && !isReached {
+			err = fmt.Errorf("the traffic did not reach the step within %s", recoveryTimeout)
+		}
+		return err
+	}}
+}
+
+func (i *injection) crashAtStep(crash Crash, step string, timeout time.Duration) (isReached bool, err error) {
+	suffix := ".pause"
+	if crash == CrashWorker {
+		suffix = ".crash"
+	}
+	isReached, release, err := i.waitForStep(step, suffix, timeout)
+	switch {
+	case !isReached:
+		return false, err
+	case crash == CrashWorker:
+		return true, i.record(func() error { return i.startNodes(i.node) }, i.node)
+	}
+	return true, i.recordStop(func() error {
+		if crash == CrashPower {
+			err := i.powerOff(i.node)
+			release()
+			return errors.Join(err, i.powerOn("", i.node))
+		}
+		err := i.killNodes(i.node)
+		release()
+		return errors.Join(err, i.startNodes(i.node))
+	}, i.node)
+}
+
+// listServices returns the servers, the store nodes, or both.
+func (i *injection) listServices() []*Node {
+	if choice := i.random.IntN(3); choice == 0 || !i.Stores[0].hasProcess() {
+		return i.Servers
+	} else if choice == 1 {
+		return i.Stores
+	}
+	return slices.Concat(i.Servers, i.Stores)
+}
+
+// FindProcess returns the pid of a node, which for a host is that of its newest worker.
+func (c *Cluster) FindProcess(node *Node) (pid int, err error) {
+	isFound := waitUntil(recoveryTimeout, func() bool {
+		statuses, statusErr := c.GetStatus()
+		for _, status := range statuses {
+			if status.Name == node.Name {
+				pid = *status.PID
+			}
+		}
+		err = statusErr
+		return pid != 0 || err != nil
+	})
+	if !isFound {
+		return 0, fmt.Errorf("%s has no process", node.Name)
+	}
+	return pid, err
+}
+
+func (i *injection) signalWorker(signal syscall.Signal) (pid int, err error) {
+	if pid, err = i.FindProcess(i.node); err != nil {
+		return 0, err
+	}
+	return pid, syscall.Kill(pid, signal)
+}
+
+func (i *injection) killWorker() error {
+	_, err := i.signalWorker(syscall.SIGKILL)
+	return errors.Join(err, i.startNodes(i.node))
+}
+
+// pauseWorker leaves it to the supervisor to replace the worker.
+func (i *injection) pauseWorker() error {
+	return i.recordStop(func() error {
+		pid, err := i.signalWorker(syscall.SIGSTOP)
+		if err == nil && !waitUntil(recoveryTimeout, func() bool { return syscall.Kill(pid, 0) != nil }) {
+			err = fmt.Errorf("the supervisor did not replace the stopped worker %d", pid)
+		}
+		return errors.Join(err, i.startNodes(i.node))
+	}, i.node)
+}
+
+// isolateHost cuts one or both directions to the servers until the host's leases lapse. Its worker may die meanwhile.
+func (i *injection) isolateHost() error {
+	host := []*Node{i.node}
+	rules := [][]string{matchPackets(host, i.Servers, dropAll), matchPackets(i.Servers, host, dropAll), matchBothWays(host, i.listAllNodes(), dropAll)}[i.random.IntN(3)]
+	duration, killsWorker := i.drawLongDuration(), i.random.IntN(2) == 0
+	return filterDuring(rules, func() error {
+		return i.recordIsolation(func() (err error) {
+			end := time.Now().Add(duration)
+			if time.Sleep(i.drawShortDuration()); killsWorker {
+				err = i.killWorker()
+			}
+			time.Sleep(time.Until(end))
+			return err
+		}, i.node)
+	})
+}

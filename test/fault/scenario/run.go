@@ -1,0 +1,135 @@
+// Package scenario runs the fault suite on one machine: a cluster, a recorder for each host, a schedule of faults,
+// the read-back and the validation.
+package scenario
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"time"
+
+	"golang.org/x/sys/unix"
+
+	"github.com/nuvola-labs/tine/api/tinev1"
+	"github.com/nuvola-labs/tine/client"
+	"github.com/nuvola-labs/tine/internal/devcluster"
+	"github.com/nuvola-labs/tine/test/fault/history"
+	"github.com/nuvola-labs/tine/test/fault/inject"
+	"github.com/nuvola-labs/tine/test/fault/traffic"
+	"github.com/nuvola-labs/tine/test/fault/validate"
+)
+
+const (
+	grace = 4 * time.Second
+	// collectionInterval keeps the collector running nearly all the time.
+	collectionInterval = 20 * time.Millisecond
+	// cacheBytes makes hosts evict.
+	cacheBytes    = 64 << 20
+	importTimeout = 2 * time.Minute
+)
+
+// Config describes one run. Only Schedule is required.
+type Config struct {
+	Seed     uint64
+	Schedule Schedule
+	// Store is devcluster.StoreDirectory or devcluster.StoreGarage.
+	Store string
+	// ServerCount and HostCount default to 3, and AgentCount, which is per host, to 4.
+	ServerCount, HostCount, AgentCount int
+	// Bugs are the failpoint names of deliberate bugs.
+	Bugs []string
+	// DrainTimeout is how long the cluster has to recover after the last fault; default 90 s.
+	DrainTimeout time.Duration
+	// OutputDirectory gets a directory with the histories and logs of a failed run; default: os.TempDir().
+	OutputDirectory string
+}
+
+// Run returns the verdict on one run, in a process that has called EnterSandbox. A violation is also an error, which
+// says where the history was saved. The report is nil only if the run failed before its validation.
+func Run(ctx context.Context, config Config) (report *validate.Report, err error) {
+	if os.Getenv(binariesVariable) == "" {
+		return nil, errors.New("call EnterSandbox first: a run changes firewall rules")
+	}
+	config.HostCount, config.AgentCount = cmp.Or(config.HostCount, 3), cmp.Or(config.AgentCount, 4)
+	config.DrainTimeout = cmp.Or(config.DrainTimeout, 90*time.Second)
+	directory, err := os.MkdirTemp("", "fault")
+	if err != nil {
+		return nil, err
+	}
+	// The disk images are in memory. They lose the same writes in a power loss, and their fsync is several times faster.
+	if err := unix.Mount("tmpfs", directory, "tmpfs", 0, "mode=0755"); err != nil {
+		return nil, errors.Join(fmt.Errorf("mount a tmpfs on %s: %w", directory, err), os.Remove(directory))
+	}
+	defer func() { err = errors.Join(err, unix.Unmount(directory, unix.MNT_DETACH), os.Remove(directory)) }()
+
+	if report, err = runCluster(ctx, &config, directory); report != nil && len(report.Violations) > 0 {
+		err = errors.Join(err, fmt.Errorf("found %d violations", len(report.Violations)))
+	}
+	if err != nil {
+		savedPath, saveErr := saveArtifacts(&config, directory, report)
+		err = errors.Join(fmt.Errorf("seed %d, with histories and logs in %s: %w", config.Seed, savedPath, err), saveErr)
+	}
+	return report, err
+}
+
+func runCluster(ctx context.Context, config *Config, directory string) (report *validate.Report, err error) {
+	clients := &recorders{config: config, directory: directory, processes: map[int]*exec.Cmd{}}
+	paths := []string{filepath.Join(directory, "faults.jsonl")}
+	cluster, err := inject.Start(ctx, inject.Config{
+		Directory: filepath.Join(directory, "cluster"), Bugs: config.Bugs, Recorders: clients, HistoryPath: paths[0],
+		Options: devcluster.Options{
+			Binary: GetBinary("tine"), Store: config.Store, ServerCount: config.ServerCount, HostCount: config.HostCount,
+			Grace: grace, CollectionInterval: collectionInterval, CacheSize: cacheBytes,
+		},
+	})
+	defer func() { err = errors.Join(err, cluster.Close()) }()
+	if err != nil {
+		return nil, err
+	}
+	for shard, host := range cluster.Hosts {
+		clients.sockets, paths = append(clients.sockets, host.Socket), append(paths, traffic.GetHistoryPath(directory, shard))
+		err = errors.Join(err, clients.Start(shard, ""))
+	}
+	host := client.New(client.Config{Socket: clients.sockets[0]})
+	defer host.Close()
+	if err == nil {
+		err = waitForImports(ctx, host, config.Seed)
+	}
+	if err == nil {
+		err = config.Schedule(ctx, cluster, config.Seed)
+	}
+	// A cluster that did not recover from a fault may still show what went wrong.
+	clients.drain()
+	report, validationErr := readBackAndCheck(context.WithoutCancel(ctx), cluster, host, paths)
+	return report, errors.Join(err, validationErr)
+}
+
+func waitForImports(ctx context.Context, host *client.Client, seed uint64) error {
+	ctx, cancel := context.WithTimeout(ctx, importTimeout)
+	defer cancel()
+	_, err := host.Fork(ctx, &tinev1.ForkRequest{Ref: traffic.GetBulkName(seed), NoMount: true, Wait: true})
+	return err
+}
+
+func readBackAndCheck(ctx context.Context, cluster *inject.Cluster, host *client.Client, paths []string) (*validate.Report, error) {
+	if err := cluster.ReplaceHosts(); err != nil {
+		return nil, err
+	}
+	operations, err := history.Load(paths...)
+	if err != nil {
+		return nil, err
+	}
+	readBackPath := filepath.Join(filepath.Dir(paths[0]), "read-back.jsonl")
+	if err := validate.ReadBack(ctx, host, operations, readBackPath); err != nil {
+		return nil, err
+	}
+	readBacks, err := history.Load(readBackPath)
+	if err != nil {
+		return nil, err
+	}
+	return validate.Check(append(operations, readBacks...), validate.Config{}), nil
+}

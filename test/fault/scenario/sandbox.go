@@ -1,0 +1,55 @@
+package scenario
+
+import (
+	"errors"
+	"fmt"
+	"os"
+	"os/exec"
+	"path/filepath"
+)
+
+const (
+	binariesVariable = "TINE_TEST_FAULT_BINARIES"
+	modulePath       = "github.com/nuvola-labs/tine"
+)
+
+// EnterSandbox returns only in a process with private network, mount and PID namespaces, so that no rule, mount or process
+// outlives it. Any other process builds tine and tine-fault from the present module, runs itself there, and exits.
+func EnterSandbox() {
+	if os.Getenv(binariesVariable) != "" {
+		return
+	}
+	err := runInSandbox()
+	if exit, hasExited := errors.AsType[*exec.ExitError](err); hasExited {
+		os.Exit(max(exit.ExitCode(), 1))
+	} else if err != nil {
+		fmt.Fprintln(os.Stderr, "enter the fault suite's namespaces, which needs root:", err)
+		os.Exit(1)
+	}
+	os.Exit(0)
+}
+
+func runInSandbox() error {
+	directory, err := os.MkdirTemp("", "tine-fault-binaries")
+	if err != nil {
+		return err
+	}
+	defer func() { _ = os.RemoveAll(directory) }() // The status is that of the run.
+	build := exec.Command("go", "build", "-tags", "failpoint", "-buildvcs=false", "-o", directory, modulePath+"/cmd/tine", modulePath+"/test/fault/cmd/tine-fault")
+	if output, err := build.CombinedOutput(); err != nil {
+		return fmt.Errorf("build tine, which needs its checkout as the working directory: %s", output)
+	}
+	executable, err := os.Executable()
+	if err != nil {
+		return err
+	}
+	// The shell is the namespace's init process, and reaps the workers of killed hosts.
+	arguments := []string{"--mount", "--propagation", "private", "--net", "--pid", "--kill-child", "--mount-proc", "bash", "-c", `ip link set lo up && "$@"; exit`, "init", executable}
+	command := exec.Command("unshare", append(arguments, os.Args[1:]...)...)
+	command.Env = append(os.Environ(), binariesVariable+"="+directory, "PATH="+os.Getenv("PATH")+":/usr/sbin:/sbin")
+	command.Stdout, command.Stderr = os.Stdout, os.Stderr
+	return command.Run()
+}
+
+// GetBinary returns the path of a program that EnterSandbox built.
+func GetBinary(name string) string { return filepath.Join(os.Getenv(binariesVariable), name) }
