@@ -17,16 +17,18 @@ import (
 // Scan presents a directory as the change that turns any snapshot into a copy of it.
 // Like a checkpoint, it leaves out sockets and FIFOs.
 type Scan struct {
-	// Root lists each directory only when snapshot.Build reaches it.
+	// Root lists each directory shortly before snapshot.Build reaches it.
 	Root snapshot.Change
 
 	identity   caller.Identity
 	isExcluded func(path string, isDirectory bool) bool
 	// openDirectories is a set of *os.File.
 	openDirectories sync.Map
+	lookahead       lookahead
 }
 
 // NewScan opens the directory at path with the rights of identity. The caller must Close the result.
+// isExcluded is called concurrently.
 func NewScan(path string, identity caller.Identity, isExcluded func(path string, isDirectory bool) bool) (*Scan, error) {
 	var root *os.File
 	err := identity.Do(func() (err error) {
@@ -52,15 +54,16 @@ func NewScan(path string, identity caller.Identity, isExcluded func(path string,
 
 // Close closes the directories that a failed build left open.
 func (s *Scan) Close() {
+	s.lookahead.stop()
 	for directory := range s.openDirectories.Range {
 		_ = directory.(*os.File).Close()
 	}
 }
 
-func (s *Scan) describeDirectory(change *snapshot.Change, path string, open func() (*os.File, error)) {
+func (s *Scan) describeDirectory(change *snapshot.Change, path string, open func() (*os.File, error)) *listing {
 	var directory *os.File
 	change.Type, change.Origin.Kind = tree.Directory, snapshot.FromNothing
-	change.List = func() (changes []snapshot.Change, err error) {
+	entries := newListing(path, func() (changes []snapshot.Change, err error) {
 		err = s.identity.Do(func() error {
 			if directory, err = open(); err != nil {
 				return err
@@ -70,11 +73,13 @@ func (s *Scan) describeDirectory(change *snapshot.Change, path string, open func
 			return err
 		})
 		return changes, err
-	}
+	})
+	change.List = func() ([]snapshot.Change, error) { return s.lookahead.take(entries) }
 	change.Done = func() {
 		s.openDirectories.Delete(directory)
 		_ = directory.Close() // It was opened read-only.
 	}
+	return entries
 }
 
 func (s *Scan) listDirectory(directory *os.File, path string) ([]snapshot.Change, error) {
@@ -84,6 +89,7 @@ func (s *Scan) listDirectory(directory *os.File, path string) ([]snapshot.Change
 	}
 	descriptor := int(directory.Fd())
 	changes := make([]snapshot.Change, 0, len(names))
+	var subdirectories []*listing
 	for _, name := range names {
 		var status unix.Stat_t
 		if err := unix.Fstatat(descriptor, name, &status, unix.AT_SYMLINK_NOFOLLOW); err != nil {
@@ -98,9 +104,11 @@ func (s *Scan) listDirectory(directory *os.File, path string) ([]snapshot.Change
 			return nil, err
 		}
 		if change.Type == tree.Directory {
-			s.describeDirectory(&change, childPath, func() (*os.File, error) { return openDirectoryAt(directory, name) })
+			open := func() (*os.File, error) { return openDirectoryAt(directory, name) }
+			subdirectories = append(subdirectories, s.describeDirectory(&change, childPath, open))
 		}
 		changes = append(changes, change)
 	}
+	s.lookahead.add(subdirectories)
 	return changes, nil
 }
