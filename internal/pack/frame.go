@@ -1,6 +1,7 @@
 package pack
 
 import (
+	"slices"
 	"sync"
 
 	"github.com/klauspost/compress/zstd"
@@ -20,27 +21,34 @@ const (
 
 // The constructors fail only on invalid options, and these are constants. Digests make zstd's checksum redundant.
 var (
-	getEncoder = sync.OnceValue(func() *zstd.Encoder {
-		encoder, _ := zstd.NewWriter(nil, zstd.WithEncoderCRC(false), zstd.WithWindowSize(512<<10))
-		return encoder
-	})
+	// An encoder has 1.3 MB of hash tables. A sync.Pool keeps each on one core, and so in that core's cache,
+	// where zstd's own pool hands them out in rotation. See journal/write-path.md.
+	encoderPool = sync.Pool{New: func() any {
+		compressor, _ := zstd.NewWriter(nil, zstd.WithEncoderCRC(false), zstd.WithWindowSize(512<<10), zstd.WithEncoderConcurrency(1))
+		return &frameEncoder{compressor: compressor}
+	}}
 	getDecoder = sync.OnceValue(func() *zstd.Decoder {
 		decoder, _ := zstd.NewReader(nil, zstd.WithDecoderConcurrency(0), zstd.WithDecoderMaxMemory(MaxFrameSize))
 		return decoder
 	})
 )
 
+type frameEncoder struct {
+	compressor *zstd.Encoder
+	buffer     []byte
+}
+
 // EncodeFrame returns the stored form of data, which is one or more objects: a codec byte, then the payload.
 func EncodeFrame(data []byte) []byte {
-	frame := make([]byte, 1, 1+len(data))
 	if len(data) >= minCompressedSize {
-		if compressed := getEncoder().EncodeAll(data, frame); len(compressed) < len(data)-len(data)/16 {
-			compressed[0] = codecZstd
-			return compressed
+		encoder := encoderPool.Get().(*frameEncoder)
+		defer encoderPool.Put(encoder)
+		encoder.buffer = encoder.compressor.EncodeAll(data, append(encoder.buffer[:0], codecZstd))
+		if len(encoder.buffer) < len(data)-len(data)/16 {
+			return slices.Clone(encoder.buffer)
 		}
 	}
-	frame[0] = codecRaw
-	return append(frame, data...)
+	return append([]byte{codecRaw}, data...)
 }
 
 // DecodeFrame is the inverse of EncodeFrame. The result does not share memory with frame.
