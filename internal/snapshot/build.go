@@ -3,7 +3,6 @@ package snapshot
 import (
 	"context"
 	"errors"
-	"runtime"
 	"sync"
 	"sync/atomic"
 
@@ -111,6 +110,7 @@ type builder struct {
 	group           *errgroup.Group
 	openBatch       *batch
 	batches         chan *batch
+	windowSlots     chan struct{}
 }
 
 func newBuilder(reader *Reader, config BuildConfig) *builder {
@@ -122,7 +122,8 @@ func newBuilder(reader *Reader, config BuildConfig) *builder {
 		config:          config,
 		isReferenceUsed: make([]atomic.Bool, len(config.References)),
 		openBatch:       newBatch(),
-		batches:         make(chan *batch, min(max(2*runtime.GOMAXPROCS(0), 8), 32)),
+		batches:         make(chan *batch, maxPendingBatchCount),
+		windowSlots:     make(chan struct{}, maxWindowCount),
 	}
 }
 

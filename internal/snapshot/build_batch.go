@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io"
 	"slices"
+	"sync"
 
 	"github.com/nuvola-labs/tine/internal/object"
 	"github.com/nuvola-labs/tine/internal/pack"
@@ -20,8 +21,16 @@ const (
 	// These bound a batch's work, and the directories that a source of changes has open.
 	maxBatchLargeBytes     = 4 << 20
 	maxBatchFileCount      = 256
-	maxBatchDirectoryCount = 32
+	maxBatchDirectoryCount = 16
+	// maxPendingBatchCount is far above the number of cores: a batch that waits for the disk, or holds a large file,
+	// must not leave them idle.
+	maxPendingBatchCount = 128
 )
+
+// frameBuffer holds a batch's small files. The last one may start just before maxFrameBytes.
+type frameBuffer [maxFrameBytes + object.MaxChunkSize]byte
+
+var frameBufferPool = sync.Pool{New: func() any { return new(frameBuffer) }}
 
 // file is a file or symlink that is being built.
 type file struct {
@@ -81,7 +90,9 @@ func (b *builder) submitBatch(ctx context.Context) error {
 }
 
 func (b *builder) readBatch(ctx context.Context, full *batch) error {
-	data := make([]byte, 0, full.smallBytes)
+	buffer := frameBufferPool.Get().(*frameBuffer)
+	defer frameBufferPool.Put(buffer)
+	data := buffer[:0]
 	for _, f := range full.files {
 		candidates, err := b.listFileCandidates(ctx, f)
 		if err == nil && f.change.Size > object.MaxChunkSize {

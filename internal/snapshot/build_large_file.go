@@ -12,6 +12,9 @@ import (
 // windowSize is how much of a large file is in memory at once. Its chunks are hashed and compressed in parallel.
 const windowSize = 16 * object.MaxChunkSize
 
+// maxWindowCount bounds the large files that one build reads at once.
+const maxWindowCount = 12
+
 var (
 	windowPool   = sync.Pool{New: func() any { return new([windowSize]byte) }}
 	zeroChunkRef = tree.Ref{Digest: object.ZeroChunkDigest, Size: object.MaxChunkSize}
@@ -21,6 +24,12 @@ func (b *builder) buildLargeFile(ctx context.Context, change *Change, candidates
 	reusable, err := b.listReusable(ctx, candidates)
 	if err != nil {
 		return tree.Ref{}, err
+	}
+	select {
+	case b.windowSlots <- struct{}{}:
+		defer func() { <-b.windowSlots }()
+	case <-ctx.Done():
+		return tree.Ref{}, ctx.Err()
 	}
 	window := windowPool.Get().(*[windowSize]byte)
 	defer windowPool.Put(window)
