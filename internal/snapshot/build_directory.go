@@ -59,7 +59,7 @@ func (b *builder) storeLeaves(d *directory, leaves []leaf, reusable reusableObje
 			largeTrees = append(append(largeTrees, listLargeTrees(part.entries)...), stored.ref.Locator.Extent)
 		}
 	}
-	d.result.Ref, err = b.storeIndex(parts, tree.Directory, reusable)
+	d.result.Ref, err = b.storeIndex(parts, reusable)
 	d.result.Layout = addOwnNode(planIncompleteLayout(largeTrees), d.result.Ref)
 	return err
 }

@@ -1,6 +1,8 @@
 package snapshot
 
 import (
+	"slices"
+
 	"github.com/nuvola-labs/tine/internal/object"
 	"github.com/nuvola-labs/tine/internal/pack"
 	"github.com/nuvola-labs/tine/internal/tree"
@@ -15,30 +17,74 @@ func isBoundary(childCount int, getHash func() object.Digest) bool {
 	return childCount >= tree.MaxChildCount || (childCount >= minChildCount && getHash()[0]%minChildCount == 0)
 }
 
-// storeIndex adds levels of index nodes above parts until one Ref remains, and returns it.
-func (b *builder) storeIndex(parts []tree.Child, entryType tree.Type, reusable reusableObjects) (tree.Ref, error) {
-	stream := pack.LargeFiles
-	if entryType == tree.Directory {
-		stream = pack.LargeTrees
+// indexWriter stores the index nodes above a sequence of parts, and holds only the open node of each level.
+type indexWriter struct {
+	builder   *builder
+	entryType tree.Type
+	reusable  reusableObjects
+	levels    []*indexLevel
+}
+
+type indexLevel struct {
+	open []tree.Child
+	// previous holds the children of the last stored node, previousRef. A long hole repeats one node many times.
+	previous    []tree.Child
+	previousRef tree.Ref
+}
+
+// add appends a part, if depth is 0, or a node that is depth levels above the parts.
+func (w *indexWriter) add(depth int, child tree.Child) error {
+	if depth == len(w.levels) {
+		w.levels = append(w.levels, &indexLevel{})
 	}
-	for len(parts) > 1 {
-		var parents []tree.Child
-		start := 0
-		for end := 1; end <= len(parts); end++ {
-			if end < len(parts) && !isBoundary(end-start, func() object.Digest { return parts[end-1].Ref.Digest }) {
-				continue
-			}
-			node := &tree.Node{Level: parts[start].Ref.Level + 1, Children: parts[start:end:end]}
-			stored, _, err := b.storeNode(node, entryType, stream, reusable)
-			if err != nil {
+	level := w.levels[depth]
+	if level.open = append(level.open, child); isBoundary(len(level.open), func() object.Digest { return child.Ref.Digest }) {
+		return w.closeNode(depth)
+	}
+	return nil
+}
+
+func (w *indexWriter) closeNode(depth int) error {
+	level := w.levels[depth]
+	if !slices.Equal(level.open, level.previous) {
+		stream := pack.LargeFiles
+		if w.entryType == tree.Directory {
+			stream = pack.LargeTrees
+		}
+		level.previous = slices.Clone(level.open)
+		stored, _, err := w.builder.storeNode(&tree.Node{Level: level.open[0].Ref.Level + 1, Children: level.previous}, w.entryType, stream, w.reusable)
+		if err != nil {
+			return err
+		}
+		level.previousRef = stored.ref
+	}
+	level.open = level.open[:0]
+	return w.add(depth+1, tree.Child{FirstName: level.previous[0].FirstName, Ref: level.previousRef})
+}
+
+// finish returns the one Ref above all parts, of which there must be at least one.
+func (w *indexWriter) finish() (tree.Ref, error) {
+	for depth := 0; ; depth++ {
+		switch open := w.levels[depth].open; {
+		case len(open) == 1 && depth == len(w.levels)-1:
+			return open[0].Ref, nil
+		case len(open) > 0:
+			if err := w.closeNode(depth); err != nil {
 				return tree.Ref{}, err
 			}
-			parents = append(parents, tree.Child{FirstName: parts[start].FirstName, Ref: stored.ref})
-			start = end
 		}
-		parts = parents
 	}
-	return parts[0].Ref, nil
+}
+
+// storeIndex returns the one Ref above the leaves of a directory.
+func (b *builder) storeIndex(leaves []tree.Child, reusable reusableObjects) (tree.Ref, error) {
+	index := indexWriter{builder: b, entryType: tree.Directory, reusable: reusable}
+	for _, part := range leaves {
+		if err := index.add(0, part); err != nil {
+			return tree.Ref{}, err
+		}
+	}
+	return index.finish()
 }
 
 // storeNode returns the copy of node in reusable, or else stores node.

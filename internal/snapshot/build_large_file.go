@@ -2,6 +2,7 @@ package snapshot
 
 import (
 	"context"
+	"slices"
 	"sync"
 
 	"github.com/nuvola-labs/tine/internal/object"
@@ -16,8 +17,9 @@ const windowSize = 16 * object.MaxChunkSize
 const maxWindowCount = 12
 
 var (
-	windowPool   = sync.Pool{New: func() any { return new([windowSize]byte) }}
-	zeroChunkRef = tree.Ref{Digest: object.ZeroChunkDigest, Size: object.MaxChunkSize}
+	windowPool = sync.Pool{New: func() any { return new([windowSize]byte) }}
+	// zeroChunkRefs is the most of a hole that one step skips.
+	zeroChunkRefs = slices.Repeat([]tree.Ref{{Digest: object.ZeroChunkDigest, Size: object.MaxChunkSize}}, 1024)
 )
 
 func (b *builder) buildLargeFile(ctx context.Context, change *Change, candidates []candidate) (tree.Ref, error) {
@@ -33,7 +35,7 @@ func (b *builder) buildLargeFile(ctx context.Context, change *Change, candidates
 	}
 	window := windowPool.Get().(*[windowSize]byte)
 	defer windowPool.Put(window)
-	var parts []tree.Child
+	index := indexWriter{builder: b, entryType: tree.File, reusable: reusable}
 	err = readContent(change, func(content Content) error {
 		for offset := int64(0); offset < change.Size; {
 			refs, err := b.storeNextChunks(content, window[:min(windowSize, change.Size-offset)], offset, change.Size, reusable)
@@ -42,7 +44,9 @@ func (b *builder) buildLargeFile(ctx context.Context, change *Change, candidates
 			}
 			start := offset
 			for _, ref := range refs {
-				parts = append(parts, tree.Child{Ref: ref})
+				if err := index.add(0, tree.Child{Ref: ref}); err != nil {
+					return err
+				}
 				offset += int64(ref.Size)
 			}
 			b.config.ReportProgress(0, offset-start)
@@ -55,22 +59,18 @@ func (b *builder) buildLargeFile(ctx context.Context, change *Change, candidates
 	if err != nil {
 		return tree.Ref{}, err
 	}
-	return b.storeIndex(parts, tree.File, reusable)
+	return index.finish()
 }
 
 // storeNextChunks stores at least one chunk of content, from the chunk boundary at offset on.
 func (b *builder) storeNextChunks(content Content, window []byte, offset, size int64, reusable reusableObjects) ([]tree.Ref, error) {
-	var refs []tree.Ref
 	if sparse, isSparse := content.(SparseContent); isSparse {
 		dataOffset, err := sparse.FindData(offset)
 		if err != nil {
 			return nil, err
 		}
-		for range (min(dataOffset, size) - offset) / object.MaxChunkSize {
-			refs = append(refs, zeroChunkRef)
-		}
-		if len(refs) > 0 {
-			return refs, nil
+		if count := (min(dataOffset, size) - offset) / object.MaxChunkSize; count > 0 {
+			return zeroChunkRefs[:min(count, int64(len(zeroChunkRefs)))], nil
 		}
 	}
 	if err := readExactly(content, window, offset); err != nil {

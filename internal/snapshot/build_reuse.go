@@ -56,20 +56,37 @@ type reusableObject struct {
 func (b *builder) listReusable(ctx context.Context, candidates []candidate) (reusableObjects, error) {
 	reusable := reusableObjects{}
 	for _, c := range slices.Backward(candidates) {
-		add := func(ref tree.Ref) {
-			if !b.rewriter.isHinted(ref) {
-				reusable[reusableKey{ref.Digest, ref.Level}] = reusableObject{ref, c.entry.Layout, c.referenceIndex}
-			}
-		}
-		parts, err := b.reader.listParts(ctx, c.entry.Ref, c.entry.Type, add)
+		_, err := b.addReusable(ctx, reusable, c, c.entry.Ref)
 		if err := ignoreUnreadable(ctx, err); err != nil {
 			return nil, err
 		}
-		for _, part := range parts {
-			add(part.Ref)
-		}
 	}
 	return reusable, nil
+}
+
+// addReusable adds ref, a part of c, and what is below it. A node above a part that is due for a rewrite is due too:
+// it has the digest of its replacement, and would bring the old locator back.
+func (b *builder) addReusable(ctx context.Context, reusable reusableObjects, c candidate, ref tree.Ref) (isDue bool, err error) {
+	key, added := reusableKey{ref.Digest, ref.Level}, reusableObject{ref, c.entry.Layout, c.referenceIndex}
+	if isDue = b.rewriter.isHinted(ref); ref.Level > 0 && reusable[key] != added {
+		node, err := b.reader.ReadNode(ctx, ref, c.entry.Type)
+		if err != nil {
+			return false, err
+		}
+		for index, child := range node.Children {
+			if index > 0 && child.Ref == node.Children[index-1].Ref {
+				continue
+			}
+			isChildDue, err := b.addReusable(ctx, reusable, c, child.Ref)
+			if isDue = isDue || isChildDue; err != nil {
+				return false, err
+			}
+		}
+	}
+	if !isDue {
+		reusable[key] = added
+	}
+	return isDue, nil
 }
 
 // findReusable returns the stored object that has the content of ref, and records the use of its snapshot.
