@@ -100,6 +100,9 @@ func (d *daemon) findUnsaved(ctx context.Context, m *mount, limit int, isFullSca
 	}
 	defer capture.Close()
 	unsaved := unsavedChanges{excludedPaths: capture.ExcludedPaths}
+	if capture.IsRelativeToBase {
+		baselineCheckpoint = headCheckpoint // As in a checkpoint, excluded paths stay as the head has them.
+	}
 	head, headErr := decodeRoot(headCheckpoint)
 	current, baselineErr := decodeRoot(baselineCheckpoint)
 	if err := errors.Join(headErr, baselineErr); err != nil {

@@ -120,7 +120,7 @@ func compareChanges(a, b Change) int { return strings.Compare(a.Name, b.Name) }
 
 func checkChange(change *Change) error {
 	switch {
-	case change.Deleted, change.Type == tree.Directory:
+	case change.Deleted, change.IsExcluded, change.Type == tree.Directory:
 	case change.Type == tree.File && change.Size > tree.MaxFileSize:
 		return errcode.LimitExceeded.Errorf("file %q has %d bytes; the limit is %d", change.Name, change.Size, int64(tree.MaxFileSize))
 	case change.Type == tree.Symlink && (change.Size == 0 || change.Size > tree.MaxSymlinkLength):
@@ -137,6 +137,9 @@ func (b *builder) walkDirectory(ctx context.Context, d *directory, change *Chang
 	var changes []Change
 	if err == nil {
 		changes, err = listSorted(change)
+	}
+	if b.config.Head == nil {
+		changes = slices.DeleteFunc(changes, func(child Change) bool { return child.IsExcluded })
 	}
 	if err == nil {
 		changes, err = b.rewriter.addCopies(ctx, d, changes)
@@ -155,6 +158,8 @@ func (b *builder) walkDirectory(ctx context.Context, d *directory, change *Chang
 	for index := range changes {
 		switch child, entry := &changes[index], &d.edits[index].entry; {
 		case child.Deleted:
+		case child.IsExcluded:
+			err = b.copyFromHead(ctx, &d.edits[index], JoinPath(d.path, child.Name))
 		case child.Type == tree.Directory:
 			err = b.walkChild(ctx, d, child, entry)
 		default:
@@ -165,4 +170,12 @@ func (b *builder) walkDirectory(ctx context.Context, d *directory, change *Chang
 		}
 	}
 	return b.closeDirectory(ctx, d)
+}
+
+func (b *builder) copyFromHead(ctx context.Context, result *edit, path string) error {
+	entry, err := b.reader.ResolvePath(ctx, *b.config.Head, path)
+	if result.isDeleted = entry == nil; entry != nil {
+		result.entry = *entry
+	}
+	return err
 }

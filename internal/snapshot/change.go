@@ -20,9 +20,12 @@ type Change struct {
 	Name string
 	// Deleted removes the name, if the parent's origin has it. The other fields are then ignored.
 	Deleted bool
-	Type    tree.Type
-	Mode    uint32
-	ModTime tree.Timestamp
+	// IsExcluded gives the name what the head has at the same path, whatever the parent's origin is. With no head it
+	// changes nothing. The other fields are then ignored.
+	IsExcluded bool
+	Type       tree.Type
+	Mode       uint32
+	ModTime    tree.Timestamp
 
 	// Size is the length of a file, or of a symlink's target.
 	Size int64

@@ -3,6 +3,8 @@ package capture
 import (
 	"slices"
 
+	"golang.org/x/sys/unix"
+
 	"github.com/nuvola-labs/tine/internal/layer/watch"
 	"github.com/nuvola-labs/tine/internal/snapshot"
 	"github.com/nuvola-labs/tine/internal/tree"
@@ -78,7 +80,11 @@ func (d *differ) diffEntry(oldParent, newParent directoryVersion, before, after 
 		}
 		return snapshot.Change{Deleted: true}, before.kind != kindHidden
 	case after.kind == kindExcluded:
-		return snapshot.Change{}, false
+		if d.committed.node == nil {
+			return snapshot.Change{IsExcluded: true}, true // The base may have an entry that the head has deleted.
+		}
+		// A pattern that ends in "/" excludes a directory, but not the saved file that it replaced.
+		return snapshot.Change{Deleted: true}, before != nil && (before.kind == kindFile || before.kind == kindSymlink) && after.mode&unix.S_IFMT == unix.S_IFDIR
 	case after.kind == kindDirectory:
 		target := newParent.getChild(after)
 		source, origin := d.findOrigin(oldParent, before, target)
