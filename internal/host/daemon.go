@@ -35,7 +35,9 @@ type daemon struct {
 	gitRelocator *gitmount.Relocator
 
 	mounts mountTable
-	calls  callTable
+	// unrecovered maps a mount id to its *unrecoveredMount.
+	unrecovered sync.Map
+	calls       callTable
 	// recentUploads holds the checkpoints that other mounts may share data with.
 	recentUploads recentUploads
 	// uploadSlots bounds the PUTs in flight, and buildSlots the builds, and so their memory.

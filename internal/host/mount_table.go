@@ -81,6 +81,9 @@ func (d *daemon) findMount(ctx context.Context, selector string, preferredPhase 
 	}
 	switch {
 	case len(matches) == 0:
+		if u := d.findUnrecovered(ctx, selector); u != nil {
+			return nil, errcode.FailedPrecondition.Errorf("%w", u)
+		}
 		return nil, errcode.NotFound.Errorf("%q is neither a workspace mounted on this host nor a path inside one: see `tine list --local`", selector)
 	case len(matches) > 1:
 		var paths []string

@@ -32,10 +32,7 @@ func (d *daemon) recoverMounts(ctx context.Context) error {
 	for _, id := range mountIDs {
 		group.Go(func() error {
 			if err := d.recoverMount(ctx, id, slices.Contains(layerIDs, id), hasDeadOverlays); err != nil {
-				// Claiming the id keeps its pins, so its layer stays usable. Its lease is given up if it ever published.
-				d.keeper.Adopt(id, lease.State{}, 0)
-				d.metrics.unrecoveredMounts.Inc()
-				d.logger.Error("cannot recover a mount; its layer is kept, and the next start tries again", "mount_id", id, "error", err)
+				d.keepUnrecovered(ctx, id, err)
 			}
 			return nil
 		})
@@ -43,13 +40,7 @@ func (d *daemon) recoverMounts(ctx context.Context) error {
 	// A layer with no record was never acknowledged, or its removal was.
 	for _, id := range slices.DeleteFunc(slices.Clone(layerIDs), func(id string) bool { return slices.Contains(mountIDs, id) }) {
 		group.Go(func() error {
-			orphan, err := d.layers.Open(ctx, id)
-			if err == nil {
-				err = orphan.Destroy()
-			}
-			if err != nil {
-				d.logger.Warn("cannot delete the layer of a removed mount", "mount_id", id, "error", err)
-			}
+			d.deleteLayer(ctx, id)
 			return nil
 		})
 	}
@@ -87,7 +78,9 @@ func (d *daemon) recoverMount(ctx context.Context, id string, hasLayer, isOverla
 		opened, err = d.createLayer(ctx, m)
 	}
 	if err == nil && isOverlayDead {
-		err = sealAndDetach(ctx, opened)
+		if err = sealAndDetach(ctx, opened); err != nil {
+			opened.Close()
+		}
 	}
 	if err != nil {
 		m.cancel()

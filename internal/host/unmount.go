@@ -15,26 +15,37 @@ import (
 	"github.com/nuvola-labs/tine/internal/snapshot"
 )
 
+// removalKeySuffix marks a request id in the request log as that of an unmount or a discard.
+const removalKeySuffix = "\x00remove"
+
 // findMountToRemove is findMount for a call that may be a repeat. It returns nil if the mount that the first call chose
 // is gone, so a repeat never removes a later mount of the same name.
 func (d *daemon) findMountToRemove(ctx context.Context, selector string, preferredPhase lease.Phase) (*mount, error) {
 	c := getCall(ctx)
-	// The request log holds the kind of the first call, and the name and id of its mount.
-	kindKey := c.requestID + "\x00remove"
 	m, err := d.findMount(ctx, selector, preferredPhase)
-	if errors.Is(err, errcode.NotFound) && c.mayHaveCommitted && d.requests.Contains(kindKey) {
+	if errors.Is(err, errcode.NotFound) && c.mayHaveCommitted && d.requests.Contains(c.requestID+removalKeySuffix) {
 		return nil, nil
 	} else if err != nil {
 		return nil, err
 	}
-	nameKey, idKey := kindKey+"\x00"+m.getName(), c.requestID+"\x00"+m.record.ID
+	if isRepeated, err := d.bindRemoval(ctx, m.getName(), m.record.ID); isRepeated || err != nil {
+		return nil, err
+	}
+	return m, nil
+}
+
+// bindRemoval records which mount a call removes. isRepeated is true if its request id chose an earlier mount of that name.
+func (d *daemon) bindRemoval(ctx context.Context, name, mountID string) (isRepeated bool, err error) {
+	c := getCall(ctx)
+	kindKey := c.requestID + removalKeySuffix
+	nameKey, idKey := kindKey+"\x00"+name, c.requestID+"\x00"+mountID
 	switch {
 	case !c.mayHaveCommitted || d.requests.Contains(idKey):
-		return m, d.requests.Add(kindKey, nameKey, idKey, c.requestID)
+		return false, d.requests.Add(kindKey, nameKey, idKey, c.requestID)
 	case d.requests.Contains(nameKey):
-		return nil, nil
+		return true, nil
 	default:
-		return nil, errcode.InvalidArgument.Errorf("request id %q was used for another call: choose a new one", c.requestID)
+		return false, errcode.InvalidArgument.Errorf("request id %q was used for another call: choose a new one", c.requestID)
 	}
 }
 
@@ -148,7 +159,9 @@ func (d *daemon) checkSaved(ctx context.Context, m *mount, request *tinev1.Unmou
 // Discard implements the API.
 func (d *daemon) Discard(ctx context.Context, request *connect.Request[tinev1.DiscardRequest]) (*connect.Response[tinev1.DiscardResponse], error) {
 	m, err := d.findMountToRemove(ctx, request.Msg.GetMount(), anyPhase)
-	if m != nil && err == nil {
+	if unrecovered, isUnrecovered := errors.AsType[*unrecoveredMount](err); isUnrecovered {
+		err = d.discardUnrecovered(ctx, unrecovered)
+	} else if m != nil && err == nil {
 		// From here on the discard must finish, and every operation ends promptly once it is cancelled.
 		m.cancel()
 		m.operationLock <- struct{}{}

@@ -55,7 +55,7 @@ func (d *daemon) ListWorkspaces(ctx context.Context, request *connect.Request[ti
 
 // listLocal needs no control service, and no paging: Config.MaxMountCount bounds it.
 func (d *daemon) listLocal() []*tinev1.Workspace {
-	var workspaces []*tinev1.Workspace
+	workspaces := d.listUnrecovered()
 	for _, m := range d.mounts.list() {
 		state := m.lease.GetState()
 		workspace := convertWorkspace(&controlv1.Workspace{Name: m.getName(), Head: state.Head, Options: state.Options})

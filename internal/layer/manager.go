@@ -218,6 +218,12 @@ func (m *Manager) Open(ctx context.Context, id string) (*Layer, error) {
 	})
 }
 
+// DeleteImage deletes a layer that Open cannot open.
+func (m *Manager) DeleteImage(id string) error {
+	_, err := m.registerLayer(id, func() (*Layer, error) { return nil, os.Remove(m.getImagePath(id)) })
+	return err
+}
+
 // registerLayer calls open unless the layer is already open.
 func (m *Manager) registerLayer(id string, open func() (*Layer, error)) (*Layer, error) {
 	if !idPattern.MatchString(id) {

@@ -112,3 +112,54 @@ func TestStoppedRestoreLeavesNewDirectoriesToTheirOwner(t *testing.T) {
 	h.requireError("no_space", "new/large", "restore", "job", "target")
 	require.Equal(t, "./new\n", h.asUser(jobUser).runScript(mount.Path, "find . -mindepth 1"))
 }
+
+func TestRestartBringsNoDeletedEntryBackUnderAnExcludedPath(t *testing.T) {
+	t.Parallel()
+	h, _ := startHosts(t, devcluster.Options{ServerCount: 1})
+	h.importScript("main", "mkdir modules; touch modules/old; echo base > kept.log")
+	mount := h.runTine("fork", "main", "--name", "job", "--exclude", "modules/", "--exclude", "build/", "--exclude", "*.log")
+	h.runScript(mount.Path, "rm -r modules; touch build; tine checkpoint; rm build; mkdir modules build; touch modules/new; echo edit > kept.log")
+	saved := h.runTine("checkpoint", "job")
+
+	h.restartDaemon()
+	require.Empty(t, h.runTine("status", "job").Changes)
+	require.Equal(t, saved.Digest, h.runTine("checkpoint", "job").Digest)
+	require.Equal(t, "kept.log\nbase\n", h.runScript(h.runTine("fork", "job").Path, "ls; cat kept.log"))
+}
+
+func TestMountThatCannotBeRecoveredIsListedAndCanBeDiscarded(t *testing.T) {
+	t.Parallel()
+	first, second := startHosts(t, devcluster.Options{ServerCount: 1})
+	first.importScript("main", "true")
+	paths := map[string]string{}
+	for _, name := range []string{"bad-layer", "bad-record", "intact"} {
+		paths[name] = first.runTine("fork", "main", "--name", name).Path
+	}
+	getID := func(name string) string {
+		return first.runScript(paths[name], "findmnt -no SOURCE . | cut -d: -f2 | tr -d '\n'")
+	}
+	layerID, recordID := getID("bad-layer"), getID("bad-record")
+	first.runScript(first.node.DataDirectory, "echo damaged > mounts/"+recordID+".json; tine host upgrade")
+	first.runScript("", "! touch "+paths["bad-record"]+"/file 2> /dev/null || ! mountpoint -q "+paths["bad-record"])
+
+	require.NoError(t, first.cluster.Kill(t.Context(), first.node.Name))
+	require.NoError(t, first.cluster.DetachMounts(t.Context(), first.node.Name))
+	first.runScript(first.node.DataDirectory, "dd if=/dev/zero of=layers/used/"+layerID+".img bs=1M count=1 conv=notrunc status=none")
+	require.NoError(t, first.cluster.Start(t.Context(), first.node.Name))
+	states := map[string]string{}
+	first.waitForState("intact", "writable")
+	for _, listed := range first.runTine("list", "--local").Workspaces {
+		states[listed.Name] = listed.State
+	}
+	require.Equal(t, map[string]string{"bad-layer": "unrecovered", recordID: "unrecovered", "intact": "writable"}, states)
+	first.requireError("failed_precondition", "tine discard", "status", "bad-layer")
+	second.requireError("lease_held", "bad-layer", "mount", "bad-layer")
+
+	for name, selector := range map[string]string{"bad-layer": paths["bad-layer"], "bad-record": recordID} {
+		first.runTine("discard", selector, "--request-id", name)
+		first.runTine("discard", selector, "--request-id", name)
+		second.runTine("mount", name)
+	}
+	require.Len(t, first.runTine("list", "--local").Workspaces, 1)
+	require.Equal(t, "1\n", first.runScript(first.node.DataDirectory, "ls layers/used | wc -l"))
+}
