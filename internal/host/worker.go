@@ -30,7 +30,7 @@ const shutdownTimeout = time.Second
 
 // RunWorker is the process that RunSupervisor starts. The process must exit when it returns: until then it keeps
 // answering the lower filesystem, whose unanswered requests pass to the next worker.
-func RunWorker(ctx context.Context, config Config) error {
+func RunWorker(ctx context.Context, config Config) (err error) {
 	config.CacheBytes = cmp.Or(config.CacheBytes, DefaultCacheBytes)
 	config.MaxLayerBytes = cmp.Or(config.MaxLayerBytes, DefaultMaxLayerBytes)
 	config.MaxMountCount = cmp.Or(config.MaxMountCount, DefaultMaxMountCount)
@@ -38,6 +38,12 @@ func RunWorker(ctx context.Context, config Config) error {
 	if err != nil {
 		return err
 	}
+	var isExclusive, isEnforcing bool
+	defer func() {
+		if err != nil && !isEnforcing && ctx.Err() == nil {
+			sealBeforeDeadline(ctx, &config, worker, isExclusive)
+		}
+	}()
 	credentials, err := pki.Load(config.CAPath, config.CertificatePath, config.Logger)
 	if err != nil {
 		return err
@@ -65,9 +71,11 @@ func RunWorker(ctx context.Context, config Config) error {
 	if err := worker.WaitForPreviousWorkers(ctx); err != nil {
 		return err
 	}
+	isExclusive = true
 	if err := d.openState(lifetime, credentials, registry); err != nil {
 		return err
 	}
+	isEnforcing = true
 	d.background.Go(func() { d.keeper.Run(lifetime) })
 	d.background.Go(func() { d.runEnforcer(lifetime) })
 	err = d.serveAPI(ctx, registry)
@@ -110,7 +118,7 @@ func (d *daemon) openState(ctx context.Context, credentials *pki.Credentials, re
 	})
 	d.metrics = newMetrics(d, registerer)
 	d.layers, err = layer.NewManager(ctx, layer.Config{
-		Directory: filepath.Join(d.config.DataDirectory, "layers"), CapacityBytes: d.config.MaxLayerBytes,
+		Directory: d.config.getLayerDirectory(), CapacityBytes: d.config.MaxLayerBytes,
 		ReclaimSpace: func(byteCount int64) { d.disk.Free(byteCount) }, ReportFreeze: d.worker.ReportFrozen, Logger: d.logger, Registerer: registerer,
 	})
 	if err != nil {

@@ -66,6 +66,8 @@ type Manager struct {
 	metrics  *metrics
 	features features
 	template *volume.Template
+	// avoidsLower is true if a request to the lower filesystem might never be answered.
+	avoidsLower bool
 	// group is nil if the kernel does not report changes through an overlay.
 	group *watch.Group
 	// startupMounts are the overlays that existed before this Manager.

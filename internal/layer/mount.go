@@ -20,7 +20,9 @@ const (
 )
 
 // getSource returns the overlay's name in mountinfo.
-func (l *Layer) getSource() string { return "tine:" + l.id }
+func getSource(id string) string { return "tine:" + id }
+
+func (l *Layer) getSource() string { return getSource(l.id) }
 
 // useMount is useVolume under mountMutex.
 func (l *Layer) useMount(use func() error) error {

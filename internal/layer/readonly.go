@@ -105,7 +105,7 @@ func (l *Layer) clearFlags(ctx context.Context) error {
 
 func (l *Layer) changeFlags(ctx context.Context, change func(context.Context, immutable.Layer) error) error {
 	target := immutable.Layer{VolumeRoot: l.volume.Root(), OverlayRoot: -1, ChangeFlags: l.tracker.ChangeFlags}
-	if l.mount.IsOpen() {
+	if l.mount.IsOpen() && !l.manager.avoidsLower {
 		// This fails on a dead lower filesystem or a mount that somebody else detached. Set works without it,
 		// and no job can go on in such a mount after Clear.
 		if root, mount, err := l.mount.OpenRoot(); err == nil {
