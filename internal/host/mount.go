@@ -58,6 +58,8 @@ type mount struct {
 	headMutex sync.Mutex
 	savedHead record.Head
 	isRemoved atomic.Bool
+	// isDiscarding is set before a discard ends lifetime.
+	isDiscarding atomic.Bool
 }
 
 // newMount attaches the base. The caller sets the layer, and calls lower.Detach if the mount is not used.
@@ -136,11 +138,15 @@ func (m *mount) runLocked(ctx context.Context, operation func(ctx context.Contex
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	defer context.AfterFunc(m.lifetime, cancel)()
-	if err := m.lock(ctx); err != nil {
-		return err
+	err := m.lock(ctx)
+	if err == nil {
+		defer m.unlock()
+		err = operation(ctx)
 	}
-	defer m.unlock()
-	return operation(ctx)
+	if m.isDiscarding.Load() && errcode.Classify(err) == errcode.Unavailable {
+		return m.newRemovedError()
+	}
+	return err
 }
 
 func (m *mount) getState() string {

@@ -20,7 +20,7 @@ func (d *daemon) Restore(ctx context.Context, request *connect.Request[tinev1.Re
 	if m != nil {
 		err = m.runLocked(ctx, func(ctx context.Context) (err error) {
 			result, err = d.restore(ctx, m, request.Msg)
-			if err != nil && m.record.Restore != nil {
+			if err != nil && m.record.Restore != nil && !m.isDiscarding.Load() {
 				d.background.Go(func() { d.resumeRestore(m.lifetime, m) })
 				return errcode.OutcomeUnknown.Errorf("the restore has begun, and the daemon finishes it when it can: %w", err)
 			}
@@ -117,7 +117,7 @@ func (d *daemon) writeThroughMount(ctx context.Context, m *mount, config localdi
 		err = d.restoreWithGit(ctx, m, root, config)
 	}
 	if err != nil && !d.mayWrite(m) {
-		return errcode.Unavailable.Errorf("workspace %q is not writable: %s", m.getName(), d.explainState(m))
+		return cmp.Or(m.lease.GetState().CheckHeld(), errcode.Unavailable.Errorf("workspace %q is not writable: %s", m.getName(), d.explainState(m)))
 	}
 	return err
 }

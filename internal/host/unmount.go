@@ -163,6 +163,7 @@ func (d *daemon) Discard(ctx context.Context, request *connect.Request[tinev1.Di
 		err = d.discardUnrecovered(ctx, unrecovered)
 	} else if m != nil && err == nil {
 		// From here on the discard must finish, and every operation ends promptly once it is cancelled.
+		m.isDiscarding.Store(true)
 		m.cancel()
 		m.operationLock <- struct{}{}
 		defer m.unlock()
