@@ -57,7 +57,7 @@ func Build(ctx context.Context, reader *Reader, changes Change, config BuildConf
 	}
 	b := newBuilder(reader, config)
 	b.writer = pack.NewWriter(ctx, config.Packs, sharedBytes)
-	b.rewriter = newRewriter(reader, config.Rewrite)
+	b.rewriter = newRewriter(reader, config)
 	root, err := b.run(ctx, changes)
 	if err != nil {
 		b.writer.Abort()

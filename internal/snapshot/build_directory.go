@@ -47,7 +47,7 @@ func (b *builder) storeLeaves(d *directory, leaves []leaf, reusable reusableObje
 	var largeTrees []pack.Extent
 	if slices.ContainsFunc(leaves, func(part leaf) bool { return part.entries == nil }) {
 		// What is below the leaves that were not read has not moved.
-		largeTrees = slices.Clone(getLayout(d.origin).Trees)
+		largeTrees = slices.DeleteFunc(slices.Clone(getLayout(d.origin).Trees), b.rewriter.isMerged)
 	}
 	for index, part := range leaves {
 		if parts[index] = part.unchanged; part.entries != nil {
@@ -95,7 +95,8 @@ func (b *builder) applyEdits(ctx context.Context, d *directory) ([]leaf, error) 
 		if index+1 < len(parts) {
 			count = sort.Search(count, func(i int) bool { return edits[i].entry.Name >= parts[index+1].FirstName })
 		}
-		if count == 0 && len(splitter.open) == 0 && len(parts) > 1 && !b.rewriter.isHinted(part.Ref) {
+		if count == 0 && len(splitter.open) == 0 && len(parts) > 1 && !b.rewriter.isHinted(part.Ref) &&
+			!b.rewriter.isMerged(part.Ref.Locator.Extent) {
 			splitter.leaves = append(splitter.leaves, leaf{unchanged: part})
 			continue
 		}

@@ -14,8 +14,8 @@ const (
 	maxCompleteBytes = 256 << 10
 	// maxExtentGap is the largest gap that is cheaper to fetch than to skip.
 	maxExtentGap = 8 << 10
-	// maxIncompleteExtentCount keeps the directories near the root, which every checkpoint stores, small.
-	maxIncompleteExtentCount = 4
+	// maxCrowdedExtentGap is the largest gap that is fetched if a layout has no room for all of its extents.
+	maxCrowdedExtentGap = 128 << 10
 )
 
 var emptyLayout tree.Layout
@@ -66,8 +66,11 @@ func listLargeTrees(entries []tree.Entry) []pack.Extent {
 // planIncompleteLayout keeps the longest of extents, and leaves room for the directory's own node.
 func planIncompleteLayout(extents []pack.Extent) *tree.Layout {
 	extents = pack.Coalesce(slices.DeleteFunc(extents, func(extent pack.Extent) bool { return extent.Length == 0 }), maxExtentGap)
+	for gap := uint32(2 * maxExtentGap); len(extents) >= tree.MaxExtentCount && gap <= maxCrowdedExtentGap; gap *= 2 {
+		extents = pack.Coalesce(extents, gap)
+	}
 	slices.SortStableFunc(extents, func(a, b pack.Extent) int { return cmp.Compare(b.Length, a.Length) })
-	return &tree.Layout{Trees: extents[:min(len(extents), maxIncompleteExtentCount-1)]}
+	return &tree.Layout{Trees: extents[:min(len(extents), tree.MaxExtentCount-1)]}
 }
 
 func addOwnNode(layout *tree.Layout, node tree.Ref) *tree.Layout {

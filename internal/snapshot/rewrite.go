@@ -42,17 +42,23 @@ type rewriter struct {
 	reader            *Reader
 	hintedPacks       map[pack.ID]bool
 	hintedDirectories map[string]bool
-	remainingBytes    int64
-	remainingTime     time.Duration
+	// mergedPacks are those whose nodes of large directories are stored again. See selectMergedPacks.
+	mergedPacks    map[pack.ID]bool
+	remainingBytes int64
+	remainingTime  time.Duration
 }
 
-func newRewriter(reader *Reader, hint RewriteHint) *rewriter {
+func newRewriter(reader *Reader, config BuildConfig) *rewriter {
+	hint := config.Rewrite
 	r := &rewriter{
 		reader:            reader.WithRetryTimeout(0),
 		hintedPacks:       map[pack.ID]bool{},
 		hintedDirectories: map[string]bool{},
 		remainingBytes:    rewriteByteBudget,
 		remainingTime:     rewriteTimeBudget,
+	}
+	if config.Head != nil {
+		r.mergedPacks = selectMergedPacks(getLayout(config.Head), config.Packs.Workspace)
 	}
 	for _, id := range hint.Packs {
 		r.hintedPacks[id] = true
@@ -71,7 +77,11 @@ func (r *rewriter) isHinted(ref tree.Ref) bool {
 
 // addCopies sets d.scope, and returns changes with a copy added for each entry of d.origin that is due for a rewrite.
 func (r *rewriter) addCopies(ctx context.Context, d *directory, changes []Change) ([]Change, error) {
-	if d.origin == nil || r.remainingBytes <= 0 || r.remainingTime <= 0 {
+	if r.remainingBytes <= 0 || r.remainingTime <= 0 {
+		return changes, nil
+	}
+	if d.origin == nil {
+		r.selectListedScope(d)
 		return changes, nil
 	}
 	start := time.Now()
@@ -82,12 +92,14 @@ func (r *rewriter) addCopies(ctx context.Context, d *directory, changes []Change
 	if len(changes) > 0 || (d.parent != nil && d.parent.scope == rewriteSubtree) {
 		d.scope = r.selectScope(budgetCtx, d)
 	}
-	if d.scope == rewriteNothing && !r.hintedDirectories[d.path] {
+	isMerged := r.hasMergedNodes(d.origin) && (d.parent != nil || len(changes) > 0)
+	if d.scope == rewriteNothing && !r.hintedDirectories[d.path] && !isMerged {
 		return changes, nil
 	}
-	for ancestor := d; ancestor != nil && !ancestor.hasRewrites; ancestor = ancestor.parent {
-		ancestor.hasRewrites = true
+	if isMerged && d.parent == nil {
+		r.reader.Prefetch(slices.DeleteFunc(slices.Clone(d.origin.Layout.Trees), func(extent pack.Extent) bool { return !r.isMerged(extent) })...)
 	}
+	d.markRewrites()
 	listed := changes
 	for entry, err := range r.reader.ListEntries(budgetCtx, d.origin.Ref) {
 		if err != nil {
@@ -103,12 +115,40 @@ func (r *rewriter) addCopies(ctx context.Context, d *directory, changes []Change
 	return changes, ctx.Err()
 }
 
+func (d *directory) markRewrites() {
+	for ; d != nil && !d.hasRewrites; d = d.parent {
+		d.hasRewrites = true
+	}
+}
+
+func isScattered(layout *tree.Layout) bool {
+	return layout.Complete && max(len(layout.Data), len(layout.Trees)) > maxSubtreeExtentCount
+}
+
+// selectListedScope sets d.scope where the changes list every entry, as those of an imported directory do.
+// A rewrite then needs no copies: the build only has to decline the stored objects that it would reuse.
+func (r *rewriter) selectListedScope(d *directory) {
+	if len(d.candidates) == 0 || d.candidates[0].referenceIndex != noReference {
+		return
+	}
+	switch stored := d.candidates[0].entry; {
+	case d.parent != nil && d.parent.scope == rewriteSubtree:
+		d.scope = rewriteSubtree
+	case isScattered(getLayout(stored)):
+		d.scope = rewriteSubtree
+		r.remainingBytes -= pack.SumLengths(stored.Layout.Data)
+	case stored.Ref.Level > 0 || !r.hasMergedNodes(stored):
+		return
+	}
+	d.markRewrites()
+}
+
 func (r *rewriter) selectScope(ctx context.Context, d *directory) rewriteScope {
 	layout := getLayout(d.origin)
 	switch {
 	case d.parent != nil && d.parent.scope == rewriteSubtree:
 		return rewriteSubtree
-	case layout.Complete && max(len(layout.Data), len(layout.Trees)) > maxSubtreeExtentCount:
+	case isScattered(layout):
 		r.reader.Prefetch(slices.Concat(layout.Trees, layout.Data)...)
 		return rewriteSubtree
 	case layout.Complete, d.origin.Ref.Level > 0:
@@ -128,7 +168,7 @@ func (r *rewriter) selectScope(ctx context.Context, d *directory) rewriteScope {
 func (r *rewriter) isDue(d *directory, entry *tree.Entry) bool {
 	switch {
 	case entry.Type == tree.Directory:
-		return entry.Ref.Size > 0 && (d.scope == rewriteSubtree || r.hintedDirectories[JoinPath(d.path, entry.Name)])
+		return entry.Ref.Size > 0 && (d.scope == rewriteSubtree || r.hasMergedNodes(entry) || r.hintedDirectories[JoinPath(d.path, entry.Name)])
 	case int64(entry.Ref.Size) > r.remainingBytes:
 		return false
 	case entry.Ref.Size > object.MaxChunkSize:
