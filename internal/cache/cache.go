@@ -39,6 +39,7 @@ type Cache struct {
 	demandQueue, prefetchQueue list.List
 	demandCount, prefetchCount int
 	maxPrefetchCount           int
+	window                     prefetchWindow
 	// prefetchBytes counts running prefetches, queuedBytes waiting ones, and writeBytes results on their way to the disk.
 	prefetchBytes, queuedBytes, writeBytes int
 }

@@ -4,17 +4,15 @@ import (
 	"container/list"
 	"slices"
 	"sync"
+	"time"
 
 	"github.com/nuvola-labs/tine/internal/pack"
 )
 
 const (
 	// maxDemandCount bounds the fetches that reads wait for.
-	maxDemandCount = 256
-	// Prefetches get a window that fills a 1 Gbit/s link at 30 ms, and a quarter of it while a read waits for a fetch.
+	maxDemandCount        = 256
 	defaultPrefetchCount  = 64
-	prefetchWindowBytes   = 4 << 20
-	yieldingWindowBytes   = 1 << 20
 	maxQueuedPrefetchSize = 512 << 20
 	// maxWriteBytes bounds the results that wait for a slow disk. Further ones are not cached.
 	maxWriteBytes = 64 << 20
@@ -146,10 +144,7 @@ func (c *Cache) startFlights() {
 		c.demandCount++
 		c.fetches.Go(func() { c.runFlight(f) })
 	}
-	window := prefetchWindowBytes
-	if c.demandCount > 0 {
-		window = yieldingWindowBytes
-	}
+	window := c.window.getBytes(c.demandCount > 0)
 	for c.prefetchQueue.Len() > 0 && c.demandQueue.Len() == 0 && c.prefetchCount < c.maxPrefetchCount &&
 		c.prefetchBytes < window && c.writeBytes < maxWriteBytes/2 {
 		f := c.prefetchQueue.Front().Value.(*flight)
@@ -162,10 +157,13 @@ func (c *Cache) startFlights() {
 
 // runFlight fetches f, wakes its readers, and only then writes to the disk.
 func (c *Cache) runFlight(f *flight) {
+	start := time.Now()
 	f.data, f.err = c.upstream.Fetch(c.ctx, f.extent)
+	latency := time.Since(start)
 
 	c.mutex.Lock()
 	if f.isPrefetch {
+		c.window.recordFetch(int(f.extent.Length), latency, c.queuedBytes)
 		c.prefetchCount--
 		c.prefetchBytes -= int(f.extent.Length)
 		c.prefetchedBytes.Add(float64(len(f.data)))
