@@ -23,7 +23,9 @@ const (
 	// crawlListingCount listings of large directories, each within crawlPause of the last, are a crawl.
 	crawlListingCount = 4
 	crawlPause        = 2 * time.Second
-	crawlWindowBytes  = 16 << 20
+	// A crawl fetches a listed directory's whole subtree if that is within crawlBytesPerListing for each listing so far.
+	crawlBytesPerListing = 128 << 10
+	crawlWindowBytes     = 16 << 20
 )
 
 // ObserveMount starts to load a snapshot's large directories, which are on the way to every package, before its job runs.
@@ -86,7 +88,9 @@ func (p *Prefetcher) observeListing(directory *lowerfs.Directory, jobs *snapshot
 		return
 	}
 	state.hasCrawledTrees, state.hasCrawledData = true, includesData
+	subtreeBudget := min(int64(jobs.listingCount)*crawlBytesPerListing, crawlWindowBytes)
 	p.submit(func(ctx context.Context) {
+		defer p.prefetchSubtree(ctx, directory.Entry.Ref, subtreeBudget, includesData)
 		w := &walker{reader: p.reader, remainingBytes: crawlWindowBytes, includesData: includesData}
 		w.walkDirectory(ctx, directory.Entry.Ref)
 		w.flush()

@@ -27,16 +27,24 @@ func (p *Prefetcher) widen(root tree.Ref, jobs *snapshotState) {
 		jobs.widenAtBytes = math.MaxInt64
 	}
 	p.submit(func(ctx context.Context) {
-		var extents []pack.Extent
-		w := &walker{reader: p.reader, remainingBytes: budget, includesData: true, isRecursive: true}
-		w.send = func(found ...pack.Extent) { extents = append(extents, found...) }
-		w.walkDirectory(ctx, root)
-		if w.flush(); w.remainingBytes <= 0 {
+		if !p.prefetchSubtree(ctx, root, budget, true) {
 			return
 		}
-		p.reader.Prefetch(pack.Coalesce(extents, 0)...)
 		p.mutex.Lock()
 		defer p.mutex.Unlock()
 		jobs.widenAtBytes = math.MaxInt64
 	})
+}
+
+// prefetchSubtree fetches all of a large directory if that fits byteBudget, and otherwise nothing. It reports which.
+func (p *Prefetcher) prefetchSubtree(ctx context.Context, directory tree.Ref, byteBudget int64, includesData bool) bool {
+	var extents []pack.Extent
+	w := &walker{reader: p.reader, remainingBytes: byteBudget, includesData: includesData, isRecursive: true}
+	w.send = func(found ...pack.Extent) { extents = append(extents, found...) }
+	w.walkDirectory(ctx, directory)
+	if w.flush(); w.remainingBytes <= 0 {
+		return false
+	}
+	p.reader.Prefetch(pack.Coalesce(extents, 0)...)
+	return true
 }
