@@ -100,6 +100,7 @@ func TestEachScenarioMeasuresAndCleansUp(t *testing.T) {
 			map[string]int{"checkpoint": 10, "bare.put_and_commit": 2, "unchanged.checkpoint": 2, "large_layer.checkpoint": 2, "long_history.checkpoint": 2, "read_back": 18}, nil},
 		{"checkpoint --mounts 1 --rate 20 --duration 600ms --probe-rate 0 --collect --keep-last 1 --working-set 50",
 			map[string]int{"edit": 12, "read_back": 1}, []string{"store_bytes", "live_stored_bytes"}},
+		{"restore --rounds 3", map[string]int{"diff": 3, "adopt": 3, "roll_back": 3, "check": 6}, nil},
 		{"stall --checkpoints 3", map[string]int{"writer_stall": 3, "control.writer_stall": 3, "read_back": 3}, nil},
 		{"bulk --new-files 100 --bytes 1MB --repeats 1", map[string]int{"checkpoint": 1, "bare.upload": 1, "read_back": 1}, []string{"uploaded_bytes"}},
 		{"fleet --simulated-hosts 4 --mounts 200 --rate 20,40 --duration 500ms --backlog 30 --backlog-at 100ms --catalog-checkpoints 100 --upload",

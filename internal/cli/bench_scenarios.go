@@ -105,7 +105,11 @@ func newWriteBenchmarks(a *application) []*cobra.Command {
 	bulkCommand.flags.addCount(&bulk.RepeatCount, "repeats", 3, 1, "forks")
 	bulkCommand.flags.BoolVar(&bulk.SameFiles, "same-files", false, "create the same files in every fork, to show deduplication")
 
-	return []*cobra.Command{importCommand.Command, checkpointCommand.Command, stallCommand.Command, bulkCommand.Command}
+	restore := &bench.Restore{}
+	restoreCommand := newScenarioCommand(a, restore, "restore", "Diff and restore of a few edited files", "  tine bench restore --files 2000000 --timeout 20m")
+	restoreCommand.flags.addCount(&restore.RoundCount, "rounds", 100, 1, "attempts to compare, adopt and roll back")
+
+	return []*cobra.Command{restoreCommand.Command, importCommand.Command, checkpointCommand.Command, stallCommand.Command, bulkCommand.Command}
 }
 
 func newFleetBenchmarks(a *application) []*cobra.Command {
