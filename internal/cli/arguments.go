@@ -81,6 +81,34 @@ func callOnMount[Response any](a *application, argument string, field *string, c
 	return response, err
 }
 
+// expandRefs puts the name of mount's workspace before each ref that has none, such as "@3" or "".
+func (a *application) expandRefs(ctx context.Context, mount string, refs ...*string) error {
+	name := ""
+	for _, ref := range refs {
+		if *ref != "" && !strings.HasPrefix(*ref, "@") {
+			continue
+		}
+		if name == "" {
+			status, err := a.getClient().GetStatus(ctx, &tinev1.GetStatusRequest{Mount: mount})
+			if err != nil {
+				return fmt.Errorf("no workspace was named, and %w", err)
+			}
+			name = status.GetMount().GetCheckpoint().GetWorkspace()
+		}
+		*ref = name + *ref
+	}
+	return nil
+}
+
+// expandRefsInCurrentMount is expandRefs for the mount that holds the current directory.
+func (a *application) expandRefsInCurrentMount(ctx context.Context, refs ...*string) error {
+	var mount string
+	if directory, err := makeAbsolute("."); err == nil {
+		mount = directory
+	}
+	return a.expandRefs(ctx, mount, refs...)
+}
+
 // argumentKind selects the shell's completions for a positional argument.
 type argumentKind int
 

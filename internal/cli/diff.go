@@ -13,17 +13,24 @@ import (
 func newDiffCommand(a *application) *cobra.Command {
 	var printsPatch bool
 	command := &cobra.Command{
-		Use:   "diff REF [REF]",
+		Use:   "diff [REF [REF]]",
 		Short: "Show the paths that differ between two snapshots",
-		Long:  "Shows what changed from the first REF to the second. One REF is compared with the checkpoint before it.",
+		Long: "Shows what changed from the first REF to the second. One REF is compared with the checkpoint before it.\n" +
+			"The default is the head of the current mount; `tine status` shows its unsaved changes.",
 		Example: `  tine diff job
   tine diff attempt-1 attempt-2
   tine diff job@0 job --patch | git apply`,
-		Args:              expectArguments(1, 2),
+		Args:              expectArguments(0, 2),
 		ValidArgsFunction: a.completeArguments(workspaceArgument, workspaceArgument),
 		RunE: func(command *cobra.Command, arguments []string) error {
-			last := len(arguments) - 1
-			oldRef, newRef := getArgument(arguments[:last], 0), arguments[last]
+			oldRef, newRef := "", getArgument(arguments, 0)
+			refs := []*string{&newRef}
+			if len(arguments) == 2 {
+				oldRef, newRef, refs = arguments[0], arguments[1], append(refs, &oldRef)
+			}
+			if err := a.expandRefsInCurrentMount(command.Context(), refs...); err != nil {
+				return err
+			}
 			if printsPatch {
 				return a.printPatch(command, &tinev1.StreamPatchRequest{OldRef: oldRef, NewRef: newRef})
 			}

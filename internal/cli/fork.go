@@ -1,11 +1,16 @@
 package cli
 
 import (
+	"context"
+	"time"
+
 	"github.com/spf13/cobra"
 
 	"github.com/nuvola-labs/tine/api/tinev1"
 	"github.com/nuvola-labs/tine/internal/errcode"
 )
+
+const waitNoticeDelay = 2 * time.Second
 
 func newForkCommand(a *application) *cobra.Command {
 	request := &tinev1.ForkRequest{}
@@ -26,7 +31,7 @@ func newForkCommand(a *application) *cobra.Command {
 			if request.Path, err = makeAbsolute(getArgument(arguments, 1)); err != nil {
 				return err
 			}
-			response, err := a.getClient().Fork(command.Context(), request)
+			response, err := a.callFork(command.Context(), request)
 			if err != nil {
 				return err
 			}
@@ -36,6 +41,14 @@ func newForkCommand(a *application) *cobra.Command {
 	addForkFlags(command, request)
 	command.Flags().BoolVar(&request.NoMount, "no-mount", false, "only create the workspace")
 	return command
+}
+
+// callFork says on stderr why a fork with --wait takes long, so that a CI log shows the cause.
+func (a *application) callFork(ctx context.Context, request *tinev1.ForkRequest) (*tinev1.ForkResponse, error) {
+	if request.GetWait() {
+		defer time.AfterFunc(waitNoticeDelay, func() { a.printNotice("tine: waiting for %s to be imported", request.GetRef()) }).Stop()
+	}
+	return a.getClient().Fork(ctx, request)
 }
 
 func addForkFlags(command *cobra.Command, request *tinev1.ForkRequest) {

@@ -45,13 +45,22 @@ func (a *application) printMount(mount *tinev1.Mount) error {
 	})
 }
 
+// printChanges counts the changes below .git instead of listing them, since one commit makes about ten.
 func (a *application) printChanges(changes []*tinev1.Change, isTruncated bool) {
+	gitChangeCount := 0
 	for _, change := range changes {
 		path := change.GetPath()
+		if strings.HasPrefix(path, ".git/") {
+			gitChangeCount++
+			continue
+		}
 		if change.PathBytes != nil {
 			path = string(change.GetPathBytes())
 		}
 		a.printLine("%-8s  %s", change.GetKind(), output.Quote(path))
+	}
+	if gitChangeCount > 0 {
+		a.printLine("modified  .git (changed paths: %d; --json lists them)", gitChangeCount)
 	}
 	if isTruncated {
 		a.printNotice("This list of changes is incomplete.")

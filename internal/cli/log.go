@@ -14,17 +14,21 @@ const shortDigestLength = 19
 
 func newLogCommand(a *application) *cobra.Command {
 	command := &cobra.Command{
-		Use:               "log NAME",
+		Use:               "log [NAME]",
 		Short:             "Show a workspace's checkpoints, newest first",
-		Long:              "Shows a workspace's checkpoints, newest first. On a job's control socket NAME may be left out.",
+		Long:              "Shows a workspace's checkpoints, newest first. The default is the workspace of the current mount.",
 		Example:           "  tine log main -n 10",
 		Args:              expectArguments(0, 1),
 		ValidArgsFunction: a.completeArguments(workspaceArgument),
 	}
 	pages := addPagingFlags(command)
 	command.RunE = func(command *cobra.Command, arguments []string) error {
+		name := getArgument(arguments, 0)
+		if err := a.expandRefsInCurrentMount(command.Context(), &name); err != nil {
+			return err
+		}
 		checkpoints, err := collectRows(pages, func(size uint32, token string) ([]*tinev1.Checkpoint, string, error) {
-			request := &tinev1.ListCheckpointsRequest{Name: getArgument(arguments, 0), PageSize: size, PageToken: token}
+			request := &tinev1.ListCheckpointsRequest{Name: name, PageSize: size, PageToken: token}
 			page, err := a.getClient().ListCheckpoints(command.Context(), request)
 			return page.GetCheckpoints(), page.GetNextPageToken(), err
 		})

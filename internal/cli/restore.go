@@ -13,13 +13,16 @@ func newRestoreCommand(a *application) *cobra.Command {
 		Short: "Set a mount to a snapshot in place, as a new checkpoint",
 		Long: `Saves a mount's unsaved changes, then sets it to any workspace's REF, as a new checkpoint.
 Working directories and bind mounts stay valid.`,
-		Example:           "  tine restore job job@3\n  tine restore job attempt-2",
+		Example:           "  tine restore @3\n  tine restore job attempt-2",
 		Args:              expectArguments(1, 2),
 		ValidArgsFunction: a.completeArguments(mountArgument, workspaceArgument),
 		RunE: func(command *cobra.Command, arguments []string) error {
 			last := len(arguments) - 1
 			request.Ref = arguments[last]
 			response, err := callOnMount(a, getArgument(arguments[:last], 0), &request.Mount, func() (*tinev1.RestoreResponse, error) {
+				if err := a.expandRefs(command.Context(), request.Mount, &request.Ref); err != nil {
+					return nil, err
+				}
 				return callWithProgress(command.Context(), a, "Restoring", a.getClient().Restore, request)
 			})
 			if err != nil {

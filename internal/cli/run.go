@@ -97,7 +97,7 @@ func (r *runCommand) runInFork(interruptible context.Context, arguments []string
 	if r.fork.Wait {
 		forkContext = interruptible
 	}
-	forked, err := r.getClient().Fork(forkContext, r.fork)
+	forked, err := r.callFork(forkContext, r.fork)
 	if err != nil {
 		return nil, err
 	}

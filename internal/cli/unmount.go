@@ -1,9 +1,13 @@
 package cli
 
 import (
+	"errors"
+	"fmt"
+
 	"github.com/spf13/cobra"
 
 	"github.com/nuvola-labs/tine/api/tinev1"
+	"github.com/nuvola-labs/tine/client"
 )
 
 func newUnmountCommand(a *application) *cobra.Command {
@@ -20,7 +24,9 @@ func newUnmountCommand(a *application) *cobra.Command {
 			response, err := callOnMount(a, getArgument(arguments, 0), &request.Mount, func() (*tinev1.UnmountResponse, error) {
 				return callWithProgress(command.Context(), a, "Saving", a.getClient().Unmount, request)
 			})
-			if err != nil {
+			if errors.Is(err, client.Busy) && len(arguments) == 0 {
+				return fmt.Errorf("%w. A shell whose working directory is in the mount uses it: leave it, and name the mount", err)
+			} else if err != nil {
 				return err
 			}
 			return a.printResult(response, func() { a.printLine("Unmounted %s", formatRef(response.GetCheckpoint())) })

@@ -11,7 +11,8 @@ func TestCIJobWaitsForItsCommitAndLeavesNothing(t *testing.T) {
 	f := newSmallFixture(t)
 	require.Equal(t, "second", f.runScript(`
 		cd repository; echo second > src/file; git commit -qam Second
-		expect_status 7 $ROOT/examples/ci-job.sh $(git rev-parse HEAD) sh -c 'cat src/file; echo output > built; exit 7' &
+		expect_status 7 $ROOT/examples/ci-job.sh $(git rev-parse HEAD) sh -c 'cat src/file; echo output > built; exit 7' 2> ../log &
+		wait_until grep -qs 'waiting for main@git:' ../log
 		tine import --git . main >&2
 		wait $!`))
 	f.runScript(`
@@ -32,6 +33,17 @@ func TestRollbackUndoesOnlyAFailedCommand(t *testing.T) {
 		expect_status 9 $ROOT/examples/rollback.sh sh -c 'echo broken > file; touch added; git add .; git commit -qm Broken; exit 9'
 		cat file; ls; git status --porcelain`))
 	require.Equal(t, "broken", f.readSavedFile("job@2", "src/file"))
+}
+
+func TestCommandsInAMountNeedNoWorkspaceName(t *testing.T) {
+	t.Parallel()
+	f := newSmallFixture(t)
+	f.runScript(`tine fork main job --name job; cd job; echo edited > src/file; git commit -qam Edit; tine checkpoint`)
+	require.Regexp(t, `^modified  src/file\nmodified  \.git \(changed paths: \d+; --json lists them\)$`, f.runScript(`cd job/src; tine diff`))
+	require.Equal(t, f.runScript(`tine diff job@0 job@1; tine log job`), f.runScript(`cd job; tine diff @0 @1; tine log`))
+	require.Equal(t, "original\nedited", f.runScript(`tine restore job @0 >&2; cd job; cat src/file; tine restore @1 >&2; cat src/file`))
+	require.Contains(t, f.runScript(`expect_status 1 tine log 2>&1`), "no workspace was named")
+	require.Contains(t, f.runScript(`cd job; expect_status 6 tine unmount --checkpoint 2>&1`), "working directory")
 }
 
 // attemptScript fails with the smallest change in attempt 1, and succeeds with a smaller change in attempt 2 than in 3.

@@ -17,6 +17,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/nuvola-labs/tine/api/tinev1"
+	"github.com/nuvola-labs/tine/internal/cli/output"
 )
 
 // Exit statuses, as a shell reports them.
@@ -70,7 +71,7 @@ func (j Job) Run(signals <-chan os.Signal) (int, error) {
 	defer runtime.UnlockOSThread()
 	command := j.newCommand()
 	if err := command.Start(); err != nil {
-		fmt.Fprintf(j.Stderr, "tine: run %q: %q\n", j.Arguments[0], err)
+		fmt.Fprintf(j.Stderr, "tine: cannot start the command: %s\n", output.Escape(err.Error()))
 		if errors.Is(err, exec.ErrNotFound) || errors.Is(err, fs.ErrNotExist) {
 			return notFoundStatus, nil
 		}
