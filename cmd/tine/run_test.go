@@ -60,7 +60,7 @@ func TestRunKeepsMountThatCannotBeUnmounted(t *testing.T) {
 func TestRunDoesNotAdviseRunningCommandAgain(t *testing.T) {
 	outcome := startRunHost(t, errcode.OutcomeUnknown).runTine("run", "main", "--request-id", "id", "--", "true")
 	require.Equal(t, 125, outcome.status)
-	require.Contains(t, outcome.stderr, "tine unmount job --checkpoint --request-id id-unmount")
+	require.Contains(t, outcome.stderr, "tine unmount job --checkpoint --request-id id-0-unmount")
 	require.NotContains(t, outcome.stderr, "Repeat the command")
 }
 
