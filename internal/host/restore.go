@@ -20,7 +20,7 @@ func (d *daemon) Restore(ctx context.Context, request *connect.Request[tinev1.Re
 	if m != nil {
 		err = m.runLocked(ctx, func(ctx context.Context) (err error) {
 			result, err = d.restore(ctx, m, request.Msg)
-			if err != nil && m.record.Restore != nil && !m.isDiscarding.Load() {
+			if intent := m.record.Restore; err != nil && intent != nil && intent.RequestID == request.Msg.GetRequestId() && !m.isDiscarding.Load() {
 				d.background.Go(func() { d.resumeRestore(m.lifetime, m) })
 				return errcode.OutcomeUnknown.Errorf("the restore has begun, and the daemon finishes it when it can: %w", err)
 			}
@@ -34,12 +34,13 @@ func (d *daemon) Restore(ctx context.Context, request *connect.Request[tinev1.Re
 }
 
 func (d *daemon) restore(ctx context.Context, m *mount, request *tinev1.RestoreRequest) (outcome, error) {
+	// This comes first, because it also drops the intent of a mount that has been fenced meanwhile.
+	if intent := m.record.Restore; intent != nil && intent.RequestID == request.GetRequestId() {
+		return d.finishRestore(ctx, m)
+	}
 	result, err := confirmHead(ctx, m.lease, request.GetRequestId())
 	if err != nil || result.isReplayed {
 		return result, err
-	}
-	if intent := m.record.Restore; intent != nil && intent.RequestID == request.GetRequestId() {
-		return d.finishRestore(ctx, m)
 	}
 	getCall(ctx).mayHaveCommitted = false
 	// The ref is resolved before the changes are saved, so restoring a workspace's own name undoes its unsaved changes.
