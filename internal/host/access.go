@@ -61,7 +61,7 @@ func (d *daemon) mayWrite(m *mount) bool {
 	// The deadline is read first: one that a renewal has extended never covers a lease that the same renewal found lost.
 	isOpen := d.isGraceOpen(d.keeper.GetStatus())
 	phase := m.lease.GetState().Phase
-	return isOpen && !m.access.isStopped.Load() && (phase == lease.Held || (phase == lease.Unconfirmed && m.access.isWritable.Load()))
+	return isOpen && !m.access.isStopped.Load() && m.layer.CheckVolume() == nil && (phase == lease.Held || (phase == lease.Unconfirmed && m.access.isWritable.Load()))
 }
 
 func (d *daemon) needsEnforcement(m *mount) bool {

@@ -9,6 +9,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/nuvola-labs/tine/internal/errcode"
 	"github.com/nuvola-labs/tine/internal/host/record"
 	"github.com/nuvola-labs/tine/internal/layer"
 	"github.com/nuvola-labs/tine/internal/lease"
@@ -31,7 +32,7 @@ func (d *daemon) recoverMounts(ctx context.Context) error {
 	group.SetLimit(maxConcurrentRecoveries)
 	for _, id := range mountIDs {
 		group.Go(func() error {
-			if err := d.recoverMount(ctx, id, slices.Contains(layerIDs, id), hasDeadOverlays); err != nil {
+			if err := d.recoverMount(ctx, id, hasDeadOverlays); err != nil {
 				d.keepUnrecovered(ctx, id, err)
 			}
 			return nil
@@ -61,7 +62,7 @@ func (d *daemon) recoverMounts(ctx context.Context) error {
 	return group.Wait()
 }
 
-func (d *daemon) recoverMount(ctx context.Context, id string, hasLayer, isOverlayDead bool) error {
+func (d *daemon) recoverMount(ctx context.Context, id string, isOverlayDead bool) error {
 	saved, head, err := d.records.LoadMount(id)
 	if err != nil {
 		return err
@@ -70,10 +71,8 @@ func (d *daemon) recoverMount(ctx context.Context, id string, hasLayer, isOverla
 	if err != nil {
 		return err
 	}
-	var opened *layer.Layer
-	if hasLayer {
-		opened, err = d.layers.Open(ctx, id)
-	} else {
+	opened, err := d.layers.Open(ctx, id)
+	if errors.Is(err, errcode.NotFound) {
 		// A power loss takes a new layer only if no write to it was durable.
 		opened, err = d.createLayer(ctx, m)
 	}
@@ -81,6 +80,11 @@ func (d *daemon) recoverMount(ctx context.Context, id string, hasLayer, isOverla
 		if err = sealAndDetach(ctx, opened); err != nil {
 			opened.Close()
 		}
+	}
+	if err == nil && isOverlayDead && opened.CheckVolume() != nil {
+		d.logger.Warn("a layer's volume has failed, and returns to its last commit", "workspace", m.getName(), "path", saved.Path)
+		opened.Close()
+		opened, err = d.layers.Open(ctx, id)
 	}
 	if err != nil {
 		m.cancel()

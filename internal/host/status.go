@@ -64,6 +64,8 @@ func (d *daemon) describeStatus(ctx context.Context, m *mount) (*tinev1.GetStatu
 func (d *daemon) explainState(m *mount) string {
 	state, status := m.lease.GetState(), d.keeper.GetStatus()
 	switch problem := m.access.problem.Load(); {
+	case m.layer.CheckVolume() != nil:
+		return m.layer.CheckVolume().Error()
 	case problem != nil:
 		return *problem
 	case state.Phase == lease.Lost:

@@ -18,6 +18,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/nuvola-labs/tine/internal/errcode"
+	"github.com/nuvola-labs/tine/internal/layer/overlay"
 )
 
 func init() {
@@ -152,6 +153,26 @@ func (f *fixture) requireConsistentImage() {
 	f.stopManager()
 	require.Eventually(f, func() bool { return len(listLoopImages(f, path)) == 0 }, conditionTimeout, time.Millisecond)
 	runCommand(f, "e2fsck", "-fn", path)
+}
+
+// Saving the mount's record commits the host's journal, and with it the image's rename, while the volume has committed nothing.
+func TestLayerWithNoDurableRecordIsAbsentUnlessItHasFiles(t *testing.T) {
+	f := newFixture(t, nil)
+	f.start(CreateOptions{})
+	for id, expected := range map[string]errcode.Code{"empty": errcode.NotFound, "written": errcode.Corrupt} {
+		created, err := f.manager.Create(context.Background(), id, CreateOptions{RootMode: 0o755})
+		require.NoError(t, err)
+		require.NoError(t, unix.Fsetxattr(created.volume.Root(), recordAttribute, padRecord(nil), 0))
+		if id == "written" {
+			require.NoError(t, unix.Mkdirat(created.volume.Root(), overlay.UpperDirectory+"/directory", 0o755))
+		}
+		created.Close()
+		_, err = f.manager.Open(context.Background(), id)
+		require.ErrorIs(t, err, expected)
+	}
+	require.FileExists(t, f.manager.getImagePath("written"))
+	_, err := f.manager.Create(context.Background(), "empty", CreateOptions{})
+	require.NoError(t, err)
 }
 
 func TestSyncedLayerSurvivesPowerLoss(t *testing.T) {

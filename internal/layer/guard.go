@@ -34,7 +34,9 @@ type spaceGuard struct {
 	allowanceBytes atomic.Int64
 	pendingBytes   atomic.Int64
 	isExhausted    atomic.Bool
-	tickCount      int
+	// wasExhausted asks for a check of the volumes, after any time without space.
+	wasExhausted atomic.Bool
+	tickCount    int
 
 	// mutex serializes reclamation, and guards ballastBytes.
 	mutex        sync.Mutex
@@ -115,6 +117,9 @@ func (g *spaceGuard) reclaimSpace(byteCount int64) hostSpace {
 	allowanceBytes := max(space.freeBytes-space.marginBytes, 0)
 	g.allowanceBytes.Store(allowanceBytes)
 	g.manager.metrics.allowanceBytes.Set(float64(allowanceBytes))
+	if allowanceBytes == 0 || g.isExhausted.Load() {
+		g.wasExhausted.Store(true)
+	}
 	if isExhausted := allowanceBytes == 0; g.isExhausted.Swap(isExhausted) != isExhausted && isExhausted {
 		config.Logger.Warn("the host's disk is full; writers get ENOSPC", "directory", config.Directory)
 	}
@@ -164,6 +169,12 @@ func (g *spaceGuard) relievePressure() {
 			}
 			g.reserveSpace(0)
 			return layer.volume.Sync()
+		})
+	}
+	if g.wasExhausted.Swap(false) {
+		g.useLayers(func(layer *Layer) error {
+			layer.probeVolume()
+			return nil
 		})
 	}
 	if g.readHostSpace().getMissingBytes() > 0 {

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"os"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sys/unix"
@@ -44,6 +45,7 @@ type Layer struct {
 
 	recordMutex sync.Mutex
 	record      record
+	hasFailed   atomic.Bool
 
 	// mountMutex guards the fields below, and serializes mounting, unmounting and the read-only switch.
 	mountMutex sync.Mutex
@@ -79,6 +81,7 @@ func (l *Layer) adopt() (err error) {
 	}
 	l.space.maxBytes = l.record.MaxBytes
 	if l.mayHaveOverlay = l.volume.WasAttached; l.mayHaveOverlay {
+		l.probeVolume()
 		if l.mount = l.manager.startupMounts.Find(l.getSource()); l.mount == nil {
 			table, err := overlay.ReadTable()
 			if err != nil {
@@ -161,7 +164,7 @@ func (l *Layer) Sync(attempt uint64) error {
 			return nil
 		}
 		if err := l.volume.Sync(); err != nil {
-			return fmt.Errorf("sync layer %s: %w", l.id, err)
+			return l.noteFailure(fmt.Errorf("sync layer %s: %w", l.id, err))
 		}
 		return nil
 	})

@@ -212,7 +212,13 @@ func (m *Manager) Open(ctx context.Context, id string) (*Layer, error) {
 			return nil, err
 		}
 		layer := &Layer{manager: m, id: id, volume: opened}
-		if err := layer.adopt(); err != nil {
+		err = layer.adopt()
+		// The rename of the image can be durable before the record is. The record precedes every write by a job, and the
+		// removal of the upper directory, which fails unless that is empty, confirms that there is none.
+		if errors.Is(err, errNoRecord) && unix.Unlinkat(opened.Root(), overlay.UpperDirectory, unix.AT_REMOVEDIR) == nil {
+			m.deleteVolume(opened, m.getImagePath(id))
+			return nil, errcode.NotFound.Errorf("layer %s was lost in a power loss, before any write to it was durable", id)
+		} else if err != nil {
 			opened.Close()
 			return nil, fmt.Errorf("open layer %s: %w", id, err)
 		}

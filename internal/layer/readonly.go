@@ -35,6 +35,9 @@ func (l *Layer) SetReadOnly(ctx context.Context) error {
 		if mount.IsOpen() && mount.SetReadOnly(true) == nil {
 			return nil
 		}
+		if l.probeVolume(); l.hasFailed.Load() {
+			return nil // ext4 refuses every change.
+		}
 		l.manager.metrics.flagSwitches.Inc()
 		if err := l.updateRecord(func(stored *record) { stored.HasFlags = true }); err != nil {
 			return err

@@ -64,7 +64,7 @@ func (l *Layer) updateRecord(update func(*record)) error {
 		return err
 	}
 	if err := unix.Fsetxattr(l.volume.Root(), recordAttribute, padRecord(text), 0); err != nil {
-		return fmt.Errorf("write the record of layer %s: %w", l.id, err)
+		return l.noteFailure(fmt.Errorf("write the record of layer %s: %w", l.id, err))
 	}
 	l.record = updated
 	return nil

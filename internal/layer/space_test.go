@@ -198,6 +198,8 @@ func TestFailedWritebackStopsAtLastCommit(t *testing.T) {
 	require.NoError(t, errors.Join(file.Close(), os.Remove(filler)))
 
 	f.reopenLayer()
+	require.ErrorIs(t, f.layer.CheckVolume(), errcode.Corrupt)
+	require.NoError(t, f.layer.SetReadOnly(context.Background()))
 	for range 2 {
 		require.Error(t, f.layer.Sync(2))
 	}
