@@ -50,6 +50,8 @@ func (c *Cluster) Inject(fault Fault, node *Node, random *rand.Rand) error {
 	if err == nil && node.Role == devcluster.RoleServer {
 		// The next fault may replace a disk, which is tolerated only once every server has rejoined.
 		err = c.WaitForServers()
+	} else if err == nil && node.Role == devcluster.RoleHost {
+		err = i.recoverFailedLayers()
 	}
 	if err != nil {
 		return fmt.Errorf("fault %s on %s: %w", fault.Name, node.Name, err)
@@ -178,7 +180,7 @@ func (i *injection) stopProcesses(nodes []*Node) error {
 	return nil
 }
 
-// fillDisk restarts the node afterwards, because a server stops when its disk is full. A host must not need that.
+// fillDisk restarts a server or store node afterwards, because that stops when its disk is full.
 func (i *injection) fillDisk() error {
 	return i.record(func() error {
 		release, err := i.node.disk.fill()
@@ -187,6 +189,7 @@ func (i *injection) fillDisk() error {
 		}
 		time.Sleep(i.drawShortDuration())
 		if err := release(); err != nil || i.node.Role == devcluster.RoleHost {
+			time.Sleep(time.Second) // The host checks its layers within this time.
 			return err
 		}
 		return errors.Join(i.killNodes(i.node), i.startNodes(i.node))

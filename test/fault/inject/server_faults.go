@@ -9,12 +9,13 @@ import (
 	"strings"
 	"time"
 
+	"github.com/nuvola-labs/tine/internal/devcluster"
 	"github.com/nuvola-labs/tine/test/fault/history"
 )
 
 var serverSteps = []string{"server-after-commit", "gc-before-delete", "gc-after-delete"}
 
-// ListServerFaults returns the faults of the control service. Each expects the leader at least as often as a follower.
+// ListServerFaults returns the faults of the control service.
 func ListServerFaults() []Fault {
 	return []Fault{
 		{Name: "server-kill", Weight: 5, inject: func(i *injection) error { return i.restartNodes(i.drawShortDuration(), i.node) }},
@@ -82,7 +83,7 @@ func (i *injection) returnBesideStaleReplica() error {
 }
 
 // readHealth returns the description of a server that has rejoined and knows a leader, or "".
-func readHealth(server *Node) string {
+func readHealth(server devcluster.Node) string {
 	probe := http.Client{Timeout: time.Second, Transport: &http.Transport{DisableKeepAlives: true}}
 	response, err := probe.Get("http://" + server.MetricsAddress + "/healthz")
 	if err != nil {
@@ -96,21 +97,26 @@ func readHealth(server *Node) string {
 	return string(body)
 }
 
+// IsLeader reports whether a server calls itself the leader.
+func IsLeader(server devcluster.Node) bool {
+	return strings.HasPrefix(readHealth(server), "role leader")
+}
+
 // WaitForServers returns once every server has rejoined.
 func (c *Cluster) WaitForServers() error {
 	for _, server := range c.Servers {
-		if !waitUntil(recoveryTimeout, func() bool { return readHealth(server) != "" }) {
+		if !waitUntil(recoveryTimeout, func() bool { return readHealth(server.Node) != "" }) {
 			return fmt.Errorf("%s has not rejoined within %s", server.Name, recoveryTimeout)
 		}
 	}
 	return nil
 }
 
-// FindLeader waits for a server that calls itself the leader.
+// FindLeader waits for a leader.
 func (c *Cluster) FindLeader() (*Node, error) {
 	index := -1
 	if !waitUntil(recoveryTimeout, func() bool {
-		index = slices.IndexFunc(c.Servers, func(server *Node) bool { return strings.HasPrefix(readHealth(server), "role leader") })
+		index = slices.IndexFunc(c.Servers, func(server *Node) bool { return IsLeader(server.Node) })
 		return index >= 0
 	}) {
 		return nil, fmt.Errorf("no server became the leader within %s", recoveryTimeout)

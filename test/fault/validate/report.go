@@ -7,6 +7,7 @@ import (
 	"slices"
 	"strings"
 
+	"github.com/nuvola-labs/tine/client"
 	"github.com/nuvola-labs/tine/test/fault/history"
 )
 
@@ -19,6 +20,8 @@ type Report struct {
 	FaultCounts map[string]int
 	// OutcomeCounts is by "KIND OUTCOME", where the outcome is ok, unresolved or an error code.
 	OutcomeCounts map[string]int
+	// Examples has one message for each outcome that no fault should cause, although it breaks no guarantee.
+	Examples map[string]string
 	// CheckpointCount counts the acknowledged calls that published a new checkpoint.
 	CheckpointCount int
 	ReadBackCount   int
@@ -29,7 +32,7 @@ type Report struct {
 }
 
 func newReport(operations []*history.Operation) *Report {
-	r := &Report{FaultCounts: map[string]int{}, OutcomeCounts: map[string]int{}}
+	r := &Report{FaultCounts: map[string]int{}, OutcomeCounts: map[string]int{}, Examples: map[string]string{}}
 	for _, o := range operations {
 		outcome := "ok"
 		switch {
@@ -55,6 +58,9 @@ func (r *Report) countResult(o *history.Operation) {
 		r.RetriedCount++
 	}
 	switch {
+	case o.HasFailedWith(client.Internal), o.HasFailedWith(client.InvalidArgument), o.HasFailedWith(client.Corrupt), o.HasFailedWith(client.AlreadyExists), o.HasFailedWith(client.FailedPrecondition),
+		o.Kind == history.Restore && o.HasFailedWith(client.UnsavedChanges):
+		r.Examples[fmt.Sprint(o.Kind, " ", o.Result.Code)] = o.Result.Message
 	case o.HasPublished():
 		r.CheckpointCount++
 	case o.Kind == history.ReadBack && o.IsAcknowledged():
@@ -67,8 +73,9 @@ func (r *Report) countResult(o *history.Operation) {
 // Add accumulates the report of another run.
 func (r *Report) Add(other *Report) {
 	if r.FaultCounts == nil {
-		r.FaultCounts, r.OutcomeCounts = map[string]int{}, map[string]int{}
+		*r = *newReport(nil)
 	}
+	maps.Copy(r.Examples, other.Examples)
 	for name, count := range other.FaultCounts {
 		r.FaultCounts[name] += count
 	}
@@ -101,6 +108,9 @@ func (r *Report) Summarize() string {
 func (r *Report) Print(output io.Writer) {
 	fmt.Fprintln(output, "faults:", formatCounts(r.FaultCounts))
 	fmt.Fprintln(output, "operations:", formatCounts(r.OutcomeCounts))
+	for _, outcome := range slices.Sorted(maps.Keys(r.Examples)) {
+		fmt.Fprintf(output, "example of %s: %s\n", outcome, r.Examples[outcome])
+	}
 	printedCounts := map[Rule]int{}
 	for _, violation := range r.Violations {
 		if printedCounts[violation.Rule]++; printedCounts[violation.Rule] <= maxPrintedViolationCount {

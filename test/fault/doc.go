@@ -1,0 +1,9 @@
+// Package fault tests Tine's guarantees on real processes under load and faults; see docs/guarantees.md.
+//
+//	traffic   the workload of one host, which records what it sends and receives
+//	history   that record
+//	inject    a local cluster and its faults
+//	model     the sequential specification of a workspace
+//	validate  the read-back and the checks
+//	scenario  one run of all these on one machine
+package fault
