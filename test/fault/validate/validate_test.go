@@ -1,0 +1,127 @@
+package validate
+
+import (
+	"fmt"
+	"maps"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/nuvola-labs/tine/client"
+	"github.com/nuvola-labs/tine/test/fault/history"
+)
+
+// script is a valid history by operation id. Shard 0 forks, edits, saves and loses power; shard 1 takes the workspace over.
+// Each shard is a machine of its own, and operation n runs from second 10n to 10n+1 on both clocks.
+type script map[string]*history.Operation
+
+func describeHead(sequence, epoch uint64, message string) []history.Checkpoint {
+	return []history.Checkpoint{{Workspace: "job", Sequence: sequence, Epoch: epoch, Digest: fmt.Sprint("digest", sequence), Message: message}}
+}
+
+func newScript() (script, []*history.Operation) {
+	first, second := describeHead(0, 1, ""), describeHead(1, 1, "save")
+	type result = history.Result
+	operations := []*history.Operation{
+		{ID: "start0", Kind: history.Start, Agent: -1},
+		{ID: "start1", Kind: history.Start, Agent: -1, Shard: 1},
+		{ID: "fork", Kind: history.Fork, MountID: "fork", Result: &result{Checkpoints: first, State: "writable"}},
+		{ID: "scan", Kind: history.Scan, MountID: "fork", Result: &result{Files: history.Files{"a": "old"}}},
+		{ID: "edit", Kind: history.Edit, MountID: "fork", Files: history.Files{"a": "new"}, Result: &result{}},
+		{ID: "save", Kind: history.Save, MountID: "fork", Result: &result{Checkpoints: second}},
+		{ID: "log", Kind: history.Log, Shard: 1, Result: &result{Checkpoints: second}},
+		{ID: "synced", Kind: history.Edit, MountID: "fork", Files: history.Files{"b": "synced"}, IsSynced: true, Result: &result{}},
+		{ID: "unsynced", Kind: history.Edit, MountID: "fork", Files: history.Files{"c": "unsynced"}, Result: &result{}},
+		{ID: "restart", Kind: history.Start, Agent: -1},
+		{ID: "rescan", Kind: history.Scan, MountID: "fork", Result: &result{Files: history.Files{"a": "new", "b": "synced", "c": "torn"}}},
+		{ID: "takeover", Kind: history.Mount, MountID: "takeover", Shard: 1, IsForced: true, Result: &result{Checkpoints: describeHead(1, 2, "save"), State: "writable"}},
+		{ID: "late", Kind: history.Save, MountID: "fork", Result: &result{Code: client.Fenced}},
+		{ID: "isolation", Kind: history.Fault, Shard: -1, Fault: &history.FaultDetails{IsolatedShards: []int{0}, Grace: 5 * time.Second}, Result: &result{}},
+		{ID: "probe", Kind: history.Probe, Agent: -1, Result: &result{Code: history.FileError, IsPastDeadline: true}},
+		{ID: "cold", Kind: history.ColdRead, Agent: -1, Result: &result{}},
+		{ID: "finish0", Kind: history.Finish},
+		{ID: "finish1", Kind: history.Finish, Shard: 1},
+		{ID: "verify", Kind: history.Verify, Shard: readBackShard, Result: &result{}},
+		{ID: "final", Kind: history.FinalLog, Shard: readBackShard, Result: &result{Checkpoints: slices.Concat(second, first)}},
+		{ID: "read0", Kind: history.ReadBack, Shard: readBackShard, Ref: "job@0", Result: &result{Files: history.Files{"a": "old"}}},
+		{ID: "read1", Kind: history.ReadBack, Shard: readBackShard, Ref: "job@1", Result: &result{Files: history.Files{"a": "new"}}},
+	}
+	byID, startIndex := script{}, 0
+	for index, o := range operations {
+		if byID[o.ID], o.Workspace = o, "job"; o.ID == "restart" {
+			startIndex++
+		}
+		o.Time = history.Instant{Boot: fmt.Sprint("boot", max(o.Shard, 0)), SinceBoot: time.Duration(index) * 10 * time.Second}
+		if o.WallClock = int64(o.Time.SinceBoot); o.Shard == 0 {
+			o.Time.StartIndex = startIndex
+		}
+		if o.Result != nil {
+			o.Result.Time = o.Time
+			o.Result.Time.SinceBoot += time.Second
+		}
+	}
+	byID["isolation"].Result.Time.SinceBoot += time.Minute
+	return byID, operations
+}
+
+func (s script) fail(id string, code client.Code) {
+	s[id].Result = &history.Result{Time: s[id].Result.Time, Code: code}
+}
+
+func (s script) readStaleHead() { s["log"].Result.Checkpoints = describeHead(0, 1, "") }
+
+func TestCheck(t *testing.T) {
+	for name, test := range map[string]struct {
+		change   func(s script)
+		expected []Rule
+	}{
+		"valid":                         {func(script) {}, nil},
+		"unknown outcome was applied":   {func(s script) { s["save"].Result, s["rescan"].Result.Files["a"] = nil, "torn" }, nil},
+		"unknown outcome was lost":      {func(s script) { s["late"].Result = nil }, nil},
+		"stale head":                    {script.readStaleHead, []Rule{Linearizable}},
+		"stale head and a clock step":   {func(s script) { s.readStaleHead(); s["restart"].WallClock += int64(time.Hour) }, []Rule{Linearizable}},
+		"old head within the tolerance": {func(s script) { s.readStaleHead(); s["start1"].WallClock -= int64(8500 * time.Millisecond) }, nil},
+		"stale epoch confirms":          {func(s script) { s["late"].Result.Code, s["late"].Result.Checkpoints = "", describeHead(1, 1, "save") }, []Rule{Content, Linearizable}},
+		"unavailable was applied":       {func(s script) { s.fail("save", client.Unavailable) }, []Rule{Linearizable, RefusedCall}},
+		"two digests":                   {func(s script) { s["final"].Result.Checkpoints[0].Digest = "other" }, []Rule{SingleHistory}},
+		"wrong read-back":               {func(s script) { s["read1"].Result.Files["a"] = "old" }, []Rule{Content}},
+		"extra file in the read-back":   {func(s script) { s["read1"].Result.Files["b"] = "synced" }, []Rule{Content}},
+		"wrong cold read":               {func(s script) { s["cold"].Result.WrongPaths = []string{"a"} }, []Rule{Content}},
+		"unreadable checkpoint":         {func(s script) { s.fail("read0", client.Corrupt) }, []Rule{Durable}},
+		"missing checkpoint":            {func(s script) { s["read0"].Kind = history.ColdRead }, []Rule{Durable}},
+		"trimmed checkpoint":            {func(s script) { s["read0"].Kind, s["fork"].KeepLast = history.ColdRead, 1 }, nil},
+		"lost workspace":                {func(s script) { s.fail("final", client.NotFound) }, []Rule{Linearizable}},
+		"lost synced write":             {func(s script) { delete(s["rescan"].Result.Files, "b") }, []Rule{LocalChanges}},
+		"layer older than its head":     {func(s script) { s["rescan"].Result.Files["a"] = "old" }, []Rule{LocalChanges}},
+		"old disk is fenced":            {func(s script) { s["rescan"].Result.Files["a"], s["restart"].Disk = "old", history.OldDisk }, nil},
+		"vanished mount":                {func(s script) { s["rescan"].Kind = history.Status; s.fail("rescan", client.NotFound) }, []Rule{LocalChanges}},
+		"write past the host deadline":  {func(s script) { s["probe"].Result.Code, s["isolation"].Fault.IsolatedShards = "", nil }, []Rule{GraceDeadline}},
+		"write late in an isolation":    {func(s script) { s.fail("probe", "") }, []Rule{GraceDeadline}},
+		"fenced with no takeover":       {func(s script) { s.fail("takeover", client.LeaseHeld) }, []Rule{Progress}},
+		"unfinished agent":              {func(s script) { s["finish1"].Kind = history.Status }, []Rule{Progress}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			byID, operations := newScript()
+			test.change(byID)
+			report, broken := Check(operations, Config{ClockTolerance: time.Second}), map[Rule]bool{}
+			for _, violation := range report.Violations {
+				broken[violation.Rule] = true
+			}
+			require.Equal(t, test.expected, slices.Sorted(maps.Keys(broken)), report.Violations)
+		})
+	}
+}
+
+func TestCheckWithoutComparableClocks(t *testing.T) {
+	byID, operations := newScript()
+	byID["start1"].WallClock -= int64(time.Hour)
+	require.True(t, Check(operations, Config{ClockTolerance: time.Second}).HasViolation(Linearizable))
+	require.Empty(t, Check(operations, Config{ClockTolerance: -1}).Violations)
+
+	// The takeover saw head 1, so no order lets the old holder publish head 2.
+	byID["late"].Result.Code, byID["late"].Result.Checkpoints = "", describeHead(2, 1, "late")
+	byID["final"].Result.Checkpoints = describeHead(2, 1, "late")
+	require.True(t, Check(operations, Config{ClockTolerance: -1}).HasViolation(Linearizable))
+}
