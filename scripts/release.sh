@@ -24,7 +24,7 @@ for architecture in ${ARCHITECTURES:-amd64 arm64}; do
   for shell in bash fish zsh; do
     go run ./cmd/tine completion "$shell" >"$stage/completions/tine.$shell"
   done
-  cp -r ./*.md docs "$stage/"
+  cp -r ./*.md docs examples "$stage/"
   cp -r deploy/*/ "$stage/deploy/"
   rm -r "$stage/deploy/package"
   tar --directory dist --sort=name --owner=0 --group=0 --numeric-owner --mtime="@$SOURCE_DATE_EPOCH" -czf "dist/$name.tar.gz" "$name"

@@ -15,6 +15,8 @@ contents:
   - { src: deploy/systemd/*.service, dst: /usr/lib/systemd/system/ }
   - { src: deploy/config/*.toml, dst: /usr/share/doc/tine/examples/ }
   - { src: docs, dst: /usr/share/doc/tine/docs, type: tree }
+  - { src: examples, dst: /usr/share/doc/tine/examples, type: tree }
+  - { src: deploy/monitoring, dst: /usr/share/doc/tine/deploy/monitoring, type: tree }
   - { src: "*.md", dst: /usr/share/doc/tine/ }
   - { src: completions/tine.bash, dst: /usr/share/bash-completion/completions/tine }
   - { src: completions/tine.zsh, dst: /usr/share/zsh/vendor-completions/_tine }
