@@ -24,8 +24,14 @@ type Result struct {
 	Refusal  error
 }
 
-// StateMachine implements consensus.StateMachine. All of its state is in the batch.
-type StateMachine struct{}
+// StateMachine implements consensus.StateMachine. All of its state is in the batch, and it only caches rows.
+// The zero value is ready for use, by one replica.
+type StateMachine struct {
+	// cache matches the catalog after the command before nextIndex. An index identifies one state on all replicas,
+	// so the installation of a snapshot either leaves the same rows or shows as a gap.
+	cache     *rowCache
+	nextIndex uint64
+}
 
 // EncodeCommand checks the arguments of command, sets its version, and returns the bytes that Apply takes.
 // Apply relies on these checks.
@@ -38,8 +44,15 @@ func EncodeCommand(command *catalogv1.Command) ([]byte, error) {
 }
 
 // Apply executes the command with the given index, and returns a Result. An error means that the replica must stop.
-func (StateMachine) Apply(batch *pebble.Batch, index uint64, encoded []byte) (any, error) {
-	return applyCommand(NewReader(batch), batch, index, encoded)
+func (m *StateMachine) Apply(batch *pebble.Batch, index uint64, encoded []byte) (any, error) {
+	if m.cache == nil || index != m.nextIndex {
+		m.cache = newRowCache(maxGenerationBytes)
+	}
+	result, err := applyCommand(newReader(batch, nil, m.cache), batch, index, encoded)
+	if m.nextIndex = index + 1; err != nil {
+		m.cache = nil
+	}
+	return result, err
 }
 
 func applyCommand(reader *Reader, batch rowWriter, index uint64, encoded []byte) (Result, error) {
@@ -135,11 +148,13 @@ func (t *transaction) put(k key, message proto.Message) {
 
 func (t *transaction) putValue(k key, value []byte) {
 	t.hasWrites = true
+	t.cache.putRow(k, cachedRow{value: value, exists: true})
 	t.fail(t.batch.Set(k, value, nil))
 }
 
 func (t *transaction) deleteRow(k key) {
 	t.hasWrites = true
+	t.cache.putRow(k, cachedRow{})
 	t.fail(t.batch.Delete(k, nil))
 }
 

@@ -83,9 +83,8 @@ func (f *fixture) measurePublish(mounts []*testMount, count int) time.Duration {
 			require.NoError(f.t, err)
 			f.index++
 			start := time.Now()
-			result, err := applyCommand(NewReader(batch), batch, f.index, encoded)
+			result := f.applyEncoded(batch, encoded)
 			total += time.Since(start)
-			require.NoError(f.t, err)
 			require.NoError(f.t, result.Refusal)
 			mount.workspace.Head.Sequence++
 		}

@@ -21,6 +21,7 @@ import (
 type fixture struct {
 	t        require.TestingT
 	database *pebble.DB
+	machine  StateMachine
 	index    uint64
 	now      time.Time
 	// log holds the applied commands.
@@ -54,6 +55,14 @@ func wrapOperation(operation proto.Message) *catalogv1.Command {
 	return command
 }
 
+func (f *fixture) applyEncoded(batch *pebble.Batch, encoded []byte) Result {
+	applied, err := f.machine.Apply(batch, f.index, encoded)
+	require.NoError(f.t, err)
+	result, isResult := applied.(Result)
+	require.True(f.t, isResult)
+	return result
+}
+
 func (f *fixture) applyCommand(command *catalogv1.Command) (any, error) {
 	command.Time = f.now.UnixNano()
 	encoded, err := EncodeCommand(command)
@@ -63,8 +72,7 @@ func (f *fixture) applyCommand(command *catalogv1.Command) (any, error) {
 	f.index++
 	f.log = append(f.log, encoded)
 	batch := f.database.NewIndexedBatch()
-	result, err := applyCommand(NewReader(batch), batch, f.index, encoded)
-	require.NoError(f.t, err)
+	result := f.applyEncoded(batch, encoded)
 	if result.Refusal != nil && !command.GetIsInDoubt() {
 		require.True(f.t, batch.Empty(), "a refusal wrote rows: %v", result.Refusal)
 	}

@@ -122,10 +122,12 @@ func dumpRows(t require.TestingT, reader *Reader) map[string]string {
 	return rows
 }
 
-// requireSameReplicas replays the log in one batch, and in a simulation from its middle.
+// requireSameReplicas replays the log through the row cache, and in a simulation from its middle.
 func (m *model) requireSameReplicas() {
 	expected, replica := dumpRows(m.t, m.newReader()), openDatabase(m.t)
 	batch := replica.NewIndexedBatch()
+	// The cache is small enough to evict.
+	machine := &StateMachine{cache: newRowCache(2000), nextIndex: 1}
 	var simulation *Simulation
 	for offset, encoded := range m.log {
 		var err error
@@ -140,7 +142,7 @@ func (m *model) requireSameReplicas() {
 			require.NoError(m.t, proto.Unmarshal(encoded, command))
 			_, _ = simulation.Execute(command) // Refusals are part of the log, and the rows are compared below.
 		}
-		_, err = StateMachine{}.Apply(batch, uint64(offset+1), encoded)
+		_, err = machine.Apply(batch, uint64(offset+1), encoded)
 		require.NoError(m.t, err)
 	}
 	require.Equal(m.t, expected, dumpRows(m.t, NewReader(batch)))
@@ -211,7 +213,7 @@ func TestNewerFormatStopsTheReplica(t *testing.T) {
 	command.FormatVersion = FormatVersion + 1
 	encoded, err := proto.Marshal(command)
 	require.NoError(t, err)
-	_, err = StateMachine{}.Apply(batch, 1, encoded)
+	_, err = new(StateMachine).Apply(batch, 1, encoded)
 	require.ErrorIs(t, err, errcode.Unsupported)
 }
 

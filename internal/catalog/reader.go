@@ -22,15 +22,17 @@ type Reader struct {
 	rows pebble.Reader
 	// overlay holds the writes of a Simulation, or is nil.
 	overlay pebble.Reader
+	// cache is nil except in StateMachine.Apply.
+	cache   *rowCache
 	cluster *catalogv1.Cluster
 	err     error
 }
 
 // NewReader returns a Reader of rows, which the caller keeps open while it uses the Reader.
-func NewReader(rows pebble.Reader) *Reader { return newReader(rows, nil) }
+func NewReader(rows pebble.Reader) *Reader { return newReader(rows, nil, nil) }
 
-func newReader(rows, overlay pebble.Reader) *Reader {
-	r := &Reader{rows: rows, overlay: overlay, cluster: &catalogv1.Cluster{}}
+func newReader(rows, overlay pebble.Reader, cache *rowCache) *Reader {
+	r := &Reader{rows: rows, overlay: overlay, cache: cache, cluster: &catalogv1.Cluster{}}
 	r.load(newKey(clusterTable), r.cluster)
 	if version := r.cluster.GetFormatVersion(); version > FormatVersion {
 		r.fail(errcode.Unsupported.Errorf("the catalog has format version %d, and this release reads up to %d; upgrade this server", version, FormatVersion))
@@ -56,6 +58,9 @@ func (r *Reader) decode(value []byte, message proto.Message) {
 func (r *Reader) visit(k key, use func(value []byte)) bool {
 	if r.overlay != nil {
 		return r.visitOverlaid(k, use)
+	}
+	if r.cache.isCacheable(k) {
+		return r.visitCached(k, use)
 	}
 	return r.visitIn(r.rows, k, use)
 }

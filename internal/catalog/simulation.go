@@ -49,7 +49,7 @@ func NewSimulation(rows pebble.Reader, index uint64) (*Simulation, error) {
 }
 
 // NewReader returns a Reader of the simulated state.
-func (s *Simulation) NewReader() *Reader { return newReader(s.rows, s.overlay.database) }
+func (s *Simulation) NewReader() *Reader { return newReader(s.rows, s.overlay.database, nil) }
 
 // GetIndex returns the index of the last simulated command.
 func (s *Simulation) GetIndex() uint64 { return s.index }

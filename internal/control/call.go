@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"math"
 	"math/rand/v2"
 	"net/http/httptrace"
 	"strconv"
@@ -24,6 +25,8 @@ const (
 	maxCallDuration = time.Minute
 	minRetryDelay   = 5 * time.Millisecond
 	maxRetryDelay   = 2 * time.Second
+	// overloadedTryDuration covers an overloaded leader's queue and the commit. A refused call with less time left is not retried.
+	overloadedTryDuration = 1500 * time.Millisecond
 )
 
 // policy says how a method is called.
@@ -58,7 +61,7 @@ func invoke[Request, Response any](ctx context.Context, client *Client, p policy
 	start := time.Now()
 	c := &call{Client: client, policy: p, id: strconv.FormatUint(rand.Uint64(), 10), outageDeadline: start.Add(client.config.OutageTimeout)}
 	response := new(Response)
-	err := c.run(ctx, func(ctx context.Context, leader service) error {
+	err := c.runInWindow(ctx, func(ctx context.Context, leader service) error {
 		request := connect.NewRequest(message)
 		if p.isMutating {
 			request.Header().Set(CallIDHeader, c.id)
@@ -92,6 +95,30 @@ func checkEncodable(request any) error {
 		return errcode.LimitExceeded.Errorf("the request has %d bytes, and the limit is %d", len(encoded), MaxMessageBytes)
 	}
 	return nil
+}
+
+func (p policy) usesWindow() bool { return p.isMutating && !p.isPriority && !p.isLongRunning }
+
+// runInWindow leaves at least half of the caller's time for the tries, because one that is cut off has an unknown outcome.
+func (c *call) runInWindow(ctx context.Context, send func(context.Context, service) error) error {
+	if !c.usesWindow() {
+		return c.run(ctx, send)
+	}
+	if !c.window.acquireSlot(ctx, min(c.config.OutageTimeout, getRemainingTime(ctx)/2)) {
+		c.lastError = errors.New("it is overloaded, and earlier calls of this client are still waiting")
+		return c.describeFailure(ctx)
+	}
+	c.outageDeadline = time.Now().Add(c.config.OutageTimeout)
+	err := c.run(ctx, send)
+	c.window.releaseSlot(err == nil)
+	return err
+}
+
+func getRemainingTime(ctx context.Context) time.Duration {
+	if deadline, hasDeadline := ctx.Deadline(); hasDeadline {
+		return time.Until(deadline)
+	}
+	return math.MaxInt64
 }
 
 func (c *call) run(ctx context.Context, send func(context.Context, service) error) error {
@@ -169,11 +196,15 @@ func (c *call) prepareRetry(ctx context.Context, r *route, wasSent bool, err err
 		c.outageDeadline = time.Now().Add(c.config.OutageTimeout) // The leader was at work until now.
 	}
 	if retryAfter := getRetryAfter(err); retryAfter > 0 {
-		// The budget never keeps a renewal from being sent, or an unknown outcome from being resolved.
-		if !c.isPriority && !c.isInDoubt && !c.retryBudget.Withdraw() {
-			return false
+		if c.usesWindow() {
+			c.window.halveSize()
 		}
 		c.retryDelay = max(retryAfter, min(2*c.retryDelay, maxRetryDelay))
+		isTooLate := c.isMutating && getRemainingTime(ctx) < 2*c.retryDelay+overloadedTryDuration
+		// Nothing keeps a renewal from being sent, or an unknown outcome from being resolved.
+		if !c.isPriority && !c.isInDoubt && (isTooLate || !c.retryBudget.Withdraw()) {
+			return false
+		}
 		sleepWithJitter(ctx, c.retryDelay)
 		c.outageDeadline = time.Now().Add(c.config.OutageTimeout)
 		return true

@@ -54,6 +54,7 @@ type Client struct {
 	transport, priorityTransport *http.Transport
 	endpoints                    []*endpoint
 	retryBudget                  *hedge.Budget
+	window                       *window
 	callSeconds                  *prometheus.HistogramVec
 	retryCount                   prometheus.Counter
 
@@ -87,7 +88,7 @@ func NewClient(config Config) (*Client, error) {
 	}
 	c := &Client{
 		config: config, transport: newTransport(config), priorityTransport: newTransport(config),
-		retryBudget: hedge.NewBudget(retryRatio, retryBurst), route: newRoute(nil, 0),
+		retryBudget: hedge.NewBudget(retryRatio, retryBurst), window: &window{size: maxWindowSize}, route: newRoute(nil, 0),
 		callSeconds: prometheus.NewHistogramVec(prometheus.HistogramOpts{
 			Name: "tine_control_call_seconds", Help: "Duration of calls to the control service, retries included.",
 			Buckets: prometheus.ExponentialBuckets(0.001, 2, 15),

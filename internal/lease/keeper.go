@@ -40,6 +40,7 @@ type Config struct {
 	Deadline Instant
 	Grace    time.Duration
 	// CallTimeout bounds a call that uses a lease or pin, with its retries. It defaults to 10 s.
+	// A call that has waited for more than half of it still gets half of it once it is sent.
 	CallTimeout time.Duration
 	// OnRenewal reports each new deadline.
 	OnRenewal func(deadline Instant, grace time.Duration)
@@ -129,14 +130,19 @@ func (k *Keeper) checkConnected() error {
 
 // callInSession runs call with the gate held, and again in the next session if the service refuses this one.
 func (k *Keeper) callInSession(ctx context.Context, call func(ctx context.Context, session uint64) error) error {
-	ctx, cancel := context.WithTimeout(ctx, k.config.CallTimeout)
+	deadline := time.Now().Add(k.config.CallTimeout)
+	waitCtx, cancel := context.WithDeadline(ctx, deadline)
 	defer cancel()
 	for {
-		session, err := k.enterSession(ctx)
+		session, err := k.enterSession(waitCtx)
 		if err != nil {
 			return err
 		}
-		err = call(ctx, session)
+		// Under overload every call reaches the gate just before its deadline. If it were cut off then, its unknown
+		// outcome would add a reconciliation to the load.
+		callCtx, cancelCall := context.WithTimeout(ctx, max(time.Until(deadline), k.config.CallTimeout/2))
+		err = call(callCtx, session)
+		cancelCall()
 		code := errcode.Classify(err)
 		if code == errcode.StaleSession || code == errcode.OutcomeUnknown {
 			k.requestReconciliation()

@@ -92,7 +92,7 @@ func (c *Config) complete() error {
 func (c *Config) buildConsensusConfig() consensus.Config {
 	identity := c.Credentials.Identity()
 	return consensus.Config{
-		Directory: c.Directory, ClusterID: identity.ClusterID, Name: identity.Name, StateMachine: catalog.StateMachine{},
+		Directory: c.Directory, ClusterID: identity.ClusterID, Name: identity.Name, StateMachine: &catalog.StateMachine{},
 		Peers: c.Peers, TLS: c.Credentials.NewClientConfig(pki.RoleServer), ElectionTimeout: c.ElectionTimeout, CacheBytes: c.CacheBytes,
 		Logger: c.Logger, Registerer: c.Registerer, Dial: c.Dial,
 	}

@@ -1,0 +1,66 @@
+package control
+
+import (
+	"container/list"
+	"context"
+	"sync"
+	"time"
+)
+
+const maxWindowSize = 256
+
+// window limits a client's concurrent commands by additive increase and multiplicative decrease.
+//
+// A refusal costs the leader almost as much CPU as a commit. So the excess of an overload waits and expires here,
+// where that is free and its outcome is certain. See journal/overload-control.md.
+type window struct {
+	mutex       sync.Mutex
+	size        float64
+	activeCount int
+	// waiters holds a chan struct{} for each waiting call, in order of arrival.
+	waiters list.List
+}
+
+// acquireSlot reports whether a slot became free within timeout, and before ctx ended.
+func (w *window) acquireSlot(ctx context.Context, timeout time.Duration) bool {
+	w.mutex.Lock()
+	if w.activeCount < int(w.size) {
+		w.activeCount++
+		w.mutex.Unlock()
+		return true
+	}
+	granted := make(chan struct{}, 1)
+	waiter := w.waiters.PushBack(granted)
+	w.mutex.Unlock()
+	select {
+	case <-granted:
+		return true
+	case <-time.After(timeout):
+	case <-ctx.Done():
+	}
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	w.waiters.Remove(waiter)
+	return len(granted) > 0
+}
+
+// releaseSlot grows the window by one slot for each window of calls that succeeded.
+func (w *window) releaseSlot(hasSucceeded bool) {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	if w.activeCount--; hasSucceeded {
+		w.size = min(w.size+1/w.size, maxWindowSize)
+	}
+	for w.activeCount < int(w.size) && w.waiters.Len() > 0 {
+		granted, _ := w.waiters.Remove(w.waiters.Front()).(chan struct{})
+		granted <- struct{}{}
+		w.activeCount++
+	}
+}
+
+// halveSize follows a refusal for overload.
+func (w *window) halveSize() {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	w.size = max(min(w.size, float64(w.activeCount))/2, 1)
+}
