@@ -15,7 +15,7 @@ import (
 
 const (
 	// maxMountProbeCount bounds the search for a mount that is not publishing, and with that the work in flight.
-	maxMountProbeCount = 1000
+	maxMountProbeCount = 64
 	// mountProbeStride is a prime, so that the search leaves the run of consecutive mounts that a backlog occupies.
 	mountProbeStride  = 7919
 	backlogRetryDelay = time.Second
