@@ -68,7 +68,7 @@ func openDataPath(config *Config, worker *supervisor.Worker, hostID string, cred
 	})
 	p.blocks = cache.New(cache.Config{Disk: p.disk, Upstream: p.peers, Registerer: registerer})
 	p.reader = snapshot.NewReader(p.blocks, snapshot.ReaderConfig{RetryTimeout: apiRetryTimeout})
-	p.prefetcher = prefetch.New(p.reader, p.peers.Warm)
+	p.prefetcher = prefetch.New(p.reader, config.CacheBytes, p.peers.Warm)
 	p.lower, err = lowerfs.New(lowerfs.Config{
 		Connection: worker.Connection, Reader: p.reader.WithRetryTimeout(jobRetryTimeout), Observer: p.prefetcher,
 		MaxIdleSnapshots: maxIdleSnapshots, Logger: config.Logger, Registerer: registerer,

@@ -23,7 +23,7 @@ const (
 	// crawlListingCount listings of large directories, each within crawlPause of the last, are a crawl.
 	crawlListingCount = 4
 	crawlPause        = 2 * time.Second
-	// A crawl fetches a listed directory's whole subtree if that is within crawlBytesPerListing for each listing so far.
+	// A crawl fetches the largest subtree around a listed directory that is within crawlBytesPerListing for each listing so far.
 	crawlBytesPerListing = 128 << 10
 	crawlWindowBytes     = 16 << 20
 )
@@ -34,15 +34,18 @@ func (p *Prefetcher) ObserveMount(root tree.Entry) {
 		return
 	}
 	p.mutex.Lock()
-	isKnown := p.snapshots.Contains(root.Ref)
-	getState(p.snapshots, root.Ref)
-	p.mutex.Unlock()
-	if isKnown {
+	defer p.mutex.Unlock()
+	jobs := getState(p.snapshots, root.Ref)
+	if jobs.mountCount++; jobs.mountCount > 1 {
 		return
 	}
 	size := pack.SumLengths(root.Layout.Trees)
 	if size > maxLargeTreeBytes {
-		p.warm(limitExtents(slices.Clone(root.Layout.Trees), maxWarmBytes)...)
+		for _, extent := range limitExtents(slices.Clone(root.Layout.Trees), maxWarmBytes) {
+			for part := range cache.SplitExtent(extent) {
+				p.warmOnce(part)
+			}
+		}
 	}
 	if size <= maxMountBytes {
 		p.reader.Prefetch(root.Layout.Trees...)
@@ -90,10 +93,14 @@ func (p *Prefetcher) observeListing(directory *lowerfs.Directory, jobs *snapshot
 	state.hasCrawledTrees, state.hasCrawledData = true, includesData
 	subtreeBudget := min(int64(jobs.listingCount)*crawlBytesPerListing, crawlWindowBytes)
 	p.submit(func(ctx context.Context) {
-		defer p.prefetchSubtree(ctx, directory.Entry.Ref, subtreeBudget, includesData)
 		w := &walker{reader: p.reader, remainingBytes: crawlWindowBytes, includesData: includesData}
 		w.walkDirectory(ctx, directory.Entry.Ref)
 		w.flush()
+		for reached := directory; reached != nil; reached = reached.Parent {
+			if !p.prefetchSubtree(ctx, reached.Entry.Ref, subtreeBudget, includesData) {
+				break
+			}
+		}
 	})
 }
 
@@ -113,6 +120,15 @@ func limitExtents(extents []pack.Extent, byteCount uint32) []pack.Extent {
 // snapshot, so a storm soon has all of them, and a package then costs the store one request instead of two.
 func (p *Prefetcher) warmStripes(extents []pack.Extent) {
 	for _, extent := range extents {
-		p.warm(pack.Extent{Pack: extent.Pack, Offset: extent.Offset / cache.StripeSize * cache.StripeSize, Length: cache.StripeSize})
+		p.warmOnce(pack.Extent{Pack: extent.Pack, Offset: extent.Offset / cache.StripeSize * cache.StripeSize, Length: cache.StripeSize})
+	}
+}
+
+// warmOnce sends no request for a part of a stripe that it was recently called with, as it is for each next commit of
+// a trunk and each package of a crawl. It needs p.mutex.
+func (p *Prefetcher) warmOnce(part pack.Extent) {
+	if !p.warmedStripes.Contains(part) {
+		p.warmedStripes.Add(part, struct{}{})
+		p.warm(part)
 	}
 }

@@ -22,6 +22,8 @@ import (
 // roundTripTime is the latency of every fetch, on the simulated clock of testing/synctest.
 const roundTripTime = 25 * time.Millisecond
 
+const cacheBytes = 256 << 20
+
 type blockKey struct {
 	pack  pack.ID
 	index uint32
@@ -72,6 +74,7 @@ type host struct {
 	prefetcher  *prefetch.Prefetcher
 	directories map[string]*lowerfs.Directory
 	isEntered   map[*lowerfs.Directory]bool
+	warmedBytes int64
 }
 
 // runOnColdHost mounts root on a host with empty caches, and calls job on the simulated clock.
@@ -83,7 +86,7 @@ func runOnColdHost(t *testing.T, packs *snapshottest.Packs, root tree.Entry, job
 	synctest.Test(t, func(t *testing.T) {
 		h := &host{t: t, source: &delayedSource{Packs: packs, arrivalTimes: map[blockKey]time.Time{}}}
 		h.reader = snapshot.NewReader(h.source, snapshot.ReaderConfig{})
-		h.prefetcher = prefetch.New(h.reader, func(...pack.Extent) {})
+		h.prefetcher = prefetch.New(h.reader, cacheBytes, func(extents ...pack.Extent) { h.warmedBytes += pack.SumLengths(extents) })
 		ctx, cancel := context.WithCancel(t.Context())
 		var group sync.WaitGroup
 		defer group.Wait()

@@ -20,6 +20,7 @@ import (
 const (
 	trackedSnapshotCount  = 256
 	trackedDirectoryCount = 32768
+	trackedStripeCount    = 1024
 	queueLength           = 256
 	workerCount           = 16
 	taskTimeout           = 5 * time.Second
@@ -30,13 +31,19 @@ type Prefetcher struct {
 	reader *snapshot.Reader
 	warm   func(...pack.Extent)
 	tasks  chan func(context.Context)
+	// widenLimitBytes is the largest snapshot that is fetched whole.
+	widenLimitBytes int64
 
 	mutex       sync.Mutex
 	snapshots   *simplelru.LRU[tree.Ref, *snapshotState]
 	directories *simplelru.LRU[tree.Ref, *directoryState]
+	// warmedStripes are those whose owners were asked to load them.
+	warmedStripes *simplelru.LRU[pack.Extent, struct{}]
 }
 
 type snapshotState struct {
+	// packageCount counts the small subtrees and large directories in which jobs have read files.
+	mountCount, packageCount int
 	// unreadCount is the number of small subtrees entered since the last read of a file.
 	unreadCount int
 	// listingCount is the number of large directories listed with no long pause between them.
@@ -57,12 +64,15 @@ type directoryState struct {
 	hasCrawledTrees, hasCrawledData bool
 }
 
-// New returns a Prefetcher that hints to reader's source. warm asks other hosts to cache extents. Call Run.
-func New(reader *snapshot.Reader, warm func(...pack.Extent)) *Prefetcher {
+// New returns a Prefetcher that hints to reader's source, whose cache holds cacheBytes.
+// warm asks other hosts to cache extents, and must not block. Call Run.
+func New(reader *snapshot.Reader, cacheBytes int64, warm func(...pack.Extent)) *Prefetcher {
 	p := &Prefetcher{reader: reader.WithRetryTimeout(0), warm: warm, tasks: make(chan func(context.Context), queueLength)}
+	p.widenLimitBytes = min(maxWidenBytes, cacheBytes/2)
 	// NewLRU fails only if its size is not positive.
 	p.snapshots, _ = simplelru.NewLRU[tree.Ref, *snapshotState](trackedSnapshotCount, nil)
 	p.directories, _ = simplelru.NewLRU[tree.Ref, *directoryState](trackedDirectoryCount, nil)
+	p.warmedStripes, _ = simplelru.NewLRU[pack.Extent, struct{}](trackedStripeCount, nil)
 	return p
 }
 

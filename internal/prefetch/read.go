@@ -3,6 +3,7 @@ package prefetch
 import (
 	"context"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/nuvola-labs/tine/internal/lowerfs"
@@ -19,6 +20,8 @@ const (
 	maxWindowBytes = 8 << 20
 	// denseReadCount files read directly in a large directory predict that its subdirectories follow.
 	denseReadCount = 2
+	// They also predict reads of its first maxLargeFileCount chunked files.
+	maxLargeFileCount = 16
 )
 
 // ObserveRead fetches the rest of a file's small subtree or directory, and what follows those in path order.
@@ -40,7 +43,6 @@ func (p *Prefetcher) ObserveRead(directory *lowerfs.Directory, _ tree.Ref) {
 		p.reader.Prefetch(directory.Entry.Layout.Data...)
 		p.submit(func(ctx context.Context) { p.prefetchLargeFiles(ctx, directory.Entry.Ref) })
 		jobs.readBytes += pack.SumLengths(directory.Entry.Layout.Data)
-		p.widen(root, jobs)
 	case state.ownReadCount == 1:
 		p.submit(func(ctx context.Context) {
 			if entries, err := p.reader.ReadEntries(ctx, directory.Entry.Ref, 0); err == nil {
@@ -50,10 +52,23 @@ func (p *Prefetcher) ObserveRead(directory *lowerfs.Directory, _ tree.Ref) {
 	case state.ownReadCount == denseReadCount && !isSmall(directory):
 		state.window = max(state.window, minWindowBytes)
 		p.submit(func(ctx context.Context) {
+			entries, _ := p.reader.ReadEntries(ctx, directory.Entry.Ref, 0) // It is empty after an error.
+			for index, count := 0, 0; index < len(entries) && count < maxLargeFileCount; index++ {
+				if entries[index].Type == tree.File && entries[index].Ref.Level > 0 {
+					p.prefetchIfChunked(&entries[index])
+					count++
+				}
+			}
+		})
+		p.submit(func(ctx context.Context) {
 			w := &walker{reader: p.reader, remainingBytes: minWindowBytes, includesData: true, isRecursive: true}
 			w.walkDirectory(ctx, directory.Entry.Ref)
 			w.flush()
 		})
+	}
+	if state.ownReadCount == 1 {
+		jobs.packageCount++
+		p.widen(root, jobs)
 	}
 	now := time.Now()
 	for reached := directory; reached.Parent != nil; reached = reached.Parent {
@@ -68,26 +83,46 @@ func (p *Prefetcher) ObserveRead(directory *lowerfs.Directory, _ tree.Ref) {
 // readAheadIfSequential runs after the first read below directory, which was at readAt.
 func (p *Prefetcher) readAheadIfSequential(ctx context.Context, directory *lowerfs.Directory, readAt time.Time) {
 	before, after, _ := p.reader.ReadSiblings(ctx, directory.Parent.Entry.Ref, directory.Entry.Name) // Both are empty after an error.
-	var window int64
-	for _, previous := range slices.Backward(before) {
-		if previous.Layout == nil {
-			continue
-		}
-		p.mutex.Lock()
-		if state, isTracked := p.directories.Peek(previous.Ref); isTracked && readAt.Sub(state.lastReadAt) < sequentialPause {
-			window = min(max(2*state.window, minWindowBytes), maxWindowBytes)
-			getState(p.directories, directory.Entry.Ref).window = window
-		}
-		p.mutex.Unlock()
-		break
-	}
-	if window == 0 {
+	previous := findLastDirectory(before)
+	if previous == nil || !p.wasReadToEnd(ctx, previous, readAt) {
 		return
 	}
+	p.mutex.Lock()
+	window := min(max(2*getState(p.directories, previous.Ref).window, minWindowBytes), maxWindowBytes)
+	getState(p.directories, directory.Entry.Ref).window = window
+	p.mutex.Unlock()
 	w := &walker{reader: p.reader, remainingBytes: window, includesData: true, isRecursive: true}
 	w.walkEntries(ctx, []tree.Entry{directory.Entry})
 	w.walkEntries(ctx, after)
 	w.flush()
+}
+
+// wasReadToEnd reports whether the last small subtree of directory was read shortly before readAt. A read anywhere in a
+// large directory is no evidence: some job has nearly always just read one of its packages.
+func (p *Prefetcher) wasReadToEnd(ctx context.Context, directory *tree.Entry, readAt time.Time) bool {
+	p.mutex.Lock()
+	state, isTracked := p.directories.Peek(directory.Ref)
+	isRecent := isTracked && readAt.Sub(state.lastReadAt) < sequentialPause
+	p.mutex.Unlock()
+	if !isRecent || directory.Layout.Complete {
+		return isRecent
+	}
+	entries, _, _ := p.reader.ReadSiblings(ctx, directory.Ref, afterLastName)
+	last := findLastDirectory(entries)
+	return last == nil || p.wasReadToEnd(ctx, last, readAt)
+}
+
+// afterLastName sorts after every valid name.
+var afterLastName = strings.Repeat("\xff", tree.MaxNameLength+1)
+
+// findLastDirectory returns the last of entries that is a directory and not empty, or nil.
+func findLastDirectory(entries []tree.Entry) *tree.Entry {
+	for index := range slices.Backward(entries) {
+		if entries[index].Layout != nil {
+			return &entries[index]
+		}
+	}
+	return nil
 }
 
 // prefetchLargeFiles fetches the start of each chunked file in a small subtree, which its layout does not cover.
@@ -97,9 +132,15 @@ func (p *Prefetcher) prefetchLargeFiles(ctx context.Context, directory tree.Ref)
 		case err != nil:
 		case entry.Type == tree.Directory:
 			p.prefetchLargeFiles(ctx, entry.Ref)
-		case entry.Ref.Level > 0 && entry.Ref.Size <= maxLargeFileBytes:
-			p.submit(func(ctx context.Context) { _ = p.reader.PrefetchFile(ctx, entry.Ref) })
+		default:
+			p.prefetchIfChunked(entry)
 		}
+	}
+}
+
+func (p *Prefetcher) prefetchIfChunked(entry *tree.Entry) {
+	if entry.Type == tree.File && entry.Ref.Level > 0 && entry.Ref.Size <= maxLargeFileBytes {
+		p.submit(func(ctx context.Context) { _ = p.reader.PrefetchFile(ctx, entry.Ref) })
 	}
 }
 

@@ -14,16 +14,21 @@ const (
 	// Below minWidenReadBytes that is one job's ordinary working set. Above maxWidenBytes it would evict too much.
 	minWidenReadBytes = 2 << 20
 	maxWidenBytes     = 128 << 20
+	// Jobs that have read heavyPackageCount packages each have waited for as many round trips. At 25 ms that is as long
+	// as maxWidenBytes take at 1 Gbit/s. See journal/large-working-sets.md.
+	heavyPackageCount = 40
 )
 
 // widen fetches a whole snapshot if jobs have read enough of it. A snapshot's size is not stored, so widen walks its
 // large directories until the budget is spent, and repeats that after each growth of the budget by a quarter. It needs p.mutex.
 func (p *Prefetcher) widen(root tree.Ref, jobs *snapshotState) {
-	if jobs.readBytes < max(jobs.widenAtBytes, minWidenReadBytes) {
+	budget := min(widenFactor*jobs.readBytes, p.widenLimitBytes)
+	if jobs.packageCount >= heavyPackageCount*max(jobs.mountCount, 1) && jobs.widenAtBytes != math.MaxInt64 {
+		budget = p.widenLimitBytes
+	} else if jobs.readBytes < max(jobs.widenAtBytes, minWidenReadBytes) {
 		return
 	}
-	budget := min(widenFactor*jobs.readBytes, maxWidenBytes)
-	if jobs.widenAtBytes = jobs.readBytes + jobs.readBytes/4; budget == maxWidenBytes {
+	if jobs.widenAtBytes = jobs.readBytes + jobs.readBytes/4; budget == p.widenLimitBytes {
 		jobs.widenAtBytes = math.MaxInt64
 	}
 	p.submit(func(ctx context.Context) {
