@@ -131,7 +131,7 @@ func BenchmarkLayout(b *testing.B) {
 	root, err := filepath.Abs(root)
 	require.NoError(b, err)
 	files := loadSample(b, root)
-	for _, kilobytes := range [][2]int{{0, 0}, {8, 32}, {16, 64}, {16, 128}, {48, 128}, {128, 256}, {512, 1024}} {
+	for _, kilobytes := range [][2]int{{0, 0}, {8, 32}, {16, 64}, {0, 128}, {8, 128}, {16, 128}, {48, 128}, {128, 256}, {512, 1024}} {
 		frames := splitFrames(files, kilobytes[0]<<10, kilobytes[1]<<10)
 		for level := zstd.SpeedFastest; level <= zstd.SpeedBetterCompression; level++ {
 			b.Run(fmt.Sprintf("frames-%d-%d/%s", kilobytes[0], kilobytes[1], level), func(b *testing.B) { measureLayout(b, frames, level, nil, nil) })

@@ -16,7 +16,7 @@ import (
 // A frame ends at the first directory boundary after minFrameBytes, so that reading one package fetches little of
 // its neighbours, and anywhere after maxFrameBytes. See journal/pack-layout.md.
 const (
-	minFrameBytes = 48 << 10
+	minFrameBytes = 8 << 10
 	maxFrameBytes = 128 << 10
 	// These bound a batch's work, and the directories that a source of changes has open.
 	maxBatchLargeBytes     = 4 << 20
