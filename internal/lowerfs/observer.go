@@ -14,6 +14,7 @@ type Observer interface {
 	ObserveDirectory(directory *Directory, isListing bool)
 	// ObserveRead reports a read at offset 0 of a file. For a file that several snapshots share, directory is where it
 	// was last looked up. The Filesystem may put the file's siblings into the page cache; their reads are not reported.
+	// If it does so before any read, because a job reads what it lists, file is the zero Ref.
 	ObserveRead(directory *Directory, file tree.Ref)
 }
 

@@ -96,8 +96,36 @@ func (p *populator) handleRead(directory *Directory, file inode.ID) {
 	if scope == nil || state.isClaimed.Load() || state.storedCount.Load() >= directory.Entry.Ref.Size {
 		return
 	}
-	task, firstDone := &populateTask{populator: p, trigger: file}, make(chan struct{})
-	if p.startTask(func() { task.run(directory, scope, firstDone) }) {
+	task := &populateTask{populator: p, trigger: file}
+	if state.wasListed.Load() { // The job will list the subdirectories itself.
+		directory.grantListingCredit()
+		p.populateAlone(task, directory)
+		return
+	}
+	p.startAndWait(func(firstDone chan<- struct{}) { task.run(directory, scope, firstDone) })
+}
+
+// handleListingEnd precedes the empty reply that ends a job's listing. By then the kernel has the inodes, so a job
+// that reads what it lists, as grep -r does, gets the pages without sending any READ. See journal/crawl.md.
+func (p *populator) handleListingEnd(directory *Directory) {
+	if directory.populate.storedCount.Load() < directory.Entry.Ref.Size && directory.takeListingCredit() {
+		p.observer.ObserveRead(directory, tree.Ref{})
+		p.populateAlone(&populateTask{populator: p}, directory)
+	}
+}
+
+// populateAlone populates directory but none of its subdirectories.
+func (p *populator) populateAlone(task *populateTask, directory *Directory) {
+	p.startAndWait(func(done chan<- struct{}) {
+		task.populateDirectory(directory)
+		close(done)
+	})
+}
+
+// startAndWait starts a task, and waits until it closes its channel or maxReplyDelay has passed.
+func (p *populator) startAndWait(run func(firstDone chan<- struct{})) {
+	firstDone := make(chan struct{})
+	if p.startTask(func() { run(firstDone) }) {
 		select {
 		case <-firstDone:
 		case <-time.After(maxReplyDelay):

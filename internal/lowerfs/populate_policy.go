@@ -10,6 +10,10 @@ const (
 	denseReadCount = 2
 	// denseLookupCount is the same for names. It is higher, so that a job that reads is recognized as such first.
 	denseLookupCount = 3
+	// A directory that a job lists and then reads lets the next listingCredit listings of its snapshot populate their
+	// directories. The one after those is left to the job again, and so shows whether it still reads.
+	listingCredit    = 16
+	maxListingCredit = 256
 	// populateMemory is how long the evidence about a directory counts. The kernel may have evicted it since.
 	populateMemory = 30 * time.Second
 )
@@ -21,6 +25,10 @@ type populateState struct {
 	readCount, lookupCount atomic.Int32
 	// isDense means that a job has read several files of this directory, or of one close below it.
 	isDense atomic.Bool
+	// wasListed means that a job has listed the directory.
+	wasListed atomic.Bool
+	// listingCredit is used in a snapshot's root only.
+	listingCredit atomic.Int32
 	// isClaimed is held by the task that populates the directory.
 	isClaimed atomic.Bool
 	// listedCount and storedCount are how many entries, from the first, have been given dentries and pages.
@@ -33,6 +41,8 @@ func (d *Directory) getPopulateState() *populateState {
 		s.readCount.Store(0)
 		s.lookupCount.Store(0)
 		s.isDense.Store(false)
+		s.wasListed.Store(false)
+		s.listingCredit.Store(0)
 		s.listedCount.Store(0)
 		s.storedCount.Store(0)
 	}
@@ -70,4 +80,15 @@ func (d *Directory) recordRead() *Directory {
 // recordLookup counts a file of d that had no dentry, and reports whether the rest should get theirs.
 func (d *Directory) recordLookup() bool {
 	return d.getPopulateState().lookupCount.Add(1) >= denseLookupCount
+}
+
+func (d *Directory) grantListingCredit() {
+	if credit := &d.GetRoot().getPopulateState().listingCredit; credit.Load() < maxListingCredit {
+		credit.Add(listingCredit)
+	}
+}
+
+func (d *Directory) takeListingCredit() bool {
+	credit := &d.GetRoot().getPopulateState().listingCredit
+	return credit.Load() > 0 && credit.Add(-1) >= 0
 }

@@ -54,6 +54,32 @@ func TestOneFilePerDirectoryPopulatesNothing(t *testing.T) {
 	require.Zero(t, testutil.ToFloat64(m.metrics.listings)+testutil.ToFloat64(m.metrics.storedFiles))
 }
 
+func TestListingsPopulateOnlyWhileJobReads(t *testing.T) {
+	const directoryCount, fileCount = 100, 5
+	var directories []string
+	for index := range 2 * directoryCount {
+		directories = append(directories, fmt.Sprintf("d%03d", index))
+	}
+	files := generateFiles(fileCount, directories...)
+	m, _, root := startWithFiles(t, files, Config{})
+	fork := m.fork(root)
+	crawl := func(directories []string, shouldRead bool) {
+		for _, directory := range directories {
+			entries, err := os.ReadDir(fork + "/" + directory)
+			require.NoError(t, err)
+			m.waitForPopulator()
+			for index := 0; shouldRead && index < len(entries); index++ {
+				m.readAndSettle(t, fork, files, directory+"/"+entries[index].Name())
+			}
+		}
+	}
+	crawl(directories[:directoryCount], true)
+	require.Less(t, testutil.ToFloat64(m.metrics.reads), directoryCount/8.0, "each directory takes a READ without listing credit")
+	storedCount := testutil.ToFloat64(m.metrics.storedFiles)
+	crawl(directories[directoryCount:], false)
+	require.LessOrEqual(t, testutil.ToFloat64(m.metrics.storedFiles)-storedCount, float64(listingCredit*fileCount))
+}
+
 func TestStatPopulatesDentriesOnly(t *testing.T) {
 	files := generateFiles(100, "d")
 	m, source, root := startWithFiles(t, files, Config{})

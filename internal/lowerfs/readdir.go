@@ -27,7 +27,10 @@ func (h *handler) ReadDirPlus(_ <-chan struct{}, in *fuse.ReadIn, list *fuse.Dir
 		if !directory.populate.isClaimed.Load() { // Otherwise the caller is most likely the populator.
 			if in.Offset == 0 {
 				directory.wasEntered.Store(true)
+				directory.getPopulateState().wasListed.Store(true)
 				h.observer.ObserveDirectory(directory, true)
+			} else if in.Offset >= key.Ref.Size+dotEntryCount {
+				h.populator.handleListingEnd(directory)
 			}
 			defer func() { directory.getPopulateState().listedCount.Store(list.Offset - min(list.Offset, dotEntryCount)) }()
 		}
