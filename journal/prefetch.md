@@ -1,0 +1,65 @@
+# Prefetch for the fork storm
+
+## Problem and roofline
+
+A job reads 1,000 files in about 17 packages, one after another. Its time is:
+
+| Part | Floor on the test fleet |
+|---|---|
+| Fork | 13 ms: one commit, two flushes, one mount |
+| Reading through a new overlay, with the kernel's caches cold | About 100 ms; 40 ms in a local directory |
+| Each package that a peer has | 4 to 6 ms |
+| Each package that no host has | One GET, 24 ms, plus the peer's round trip |
+
+With Zipf popularity over 32,000 packages, the fleet has about half of a job's packages after 60 jobs and 85% after 5,000. The p99 of 5,000 jobs is the 50th slowest, so it is decided
+in the first second, where the floor is about 350 ms for a typical job and over 500 ms for one with many small packages. The aim was one store round trip per package and no more.
+
+## What a trace showed
+
+The first version fetched a small subtree when a job entered it. I expected one wait per package. A trace of every blocking read of two cold jobs showed about 60 waits each, **two thirds of
+them for directories above the packages**, for 1.1 and 1.5 s.
+
+- I had guessed those directories at 5 MB for 2M files. They are 9 MB, because every package over 256 KiB is among them with all of its entries.
+- A directory of several leaves recorded only its own index node in its layout, so the root's layout covered 0.6 MB of the 9. That was a bug, and the largest cost.
+- A large package cost one round trip per subdirectory of ten files.
+
+## Changes
+
+| Change | Evidence |
+|---|---|
+| Read ahead in path order once two neighbouring directories are read | In the trace, a large package's subdirectories follow each other at 4 ms, where each was a GET before |
+| Fix the layout of large directories, and fetch all of them at mount | Waits per job fell from about 60 to 18, of which 11 are under 8 ms. It costs each host 9 MB from peers |
+| Make owners load the whole stripe around a package's nodes | 1,000 jobs: 12,293 GETs without, 8,899 with, for 5% more bytes. A package then costs one GET, not two |
+| Fetch the rest of a small snapshot after an eighth has been read | A serial read of 50,000 files: 420 GETs and 6.5 s. Before, on one loaded machine with a 25 ms store, 1,031 GETs and 31 s. In a 1,000-job storm it doubles peer traffic, 1.2 to 2.5 GB |
+| All of these, with a cheaper fork | 2M files: p99 1,010 to 1,170 ms before, 656 to 739 after; 30,500 GETs before, 22,200 after |
+
+The switches for the last three comparisons are in 20147ce, and b49b94a removes them. The first two changes were not timed apart from each other.
+
+## Warming at import
+
+`import --warm` makes the owners load every new pack. With 25 ms added to the store, p99 was 437 ms against 1,060 ms, and the storm itself made 3 GETs. It reads 2.1 GB where 1.2 GB are needed, which is over
+the limit of 1.5x, and it is no longer a cold storm. On a fleet of two hosts, each would download half of every import. So it is off by default.
+
+Warming a whole snapshot when a storm starts was not built. It would cost the same bytes, and 2 GB cannot arrive within the first second, which decides the p99.
+
+## Learned prefetch was not built
+
+Later jobs could fetch the popular packages at fork time. But those are the ones that the fleet already has, so each saves a peer's 5 ms, not a GET: about 30 ms for the six or so
+in a working set. The misses that decide the p99 are the unpopular packages, which no earlier job predicts. The estimate is untested.
+
+## The store was the first thing to break
+
+| Store | 2M files, cold |
+|---|---|
+| 6 Garage nodes, fsync, default sockets | 55 ms per GET, even at 33 jobs a second |
+| The same with `TCP_NODELAY` | 28 ms per GET. At 167 jobs a second: 1.4 s per GET, and 799 of 1,667 jobs timed out |
+| 30 nodes, fsync | 100 ms per GET, 280 ms per PUT; ready p99 2.6 s over 1,000 jobs |
+| 30 nodes, no fsync | 24 ms per GET and per PUT; ready p99 0.99 s over the same jobs |
+
+I first blamed the 2-core hosts and moved to 8 cores. That took the p99 of a fork from 130 to 45 ms, but the reads stayed slow: the jobs' own checkpoints, through Garage's fsyncs, were delaying its GETs.
+Durability tests keep fsync on.
+
+## A false alarm
+
+One run reported a file missing from a fork. The file was not in the source either: a mistake in my command had described the 2M-file snapshot to the checker as the 50,000-file tree, which is a prefix
+of it except for one truncated package. It showed that the checker finds one wrong name among 200,000 reads.
