@@ -2,6 +2,7 @@ package devcluster
 
 import (
 	"cmp"
+	"context"
 	"errors"
 	"fmt"
 	"os"
@@ -78,6 +79,16 @@ func (t processTable) findProcesses(node *Node) []procfs.ProcStat {
 		return nil
 	}
 	return members
+}
+
+// waitForExitingLeader waits for a node's process that has just died. It has no working directory any more,
+// so findProcesses misses it, but it may still hold its ports.
+func waitForExitingLeader(ctx context.Context, node *Node) error {
+	pid := readSessionID(node)
+	return waitUntil(ctx, func() (bool, error) {
+		_, err := os.Readlink(fmt.Sprintf("/proc/%d/cwd", pid))
+		return err == nil || !isProcessAlive(pid), nil
+	})
 }
 
 // findMainPID returns the process that does the node's work, which on a host is the newest worker, or else 0.

@@ -43,6 +43,11 @@ func (c *Cluster) launchNode(ctx context.Context, node *Node) error {
 	if err := killProcesses(ctx, node, table.findProcesses(node)); err != nil {
 		return err
 	}
+	if node.Role != RoleHost {
+		if err := waitForExitingLeader(ctx, node); err != nil {
+			return err
+		}
+	}
 	if entries, _ := os.ReadDir(node.DataDirectory); len(entries) == 0 && node.Role == RoleHost { // Missing is empty too.
 		// These belong to a host that no longer exists.
 		if err := detachMounts(ctx, node); err != nil {
