@@ -22,7 +22,10 @@ func (c *checker) getSteps(o *history.Operation) []model.Step {
 			return []model.Step{{Action: model.ReadAbsent}}
 		}
 	case history.Fork:
-		if !isRefused {
+		if o.HasFailedWith(client.LeaseHeld) {
+			// The client repeated a fork whose first try had created the workspace, and another mount has taken that since.
+			return []model.Step{{Action: model.Create}}
+		} else if !isRefused {
 			// A fork that cannot be mounted deletes its workspace again.
 			addOptional(model.Create, 0)
 			addOptional(model.Delete, 0)

@@ -28,6 +28,8 @@ const (
 	LocalChanges Rule = "local-changes"
 	// GraceDeadline: no write succeeds after the grace window.
 	GraceDeadline Rule = "grace-deadline"
+	// ServedReads: uncached reads succeed for as long as the host's daemon runs.
+	ServedReads Rule = "served-reads"
 	// Progress: once faults end, every mount is saved, and none is fenced without a cause.
 	Progress Rule = "progress"
 )
@@ -77,6 +79,7 @@ func Check(operations []*history.Operation, config Config) *Report {
 	c.checkContent()
 	c.checkDurable()
 	c.checkGraceDeadline()
+	c.checkReadsAreServed()
 	c.checkProgress()
 	return c.report
 }
@@ -108,6 +111,9 @@ func (c *checker) isRefused(o *history.Operation) bool {
 		return !c.hasLostDisk(o.Shard, o.Time, o.Result.Time)
 	case client.NotFound, client.LeaseHeld, client.AlreadyExists, client.FailedPrecondition, client.UnsavedChanges, client.Busy:
 		return !o.Result.WasUnknown
+	case client.NoSpace:
+		// A fork may have created its workspace before it ran out of space.
+		return o.Kind == history.Save && !o.Result.WasUnknown
 	default:
 		return false
 	}

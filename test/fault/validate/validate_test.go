@@ -89,6 +89,7 @@ func TestCheck(t *testing.T) {
 		"wrong read-back":               {func(s script) { s["read1"].Result.Files["a"] = "old" }, []Rule{Content}},
 		"extra file in the read-back":   {func(s script) { s["read1"].Result.Files["b"] = "synced" }, []Rule{Content}},
 		"wrong cold read":               {func(s script) { s["cold"].Result.WrongPaths = []string{"a"} }, []Rule{Content}},
+		"failed cold read":              {func(s script) { s.fail("cold", history.FileError) }, []Rule{ServedReads}},
 		"unreadable checkpoint":         {func(s script) { s.fail("read0", client.Corrupt) }, []Rule{Durable}},
 		"missing checkpoint":            {func(s script) { s["read0"].Kind = history.ColdRead }, []Rule{Durable}},
 		"trimmed checkpoint":            {func(s script) { s["read0"].Kind, s["fork"].KeepLast = history.ColdRead, 1 }, nil},
