@@ -41,3 +41,15 @@ A PUT is abandoned only if its endpoint has answered nothing at all, probes incl
 on a live node continues. The limit was 0.5 s for every size. It is now a twentieth of the call's timeout, which is 0.5 s for
 a checkpoint and 1.3 s for 8 MiB, because probes queue behind large bodies on a full link. That ratio is a judgement, not a
 measurement. A wrong verdict costs one pack's upload.
+
+## On a real cluster
+
+One run with three Garage nodes, one of them stopped with SIGSTOP, on a shared machine at a load average above 100.
+
+| | Healthy | One node paused |
+|---|---|---|
+| Checkpoint of one file | 0.04 to 0.15 s | 8 of 8 succeeded. The one that was left in doubt took 0.64 s and stored 2,601 bytes instead of 1,301. Three took 2.1 s, which is Garage's own RPC timeout, and four took under 0.14 s |
+| Import of 50,000 files | 1.4 s, 61.1 MB | 5.0 s, 61.8 MB, the same digest |
+
+After the node resumed, `tine verify --all` found no error. With the rule switched off, five test cases fail, one of them on a paused
+Garage node. They check the rule: none reproduces the loss itself, whose window is a few milliseconds inside Garage.
