@@ -82,7 +82,7 @@ func Start(ctx context.Context, config Config) (c *Cluster, err error) {
 	if c.Cluster, err = devcluster.Up(ctx, config.Directory, options); err != nil || setupErr != nil {
 		return c, errors.Join(setupErr, err)
 	}
-	return c, c.markConnections()
+	return c, errors.Join(runOnEach(c.Stores, (*Node).syncGarageFiles), c.markConnections())
 }
 
 func (c *Cluster) addNode(described *devcluster.Node) error {

@@ -151,7 +151,7 @@ func (i *injection) killNodes(nodes ...*Node) error {
 }
 
 func (i *injection) startNodes(nodes ...*Node) error {
-	return runOnEach(nodes, func(node *Node) error { return i.Start(i.ctx, node.Name) })
+	return runOnEach(nodes, func(node *Node) error { return errors.Join(i.Start(i.ctx, node.Name), node.syncGarageFiles()) })
 }
 
 func (i *injection) restartNodes(downtime time.Duration, nodes ...*Node) error {

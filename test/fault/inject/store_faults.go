@@ -1,5 +1,20 @@
 package inject
 
+import (
+	"golang.org/x/sys/unix"
+
+	"github.com/nuvola-labs/tine/internal/devcluster"
+)
+
+// syncGarageFiles runs after a node's start. Garage writes a marker file then, apparently without fsync,
+// and refuses to start if a power loss has torn that.
+func (n *Node) syncGarageFiles() error {
+	if n.Role != devcluster.RoleStore {
+		return nil
+	}
+	return n.disk.useRoot(unix.Syncfs)
+}
+
 // ListStoreFaults returns the faults of a store node. The embedded store has only a disk.
 func (c *Cluster) ListStoreFaults() []Fault {
 	fullDisk := Fault{Name: "store-full-disk", Weight: 1, inject: (*injection).fillDisk}

@@ -1,0 +1,57 @@
+# The fault suite
+
+## Problem
+
+The guarantees had unit tests, models and end-to-end tests of one fault at a time, all by the authors of the code. Nothing combined
+faults under load. The suite was written by a model that wrote none of that code, from the list of promises in
+[docs/guarantees.md](../docs/guarantees.md). All figures are from a shared 32-core machine with a load average of 30 to 150.
+
+## Decisions
+
+| Question | Options | Choice |
+|---|---|---|
+| Where the clients run | In the test process, or one process per host | A process. It can die with its machine, a blocked FUSE read cannot hold up the injector, and separate machines run the same code |
+| Partitions | A TCP proxy per pair; a network namespace per node; one namespace with nftables | nftables. Each node has its own gid, which marks its connections. A proxy changes every address and cannot reach Garage's internal RPC. The kernel had no netem, so a delay is a drop that TCP repeats, and a lost reply is a drop and then a reset |
+| Disks | Images on the machine's disk, or on tmpfs | tmpfs. Twelve clients got 25 checkpoints/s on the shared disk with no faults, and 157/s on tmpfs with faults. The ext4 shutdown drops the same writes, as `skip-layer-sync` shows |
+| Expected contents | Resolve each fork's and restore's source across shards, or collect claims | Claims. Each scan, checkpoint and read-back says what one `NAME@SEQUENCE` holds, and all claims on a digest must agree. That needs no order between shards, and no clock |
+| Clocks of separate machines | Trust wall time; use none | `CLOCK_BOOTTIME`, with one wall reading per machine. porcupine runs once per machine, with that one's intervals exact and the others' widened. With no comparable clock it drops the others' reads and still catches a stale epoch, because an acquire sees the head |
+| Size of the trunk | Realistic, or 20 files | 20 files, so that every retained checkpoint is read back whole. A second tree of 3,000 files serves cold reads |
+
+## Findings
+
+The first run, of 30 s and 27 faults, found three bugs in the system.
+
+| Finding | Cause | Fix |
+|---|---|---|
+| After a power loss a young mount was gone for good: "the volume has no record" | Creating a layer flushes nothing. The code allowed for a lost rename with a durable record. But the fsync of the mount's own record commits the host's journal, so the usual case is the reverse. No synced write was lost, but the mount, its lease and its image were stuck | 1389596: an image with no record and an empty upper directory counts as absent, and is created again |
+| A restore answered `outcome_unknown` forever | The mount was fenced in the middle. The retry checked the lease before the intent, so the intent was never dropped | 808cf19 |
+| After a full disk one mount stayed `writable` and failed every call with `internal` | Another program took the last block during a write of 1.1 MB, more than the image's reserve, and ext4 aborted the volume. That was a known limit; that nothing reported it was not. The read-only switch, on which a restart depends, failed on the same error | 1389596: the mount turns read-only with the cause, and a restart of the daemon reopens the volume |
+
+The third is only partly fixed: such a layer still loses its unsynced writes. Reopening it automatically would hide that from the job,
+whose next checkpoint would then succeed without them, so it takes a restart. The suite does that restart when a status asks for it,
+allows what a power loss allows, and counts it as `host-restart-for-failed-layer`. This is weaker than the check that found the bug.
+
+The same run showed a restore that stopped at its own torn file after a power loss; a review had fixed that in parallel.
+
+Later runs failed in three more ways, none in the daemons.
+
+| Failure | Cause | Fix |
+|---|---|---|
+| Seeds 302, 304 and 308: a server did not start, "address already in use" | The local cluster took an exiting process, which has no working directory, for gone | It waits for that process |
+| Seed 400: a Garage node did not start after a power loss, "mismatched content for marker file" | Probably that Garage does not sync that file, which was less than a minute old | The suite syncs a store node's disk after each start. Objects are not affected |
+| Seed 300: not linearizable, a workspace existed whose fork had been refused with `lease_held` | A wrong guess in the validator: that a call with no `outcome_unknown` had one try. The Go client repeats a call whose connection breaks. The first try created the workspace, the host died, and another mounted it. Only `unavailable` promises that nothing changed | The model now requires that such a fork created its workspace. The saved history passes |
+
+## Can the checks fail?
+
+One run of 6 s each, unless noted, with the ordinary traffic:
+
+| Build without | Fault | Violations |
+|---|---|---|
+| The epoch check | Delayed replies; takeovers are part of the traffic | 1, `linearizable` |
+| The upload before the acknowledgement | Worker kill | 196, with `durable` |
+| The layer sync | Power loss | 5, with `local-changes` |
+| The rejoin guard | An old disk that can reach only a stale replica | 378, with `linearizable` or `single-history` |
+| The source check | Server pause; deduplication against trimmed checkpoints is part of the traffic | 0, then 425 in 12 s, with `durable` |
+
+A build without the pack check is not in this list: a correct host never sends a foreign pack, so no traffic can expose it.
+`internal/gc` tests it with a host that does.
