@@ -46,6 +46,7 @@ files a second, which scales to 64 s for 2M files: **the target of 60 s is not s
 there; its own rate was not measured. These runs predate the smaller frames of bfcd8d5.
 
 An import of 50,000 files, warm, on the loaded 32-core machine, fell from 0.84 to 1.07 s to 0.57 to 0.91 s over six runs each.
+One import of 2M files with all changes peaked at 581 MB, against 360 MB before, and gave the same digest. Its 192 s say nothing: the load average was 155 to 245.
 
 ## Many new files
 
