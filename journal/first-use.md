@@ -5,17 +5,17 @@ on a local cluster: the push hook, git in a fork, a CI job that runs click's `te
 best-of-N, and the three orchestrators. The findings are model-labelled, not a person's review. The same model had just written
 `docs/recipes.md` and read parts of the daemon, so it was a less naive user than a real one.
 
-The machine was a shared 32-core VM at a load average of 60 to 120. The timings are single runs, with the CLI's start-up.
+The machine was a shared 32-core VM at a load average of over 200. The timings are from one pass after the changes below, with the CLI's start-up.
 
 | Step | Time |
 |---|---|
-| `import --git`, 6.9 MiB | 434 ms |
-| `fork`; the first `git status` | 47 ms; 59 ms |
-| `git push`, with the hook's import of 112 KiB | 194 ms |
-| `ci-job.sh`, of which pytest reported 400 ms | 1.2 s |
-| `bubblewrap.sh` with one checkpoint | 321 ms |
-| `best-of-n.sh` with 20 attempts | 2.0 s |
-| 40 bubblewrap agents, 20 at a time | 1.0 s, and no unmount was `busy` |
+| `import --git`, 6.9 MiB | 585 ms |
+| `fork`; the first `git status` | 84 ms; 119 ms |
+| `git push`, with the hook's import of 113 KiB | 223 ms |
+| `ci-job.sh`, of which pytest reported 480 ms | 1.4 s |
+| `bubblewrap.sh` with one checkpoint | 371 ms |
+| `best-of-n.sh` with 20 attempts | 3.4 s |
+| 40 bubblewrap agents, 20 at a time | 3.5 s, and no unmount was `busy` |
 
 ## What was awkward
 
@@ -55,7 +55,8 @@ socket, and could not unmount while its own volume holds the mount.
 
 `tine bench restore`: 100 rounds of 1 to 10 edited files, compared and adopted on another host than the one that saved them. Three
 servers and two hosts were real processes on the same machine, with the embedded store, at a load of 58 to 85. The two sizes
-alternated. Each cell is p50 / p99 in ms for each of three runs; no operation failed.
+alternated. Each cell is p50 / p99 in ms for each of three runs; no operation failed. Other work may have been dropping
+the machine's page cache during the first run of each size.
 
 | Operation | 50,000 files | 2M files |
 |---|---|---|
