@@ -70,7 +70,7 @@ func (d *daemon) publish(ctx context.Context, p *publication) (outcome, error) {
 	}
 	result, head, err := d.build(ctx, p)
 	if err := errors.Join(err, syncs.Wait()); err != nil {
-		return outcome{}, err
+		return outcome{}, d.explainFailedBuild(ctx, p.lease, err)
 	}
 	if head != nil && (result.Root.IsEquivalent(head) || d.isOnlyGitRecordChanged(ctx, p, *head, result)) {
 		return confirmHead(ctx, p.lease, p.requestID)
@@ -89,6 +89,16 @@ func (d *daemon) publish(ctx context.Context, p *publication) (outcome, error) {
 		}
 	}
 	return outcome{checkpoint: response.GetCheckpoint(), uploadedBytes: response.GetUploadedBytes(), isReplayed: !isPublished}, nil
+}
+
+// explainFailedBuild returns errcode.Fenced in place of err after a takeover, since the collector then aborts the uploads.
+func (d *daemon) explainFailedBuild(ctx context.Context, held *lease.Lease, err error) error {
+	if code := errcode.Classify(err); (code == errcode.Unavailable || code == errcode.FailedPrecondition) && d.keeper.GetStatus().Err == nil {
+		if _, confirmErr := confirmHead(ctx, held, ""); errors.Is(confirmErr, errcode.Fenced) {
+			return confirmErr
+		}
+	}
+	return err
 }
 
 func confirmHead(ctx context.Context, held *lease.Lease, requestID string) (outcome, error) {
