@@ -31,6 +31,7 @@ Other runs gave 90 to 226 µs below 0.4M checkpoints, and one gave 203 µs at 0.
 The table is a ceiling of 6,000 to 8,500 a second and the worst run 3,300, far below the prototype figure of 42,500 for a 224-byte transaction. In a profile, the six point reads took about half of
 the time and memtable insertion a quarter, mostly in skiplist searches. A cache of workspace, mount and host rows would remove up to half. It is not built: the
 applier keeps up with the design rate in every run, and a cache would have to follow snapshot installation. It is the next step if the margin proves too thin. 20M checkpoints were not measured.
+Both came later: see [overload-control.md](overload-control.md).
 
 Reconciling 100,000 mounts took 5.2 and 7.0 s of the applier, against 10 s for the whole return from an outage. Much of that was reading rows for the replies, on every
 replica. The handler now reads them from a view, 16 hosts at a time: 1.5 s remain in the applier, and 3.2 s of reads run in parallel (one run, at a lower load).
