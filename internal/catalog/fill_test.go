@@ -49,7 +49,7 @@ func (m rowMap) Set(k, value []byte, _ *pebble.WriteOptions) error { m[string(k)
 func (m rowMap) Delete(k []byte, _ *pebble.WriteOptions) error     { delete(m, string(k)); return nil }
 
 // BenchmarkFill adds a day of history with -checkpoints checkpoints to -states, or to a temporary database. It applies real
-// commands on all cores and ingests their rows, which is much faster than the log. It takes 2 KB of memory per checkpoint.
+// commands on all cores and ingests their rows, which is much faster than the log. It holds all rows in memory.
 func BenchmarkFill(b *testing.B) {
 	shards, workspaceCount := make([][]filledRow, runtime.GOMAXPROCS(0)), *benchmarkCheckpointCount/checkpointsPerFilledWorkspace
 	empty, start := newFixture(b).database, time.Now().Add(-24*time.Hour)
