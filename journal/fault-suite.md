@@ -38,8 +38,24 @@ Later runs failed in three more ways, none in the daemons.
 | Failure | Cause | Fix |
 |---|---|---|
 | Seeds 302, 304 and 308: a server did not start, "address already in use" | The local cluster took an exiting process, which has no working directory, for gone | It waits for that process |
-| Seed 400: a Garage node did not start after a power loss, "mismatched content for marker file" | Probably that Garage does not sync that file, which was less than a minute old | The suite syncs a store node's disk after each start. Objects are not affected |
+| Seeds 400, 402, 403 and 404: a Garage node did not start after a power loss, "mismatched content for marker file" | Probably that Garage does not sync that file, which it writes at its first start | The suite syncs a store node's disk after each start. Four rounds of store faults passed after that |
 | Seed 300: not linearizable, a workspace existed whose fork had been refused with `lease_held` | A wrong guess in the validator: that a call with no `outcome_unknown` had one try. The Go client repeats a call whose connection breaks. The first try created the workspace, the host died, and another mounted it. Only `unavailable` promises that nothing changed | The model now requires that such a fork created its workspace. The saved history passes |
+
+Not explained: in seeds 300 to 311 a restore failed with `unsaved_changes` and named a `.tine-swap-` file, though no job was writing. No
+history of it was saved, because it breaks no rule. A guess is that an earlier restore, which a full disk had stopped, left that file.
+
+## Long runs
+
+| Seeds | Commit | Cluster | Faults | Checkpoints | Note |
+|---|---|---|---|---|---|
+| 100 to 111 | abd5666 | 3 servers, 3 hosts | 581 | 45,944 | Before the rule `served-reads` |
+| 200 to 203 | abd5666 | 5 servers, Garage | 188 | 8,036 | The same |
+| 300 to 311 | bfcd8d5 | 4 hosts | 1,119 | 90,738 | One false violation, and three rounds that ended early, as above |
+| 400 to 405 | 12b0c60 | Garage | 347 | 17,003 | Four rounds ended early, as above |
+| 500 to 503 | d73cda9 | Garage, store faults only | 25 | 3,060 | |
+| 600 to 607 | 6a5ec73 | 3 servers, 3 hosts | 771 | 54,391 | |
+
+A round that ends early is still drained, read back and validated.
 
 ## Can the checks fail?
 
