@@ -31,7 +31,11 @@ The third is only partly fixed: such a layer still loses its unsynced writes. Re
 whose next checkpoint would then succeed without them, so it takes a restart. The suite does that restart when a status asks for it,
 allows what a power loss allows, and counts it as `host-restart-for-failed-layer`. This is weaker than the check that found the bug.
 
-The same run showed a restore that stopped at its own torn file after a power loss; a review had fixed that in parallel.
+A fourth came from the short seeded run, after the long ones had passed. A forced mount was repeated after a power loss, during an outage,
+and its answer had epoch 2, that of its head, while its lease had epoch 4. The validator saw a mount fenced by an older one. The mount's
+record did not hold the epoch, and now does. Only the reported number was wrong: publishing waits for the confirmed epoch.
+
+The first run also showed a restore that stopped at its own torn file after a power loss; a review had fixed that in parallel.
 
 Later runs failed in three more ways, none in the daemons.
 

@@ -116,7 +116,7 @@ func (d *daemon) runOpening(ctx context.Context, o *opening, path string, takeLe
 	if state.Head == nil {
 		return nil, errcode.NotFound.Errorf("workspace %q has no checkpoint: import into it first", state.Name)
 	}
-	o.record.ID, o.record.Base.Checkpoint = held.GetMountID(), state.Head
+	o.record.ID, o.record.Epoch, o.record.Base.Checkpoint = held.GetMountID(), state.Epoch, state.Head
 	o.record.IsReadOnly, o.record.ExcludePatterns = state.Phase == lease.Pinned, state.Options.GetExcludePatterns()
 	if path == "" {
 		if err := d.claimGeneratedTarget(o, state.Name); err != nil {

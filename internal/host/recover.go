@@ -103,7 +103,7 @@ func (d *daemon) recoverMount(ctx context.Context, id string, isOverlayDead bool
 
 func getSavedState(saved *record.Mount, head record.Head) lease.State {
 	state := lease.State{
-		WorkspaceID: saved.Base.GetWorkspaceId(), Name: saved.Base.GetWorkspace(),
+		WorkspaceID: saved.Base.GetWorkspaceId(), Name: saved.Base.GetWorkspace(), Epoch: saved.Epoch,
 		Head: head.Checkpoint.Checkpoint, Base: saved.Base.Checkpoint, Reason: head.LostReason,
 	}
 	if saved.IsReadOnly {

@@ -40,6 +40,8 @@ type Mount struct {
 	ControlSocket   string          `json:"control_socket"`
 	// ExcludePatterns are fixed for the life of the mount.
 	ExcludePatterns []string `json:"exclude_patterns"`
+	// Epoch is the one in which the mount took its lease. A restarted daemon reports it until the lease is confirmed.
+	Epoch uint64 `json:"epoch,omitempty"`
 	// Base is the checkpoint that the overlay's lower layer shows.
 	Base    Checkpoint `json:"base"`
 	Restore *Restore   `json:"restore,omitempty"`
