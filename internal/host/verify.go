@@ -7,8 +7,11 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 
 	"connectrpc.com/connect"
+	"golang.org/x/sync/errgroup"
+	"google.golang.org/protobuf/proto"
 
 	"github.com/nuvola-labs/tine/api/controlv1"
 	"github.com/nuvola-labs/tine/api/tinev1"
@@ -22,6 +25,8 @@ import (
 
 const (
 	verifyConcurrency = 32
+	// maxConcurrentCheckpoints hides the store's latency among small checkpoints, each of which is a short chain of reads.
+	maxConcurrentCheckpoints = 32
 	// verifyCacheBytes is a private cache in memory, which starts empty and merges neighbouring reads.
 	verifyCacheBytes = 64 << 20
 	// maxRememberedNodeCount bounds the memory that lets `verify --all` skip the subtrees that checkpoints share.
@@ -41,33 +46,65 @@ func (d *daemon) Verify(ctx context.Context, request *connect.Request[tinev1.Ver
 	defer disk.Close()
 	source := cache.New(cache.Config{Disk: disk, Upstream: cache.NewStoreUpstream(d.store, d.identity.ClusterID)})
 	defer source.Close()
-	v := &verifier{reader: snapshot.NewReader(source, snapshot.ReaderConfig{RetryTimeout: apiRetryTimeout}), verified: map[pack.Checksum]bool{}}
+	v := &verifier{
+		reader:   snapshot.NewReader(source, snapshot.ReaderConfig{RetryTimeout: apiRetryTimeout}),
+		response: &tinev1.VerifyResponse{}, verified: map[pack.Checksum]bool{},
+	}
 	if request.Msg.GetAll() {
 		err = d.verifyAll(ctx, v)
 	} else {
 		err = d.readPinned(ctx, request.Msg.GetRef(), func(checkpoint *controlv1.Checkpoint, _ tree.Entry) error {
-			return v.verifyCheckpoint(ctx, checkpoint, nil)
+			_, err := v.verifyCheckpoint(ctx, checkpoint)
+			return err
 		})
 	}
-	return connect.NewResponse(&v.response), err
+	return connect.NewResponse(v.response), err
 }
 
-// verifyAll pins nothing, since that would be a commit per checkpoint. It ignores damage in one that is gone by then.
+// verifyAll pins nothing, since that would be a commit per checkpoint. So it reads a page again if a checkpoint with errors
+// is gone by then: those errors are no damage, and the subtrees that it left unfinished may belong to others too.
 func (d *daemon) verifyAll(ctx context.Context, v *verifier) error {
 	for request := (&controlv1.ListRetainedRequest{PageSize: maxPageSize}); ; {
 		page, err := callControl(ctx, d.control.ListRetained, request)
 		if err != nil {
 			return err
 		}
-		for _, checkpoint := range page.GetCheckpoints() {
-			if err := v.verifyCheckpoint(ctx, checkpoint, func() (bool, error) { return d.isRetained(ctx, request, checkpoint) }); err != nil {
-				return err
-			}
-		}
-		if request.PageToken = page.GetNextPageToken(); request.GetPageToken() == "" {
+		before := proto.CloneOf(v.response)
+		isCurrent, err := d.verifyPage(ctx, v, request, page.GetCheckpoints())
+		switch {
+		case err != nil:
+			return err
+		case !isCurrent:
+			v.response = before
+			clear(v.verified)
+		case page.GetNextPageToken() == "":
 			return nil
+		default:
+			request.PageToken = page.GetNextPageToken()
 		}
 	}
+}
+
+// verifyPage reports whether every checkpoint with errors is still retained.
+func (d *daemon) verifyPage(ctx context.Context, v *verifier, request *controlv1.ListRetainedRequest, checkpoints []*controlv1.Checkpoint) (isCurrent bool, err error) {
+	var isOutdated atomic.Bool
+	group, ctx := errgroup.WithContext(ctx)
+	group.SetLimit(maxConcurrentCheckpoints)
+	for _, checkpoint := range checkpoints {
+		group.Go(func() error {
+			hasErrors, err := v.verifyCheckpoint(ctx, checkpoint)
+			if err != nil || !hasErrors {
+				return err
+			}
+			isRetained, err := d.isRetained(ctx, request, checkpoint)
+			if !isRetained {
+				isOutdated.Store(true)
+			}
+			return err
+		})
+	}
+	err = group.Wait()
+	return !isOutdated.Load(), err
 }
 
 // isRetained looks for checkpoint from the start of the page on which it was listed.
@@ -91,23 +128,22 @@ type verifier struct {
 	reader *snapshot.Reader
 
 	mutex    sync.Mutex
-	response tinev1.VerifyResponse
+	response *tinev1.VerifyResponse
 	// verified holds hashes of the Refs of the nodes whose subtrees have been read.
 	verified map[pack.Checksum]bool
 }
 
-// verifyCheckpoint adds a checkpoint's objects and errors to the response. isRetained, if set, confirms that errors count.
-func (v *verifier) verifyCheckpoint(ctx context.Context, checkpoint *controlv1.Checkpoint, isRetained func() (bool, error)) error {
-	var failures []string
-	var failureCount uint64
+// verifyCheckpoint adds a checkpoint's objects and errors to the response.
+func (v *verifier) verifyCheckpoint(ctx context.Context, checkpoint *controlv1.Checkpoint) (hasErrors bool, err error) {
 	recordFailure := func(object snapshot.Object, err error) error {
 		if !errors.Is(err, errcode.Corrupt) {
 			return err
 		}
 		v.mutex.Lock()
 		defer v.mutex.Unlock()
-		if failureCount++; len(v.response.GetErrors())+len(failures) < maxReportedErrorCount {
-			failures = append(failures, strings.ToValidUTF8(fmt.Sprintf("%s, path %q: %v", formatRef(checkpoint), object.Path, err), "\uFFFD"))
+		hasErrors = true
+		if v.response.ErrorCount++; len(v.response.GetErrors()) < maxReportedErrorCount {
+			v.response.Errors = append(v.response.Errors, strings.ToValidUTF8(fmt.Sprintf("%s, path %q: %v", formatRef(checkpoint), object.Path, err), "\uFFFD"))
 		}
 		return nil
 	}
@@ -126,19 +162,7 @@ func (v *verifier) verifyCheckpoint(ctx context.Context, checkpoint *controlv1.C
 			},
 		})
 	}
-	if err != nil || failureCount == 0 {
-		return err
-	}
-	if isRetained != nil {
-		if isRetained, err := isRetained(); err != nil || !isRetained {
-			// Subtrees that this checkpoint left unfinished must be read again for the others.
-			clear(v.verified)
-			return err
-		}
-	}
-	v.response.ErrorCount += failureCount
-	v.response.Errors = append(v.response.Errors, failures...)
-	return nil
+	return hasErrors, err
 }
 
 // count reports whether object has yet to be read, and counts it if so.
