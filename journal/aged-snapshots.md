@@ -41,3 +41,6 @@ reuse scattered subtrees and merged nodes.
 
 The median job of this storm runs on a host that has fetched the whole snapshot already, and an aged snapshot takes longer to fetch:
 153 MB in 3,889 store requests, against 64 MB in 585. A frame stays whole while any of its files lives, and a pack of 50 KB is read in blocks of 16 KiB.
+
+Rewriting small subtrees at 3 extents instead of 6 cuts a lone job's bytes from 1.39 to 1.15 times those of a fresh import, but raises the
+upload of a commit from 57 to 88 KB and saves only half a round trip. Every checkpoint would pay for it, so the threshold stays at 6.

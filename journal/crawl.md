@@ -1,0 +1,39 @@
+# Crawling a whole tree
+
+## Problem
+
+`rg` over a cold fork should be within 2x of the network or CPU roofline. The first measurement, of 300,000 files with 25 ms of store
+latency, took 27.6 s against 4.7 s in the local directory, at a load average of 80 to 120.
+
+A profile of the worker was flat: system calls 42%, decompression 9%, SHA-256 4%, garbage collection 4%. The kernel's largest
+symbols were context switches and wake-ups, 31% of the samples of `rg` and the worker together. The counters showed 666 cache misses for the first 72 MB,
+and about 47,000 FUSE requests for each 100,000 files.
+
+## Changes
+
+Counts and CPU time for `rg` over 100,000 files with 25 ms of store latency, three runs each. The load average was 87 to 140, so wall times
+(3.4 to 13.4 s) measured the scheduler and are left out.
+
+| Version | Cache misses | READ | READDIRPLUS | Worker CPU |
+|---|---|---|---|---|
+| Before | 320 to 418 | 17,500 to 20,300 | 28,500 to 29,100 | 10.9 to 11.1 s |
+| A growing prefetch window (cc84807) and whole subtrees (d785bc3, c3407b9) | 128 to 227 | 18,500 to 20,200 | 28,600 to 28,800 | 10.0 to 11.5 s |
+| Pages stored at the end of a listing (b16a5dd) | 152 to 239 | 2,800 to 3,800 | 22,900 | 7.7 to 9.2 s |
+
+**The window.** Prefetch had 1 MiB in flight while any read waited, and in a crawl one nearly always does. That is 40 MB/s at 25 ms, or 52 s
+for the 2.1 GB of 2M files. A fixed larger window would queue in front of reads on a slow link, so it grows only while the latency stays within 1.5 times its base.
+I did not measure it on a cluster apart from the next change.
+
+**Whole subtrees.** A listing fetched only what lay directly below a large directory, so each of them cost a round trip. The budget for
+looking further, down and up, grows by 128 KiB for each large directory listed, which is half of the least that one holds. In the simulated
+test a walk over the metadata of 40 large directories fell from 28 round trips to under 10 once the budget applied to ancestors too.
+
+**The end of a listing.** Pages can be stored only for inodes that the kernel has. It has them when it sends the second, empty READDIRPLUS
+of a directory, which every listing does. Storing them then removes the READs, and the populator's own listings, which `rg` repeated.
+It also removes the evidence that the job reads. So a directory that is listed and then read earns credit for 16 listings, and the next
+one is left to the job. `find` after `rg` wastes at most about 256 directories.
+
+## A wrong lead
+
+The second, warm crawl cost the worker almost as much CPU as the first in the long runs, which suggested that listings were not cached.
+Shorter runs showed that a second fork sends no request at all. The shared VM's page cache had shrunk from 27 to 6 GB during the long ones.
