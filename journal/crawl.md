@@ -36,4 +36,4 @@ one is left to the job. `find` after `rg` wastes at most about 256 directories.
 ## A wrong lead
 
 The second, warm crawl cost the worker almost as much CPU as the first in the long runs, which suggested that listings were not cached.
-Shorter runs showed that a second fork sends no request at all. The shared VM's page cache had shrunk from 27 to 6 GB during the long ones.
+Shorter runs showed that a second fork sends no request at all. Another program on the shared VM was dropping the page cache during the long ones, the first measurement above included.
