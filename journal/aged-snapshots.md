@@ -32,14 +32,15 @@ From `go test ./internal/prefetch -run Aged -v -aged.files 50000 -aged.commits 1
 | Aged, merged | 16.8 | 4.4 | 57.3 KB |
 
 With 20,000 files and 1,000 commits, round trips fell from 25.0 to 20.2 (fresh: 20.0), and the upload rose from 26.5 to 28.7 KB.
-On a cluster, the merge alone took the p99 ratio from 1.87 to 1.13, and left the p50 ratio at 1.62. The median commit took 12 ms before and after.
+On a cluster the ratios (p50, p99) were then 1.62 and 1.13 at load 70, 1.66 and 1.87 at load 130, and 1.23 and 1.13 on a quiet VM.
+Load hides the gain, and the first cluster figures above were taken while another program dropped the page cache, so only the simulation isolates it. The median commit took 12 ms before and after.
 
 An import of a directory lists every entry and so had no origin, which had silently turned off all rewriting for it. It now declines to
 reuse scattered subtrees and merged nodes.
 
 ## What remains
 
-The median job of this storm runs on a host that has fetched the whole snapshot already, and an aged snapshot takes longer to fetch:
+The hosts of this storm fetch most of the snapshot, and an aged one costs more to fetch:
 153 MB in 3,889 store requests, against 64 MB in 585. A frame stays whole while any of its files lives, and a pack of 50 KB is read in blocks of 16 KiB.
 
 Rewriting small subtrees at 3 extents instead of 6 cuts a lone job's bytes from 1.39 to 1.15 times those of a fresh import, but raises the

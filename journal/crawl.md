@@ -37,3 +37,9 @@ one is left to the job. `find` after `rg` wastes at most about 256 directories.
 
 The second, warm crawl cost the worker almost as much CPU as the first in the long runs, which suggested that listings were not cached.
 Shorter runs showed that a second fork sends no request at all. Another program on the shared VM was dropping the page cache during the long ones, the first measurement above included.
+
+## Result
+
+200,000 files with 25 ms, alternating on a quiet VM: 10.2 to 10.6 s before (9fef7c9) and 9.0 to 9.4 s after (1c17ee6). Host CPU fell from 25 to 31 s to 17 to 19 s.
+A second fork takes 3.0 s, so the target is missed. With no store latency the crawl takes 6.9 s: about 2 s are still waits for the store, and 4 s are the kernel's cold caches.
+The next step is to list and populate whole subtrees ahead of `rg` on idle cores.

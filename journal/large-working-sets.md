@@ -43,3 +43,9 @@ snapshots of 2M files, where the storm has no store bytes to spare.
 
 **A small cache.** With a 16 MiB cache, widening fetched a 60 MB snapshot and evicted it again: a storm of 50 jobs read 4.4 times the
 needed bytes from the store. Widening is now limited to half of the cache.
+The same storm then read 1.8 times the needed bytes.
+
+## Result
+
+Alternating on a quiet VM, with 25 ms: 8.76, 7.19 and 7.53 s before (9fef7c9), and 5.19, 4.76 and 5.49 s after (1c17ee6, which has other changes too).
+That VM was slower than the one above. With no store latency the job takes 4.66 s, so what remains is the kernel's cold caches.
