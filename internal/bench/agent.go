@@ -4,8 +4,12 @@ import (
 	"context"
 	"time"
 
+	"github.com/nuvola-labs/tine/internal/bench/measure"
 	"github.com/nuvola-labs/tine/internal/bench/workload"
 )
+
+// mountSkewExponent is the Zipf exponent of checkpoints over mounts: some agents are much busier than others.
+const mountSkewExponent = 0.5
 
 // agent is a long-lived mount that makes one turn at a time: it edits, then checkpoints.
 type agent struct {
@@ -25,6 +29,28 @@ type agent struct {
 func (r *run) startAgent(ctx context.Context, h *host, ref string, workingSet workload.FileSet) (*agent, error) {
 	m, err := r.readInFork(ctx, "setup.", h, ref, nil, workingSet)
 	return &agent{mount: m, lock: make(chan struct{}, 1), editor: workload.NewEditor(workingSet)}, err
+}
+
+// startAgents starts this shard's part of count agents. Every shard has at least one, because it gets arrivals.
+func (r *run) startAgents(ctx context.Context, source *source, count int, workingSet WorkingSetConfig) ([]*agent, error) {
+	agents, selector := make([]*agent, max(r.Shard.Divide(count), 1)), r.newSelector(source, workingSet)
+	r.announcePhase("creating %d mounts", len(agents))
+	r.AddSum("mount_count", float64(len(agents)))
+	return agents, runBounded(ctx, len(agents), func(ctx context.Context, index int) (err error) {
+		files := selector.DrawWorkingSet(index*max(r.Shard.Count, 1) + r.Shard.Index)
+		agents[index], err = r.startAgent(ctx, source.coldHosts[index%len(source.coldHosts)], source.ref, files)
+		return err
+	})
+}
+
+// planTurns returns rate turns a second over all shards. chooseSeries names the series of the turn at an offset.
+func (r *run) planTurns(agents []*agent, rate float64, duration time.Duration, chooseSeries func(offset time.Duration) string) stream {
+	arrivals := measure.PlanArrivals(r.Seed, int(rate*duration.Seconds()), duration, r.Shard)
+	r.announcePhase("running %d checkpoints in %v", len(arrivals), duration)
+	popularity := measure.NewZipf(r.Seed, len(agents), mountSkewExponent)
+	return stream{arrivals, func(ctx context.Context, arrival measure.Arrival, scheduled time.Time) {
+		chooseIdleAgent(agents, popularity.DrawIndex(arrival.Random)).runTurn(ctx, r, chooseSeries(arrival.Offset), arrival.Random, scheduled)
+	}}
 }
 
 // chooseIdleAgent returns the first agent from index on that is not in a turn, or else agents[index].
@@ -79,17 +105,17 @@ func (a *agent) save(ctx context.Context, edited []workload.File) error {
 	return nil
 }
 
-// listRetained returns the checkpoints to read back. The last one must hold the edits of all turns.
-func (a *agent) listRetained(keepLast uint64) []savedCheckpoint {
-	if a.isSaved {
-		a.saved[len(a.saved)-1].files = a.editor.ListEdited()
+// listRetained returns the checkpoints to read back. An agent's last one must hold the edits of all its turns.
+func (r *run) listRetained(agents []*agent) (retained []savedCheckpoint) {
+	for _, a := range agents {
+		if a.isSaved {
+			a.saved[len(a.saved)-1].files = a.editor.ListEdited()
+		}
+		if r.keepLast == 0 {
+			retained = append(retained, a.saved...)
+		} else if a.isSaved { // Otherwise a turn with an unknown outcome may have displaced the last acknowledged checkpoint.
+			retained = append(retained, a.saved[len(a.saved)-1])
+		}
 	}
-	switch {
-	case keepLast == 0:
-		return a.saved
-	case a.isSaved:
-		return a.saved[len(a.saved)-1:]
-	default: // A turn with an unknown outcome may have displaced the last acknowledged checkpoint.
-		return nil
-	}
+	return retained
 }

@@ -165,3 +165,16 @@ func TestFleetRecoversFromAnOutage(t *testing.T) {
 	recoveries := summary.FindSeries("writable_again")
 	require.GreaterOrEqual(t, recoveries.Count-recoveries.ErrorCount, 3)
 }
+
+func TestMixedLoadFollowsRealMountsThroughAnOutage(t *testing.T) {
+	t.Parallel()
+	cluster := startCluster(t, devcluster.Options{ServerCount: 1, Grace: 3 * time.Second})
+	const formatFault = "%s='%s' dev %s server0 --dir '%s'"
+	summary := cluster.runBench(t, "mixed --files 300 --working-set 50 --mounts 4 --rate 2 --duration 11s --jobs 3 --storm-at 1ms --storm-duration 100ms"+
+		" --outage-at 4s --outage-duration 6s --backlog 2 --allow-errors",
+		"--fault", fmt.Sprintf(formatFault, "4s", devclustertest.GetBinary(), "kill", cluster.Directory()),
+		"--fault", fmt.Sprintf(formatFault, "10s", devclustertest.GetBinary(), "start", cluster.Directory()))
+	requireCounts(t, summary, map[string]int{"storm.ready": 3, "read_only": 4, "writable_again": 4, "backlog": 2})
+	require.Positive(t, summary.FindSeries("outage.checkpoint").ErrorCount)
+	require.Zero(t, summary.FindSeries("read_back").ErrorCount)
+}

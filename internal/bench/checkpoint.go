@@ -9,12 +9,8 @@ import (
 	"github.com/nuvola-labs/tine/internal/bench/treegen"
 )
 
-const (
-	// mountSkewExponent is the Zipf exponent of checkpoints over mounts: some agents are much busier than others.
-	mountSkewExponent = 0.5
-	// collectionWindowCount is the number of equal parts of a run with Collect; the collector runs in every second one.
-	collectionWindowCount = 6
-)
+// collectionWindowCount is the number of equal parts of a run with Collect; the collector runs in every second one.
+const collectionWindowCount = 6
 
 // Checkpoint measures small checkpoints under a steady open-loop load on real mounts.
 // Probes at a fixed interval, on shard 0, measure the floor and the special cases under that same load.
@@ -41,17 +37,7 @@ func (s *Checkpoint) execute(ctx context.Context, r *run) error {
 	}
 	r.keepLast = s.KeepLast
 	r.DeclarePrimarySeries("checkpoint")
-	// Every shard has at least one mount, because it gets arrivals.
-	shardCount := max(r.Shard.Count, 1)
-	agents := make([]*agent, max(r.Shard.Divide(s.MountCount), 1))
-	r.announcePhase("creating %d mounts", len(agents))
-	r.AddSum("mount_count", float64(len(agents)))
-	selector := r.newSelector(source, s.WorkingSet)
-	err = runBounded(ctx, len(agents), func(ctx context.Context, index int) (err error) {
-		workingSet := selector.DrawWorkingSet(index*shardCount + r.Shard.Index)
-		agents[index], err = r.startAgent(ctx, source.coldHosts[index%len(source.coldHosts)], source.ref, workingSet)
-		return err
-	})
+	agents, err := r.startAgents(ctx, source, s.MountCount, s.WorkingSet)
 	if err != nil {
 		return err
 	}
@@ -70,24 +56,17 @@ func (s *Checkpoint) execute(ctx context.Context, r *run) error {
 			return err
 		}
 	}
-	var saved []savedCheckpoint
-	for _, a := range slices.Concat(agents, probedAgents) {
-		saved = append(saved, a.listRetained(s.KeepLast)...)
-	}
-	return r.readBack(ctx, r.hosts, saved...)
+	return r.readBack(ctx, r.hosts, r.listRetained(slices.Concat(agents, probedAgents))...)
 }
 
 func (s *Checkpoint) runLoad(ctx context.Context, r *run, agents []*agent, probes []operation) error {
-	arrivals := measure.PlanArrivals(r.Seed, int(s.Rate*s.Duration.Seconds()), s.Duration, r.Shard)
-	r.announcePhase("running %d checkpoints in %v", len(arrivals), s.Duration)
-	popularity, window := measure.NewZipf(r.Seed, len(agents), mountSkewExponent), s.Duration/collectionWindowCount
-	streams := []stream{{arrivals, func(ctx context.Context, arrival measure.Arrival, scheduled time.Time) {
-		series := "checkpoint"
-		if s.Collect && arrival.Offset/window%2 == 1 {
-			series = "collecting.checkpoint"
+	window := s.Duration / collectionWindowCount
+	streams := []stream{r.planTurns(agents, s.Rate, s.Duration, func(offset time.Duration) string {
+		if s.Collect && offset/window%2 == 1 {
+			return "collecting.checkpoint"
 		}
-		chooseIdleAgent(agents, popularity.DrawIndex(arrival.Random)).runTurn(ctx, r, series, arrival.Random, scheduled)
-	}}}
+		return "checkpoint"
+	})}
 	for index, p := range probes {
 		phase := float64(index) / float64(len(probes))
 		streams = append(streams, stream{measure.PlanIntervals(r.Seed+uint64(index), s.ProbeRate, phase, s.Duration), p})

@@ -45,27 +45,34 @@ func (s *Storm) execute(ctx context.Context, r *run) error {
 	return s.measureBaselines(ctx, r, source)
 }
 
-// measureSnapshot runs the storm on source.ref, and puts prefix before the names of its figures.
-func (s *Storm) measureSnapshot(ctx context.Context, r *run, source *source, prefix string) error {
+// planJobs returns the storm on source.ref, which puts prefix before the names of its series and its checkpoints into log.
+func (s *Storm) planJobs(r *run, source *source, prefix string, log *checkpointLog) stream {
 	arrivals := measure.PlanArrivals(r.Seed, s.JobCount, s.Duration, r.Shard)
 	r.announcePhase("computing the expected content of %d working sets", len(arrivals))
 	selector, workingSets := r.newSelector(source, s.WorkingSet), map[int]workload.FileSet{}
 	for _, arrival := range arrivals {
 		workingSets[arrival.Index] = selector.DrawWorkingSet(arrival.Index)
 	}
-	hosts, owner, log := source.coldHosts, r.drawColdOwner(), &checkpointLog{}
+	hosts, owner := source.coldHosts, r.drawColdOwner()
 	r.DeclarePrimarySeries(prefix+"fork", prefix+"ready", prefix+"checkpoint")
 	r.AddSum(prefix+"job_host_count", float64(len(hosts)))
-	stopCounting := r.startCounting(ctx, prefix)
-	r.announcePhase("running %d jobs in %v on %d hosts", len(arrivals), s.Duration, len(hosts))
-	err := r.runArrivals(ctx, arrivals, func(ctx context.Context, arrival measure.Arrival, scheduled time.Time) {
+	return stream{arrivals, func(ctx context.Context, arrival measure.Arrival, scheduled time.Time) {
 		j := job{prefix: prefix, workingSet: workingSets[arrival.Index], editSeed: arrival.Random}
 		hostIndex := int(arrival.Random % uint64(len(hosts)))
 		if hostIndex >= len(hosts)-s.FaultyHostCount {
 			j.prefix += "faulty_host."
 		}
 		s.runJob(ctx, r, j, scheduled, hosts[hostIndex], source.ref, owner, log)
-	})
+	}}
+}
+
+// measureSnapshot runs the storm on source.ref, and puts prefix before the names of its figures.
+func (s *Storm) measureSnapshot(ctx context.Context, r *run, source *source, prefix string) error {
+	log := &checkpointLog{}
+	jobs := s.planJobs(r, source, prefix, log)
+	stopCounting := r.startCounting(ctx, prefix)
+	r.announcePhase("running %d jobs in %v on %d hosts", len(jobs.arrivals), s.Duration, len(source.coldHosts))
+	err := r.runStreams(ctx, jobs)
 	// Other shards' jobs fetch through these hosts, and must not meet this shard's read-back.
 	if err == nil && r.Shard.Count > 1 {
 		err = measure.SleepUntil(ctx, r.Origin.Add(s.Duration+shardSettleTime))
@@ -75,7 +82,7 @@ func (s *Storm) measureSnapshot(ctx context.Context, r *run, source *source, pre
 		err = measure.SleepUntil(ctx, r.Origin.Add(s.Duration+2*shardSettleTime))
 	}
 	if err == nil && r.Shard.Index == 0 {
-		err = r.measureNeededBytes(ctx, prefix, source.ref, selector.DrawUnion(s.JobCount))
+		err = r.measureNeededBytes(ctx, prefix, source.ref, r.newSelector(source, s.WorkingSet).DrawUnion(s.JobCount))
 	}
 	if err != nil {
 		return err

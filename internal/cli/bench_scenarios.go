@@ -135,5 +135,26 @@ func newFleetBenchmarks(a *application) []*cobra.Command {
 	collectionCommand.flags.addCountList(&collection.RetainedCounts, "retained", []int{10_000, 1_000_000}, "retained checkpoints among which to time a small cycle")
 	collectionCommand.flags.addCount(&collection.GarbageCount, "garbage", 20_000, 1, "checkpoints that the large cycle frees")
 
-	return []*cobra.Command{fleetCommand.Command, collectionCommand.Command}
+	return []*cobra.Command{fleetCommand.Command, collectionCommand.Command, newMixedCommand(a)}
+}
+
+func newMixedCommand(a *application) *cobra.Command {
+	mixed := &bench.Mixed{}
+	c := newScenarioCommand(a, mixed, "mixed", "Real mounts that checkpoint, through a fork storm and then an outage",
+		`  tine bench mixed --duration 60s --outage-at 30s --outage-duration 15s --backlog 25 --allow-errors \
+    --fault '30s=for n in 0 1 2; do tine dev pause server$n; done' --fault '45s=for n in 0 1 2; do tine dev resume server$n; done'`)
+	c.flags.addCount(&mixed.MountCount, "mounts", 50, 1, "long-lived mounts, over all shards")
+	c.flags.addNumber(&mixed.Rate, "rate", 50, 0.01, "their checkpoints per second, over all shards")
+	c.flags.addDuration(&mixed.Duration, "duration", 30*time.Second, "length of that load")
+	c.flags.Uint64Var(&mixed.KeepLast, "keep-last", 0, keepLastUsage)
+	c.flags.addWorkingSet(&mixed.Storm.WorkingSet, 1000)
+	c.flags.addCount(&mixed.Storm.JobCount, "jobs", 100, 1, "arrivals of the storm, over all shards")
+	c.flags.addDuration(&mixed.StormOffset, "storm-at", 10*time.Second, "when the storm begins")
+	c.flags.addDuration(&mixed.Storm.Duration, "storm-duration", 10*time.Second, "time within which its jobs arrive")
+	c.flags.StringVar(&mixed.StormRef, "storm-ref", "", "`REF` of a second import of the tree, on which the storm is cold (default: that of the mounts)")
+	c.flags.DurationVar(&mixed.Outage.Offset, "outage-at", 0, "when you, or --fault, stop the control service")
+	c.flags.DurationVar(&mixed.Outage.Duration, "outage-duration", 0, "for how long, which must exceed the grace window; 0 for no outage")
+	c.flags.addCount(&mixed.Outage.BacklogCount, "backlog", 0, 0, "mounts, over all shards, that checkpoint as soon as they are writable again")
+	c.addTimelineFlags()
+	return c.Command
 }
