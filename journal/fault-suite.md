@@ -45,8 +45,8 @@ Later runs failed in three more ways, none in the daemons.
 | Seeds 400, 402, 403 and 404: a Garage node did not start after a power loss, "mismatched content for marker file" | Probably that Garage does not sync that file, which it writes at its first start | The suite syncs a store node's disk after each start. Four rounds of store faults passed after that |
 | Seed 300: not linearizable, a workspace existed whose fork had been refused with `lease_held` | A wrong guess in the validator: that a call with no `outcome_unknown` had one try. The Go client repeats a call whose connection breaks. The first try created the workspace, the host died, and another mounted it. Only `unavailable` promises that nothing changed | The model now requires that such a fork created its workspace. The saved history passes |
 
-Not explained: in seeds 300 to 311 a restore failed with `unsaved_changes` and named a `.tine-swap-` file, though no job was writing. No
-history of it was saved, because it breaks no rule. A guess is that an earlier restore, which a full disk had stopped, left that file.
+In seeds 300 to 311 a restore failed with `unsaved_changes` and named a `.tine-swap-` file, though no job was writing. No history
+of it was saved, because it breaks no rule. [restore-in-place.md](restore-in-place.md#a-temporary-file-in-a-checkpoint) reproduces that error.
 
 ## Long runs
 

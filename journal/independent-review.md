@@ -49,12 +49,14 @@ The resumed restore found files with the target's name and mtime but not its dat
 | The collector takes a running upload for an orphan | An attempt is closed only by a newer epoch, the end of the lease or a later publication. By reading |
 | A reused reference is missing from Publish's sources | Every reuse passes through `recordUse`. By reading |
 
-## Left open
+## Fixed after the review
 
-- A fork that takes over a second while the daemon is being stopped may attach after the other mounts were detached. Nobody has been told of that mount, and the next start seals it.
-- A worker that dies by a panic or a signal at every start does not seal; only one that returns an error does.
-- A control socket's directory is reopened by path after a restart. A job that swaps it for a symlink gets root to create that socket elsewhere.
-- `--label`, `--keep-last` and `--ttl` of an import into an existing workspace are ignored, as documented.
+| Finding | Fix |
+|---|---|
+| A worker that died by a panic or a signal at every start did not seal; only one that returned an error did | The supervisor seals; see [worker-replacement.md](worker-replacement.md#who-keeps-the-grace-deadline) |
+| A fork that took over a second while the daemon stopped could attach after the other mounts were detached | A gate that the shutdown closes. Reading for this also showed that a refused unmount could attach a mount again |
+| A control socket's directory was reopened by path after a restart, so a job's symlink made root create it elsewhere | The path is resolved once, before the mount, and then opened with no symlink. The same symlink also made `discard` delete another job's socket, and one inside a snapshot worked with no restart |
+| `--label`, `--keep-last` and `--ttl` of an import into an existing workspace were ignored | They are set after the checkpoint, under a derived request id. Refusing them would break a hook that repeats one command line |
 
 ## A mistake in measuring
 

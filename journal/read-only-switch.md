@@ -35,3 +35,10 @@ Freshly written files of 1 KiB; three runs on a shared machine at loads from 25 
 
 The first estimate gave 26 s for the large layer, which left too little slack, so its rates were doubled. The fixed part stays at 20 ms
 although a loaded machine exceeds it: the daemon adds estimates up over its mounts, and that wait is not CPU time.
+
+## The estimate must not be on the enforcer's path
+
+At a load average of 90, `TestWritesStopAtGraceDeadline` once saw a write succeed about 90 ms past the deadline. The daemon answered
+other calls all along, but two rounds of its enforcer took about 250 ms each, nearly all in the estimate, which reads each volume's
+`statfs` and a sysfs file. The likely cause is the sysfs lock, which other tests held to add loop devices. The estimate now has its own
+goroutine, and the enforcer uses the latest value.

@@ -23,6 +23,26 @@ delete, and the swap name always holds a whole file, which is kept if neither sn
 
 A directory that still holds excluded or new files stays, rather than stop the restore: stopping on every `__pycache__` would protect nothing more.
 
+## A temporary file in a checkpoint
+
+The fault suite once saw a restore fail with `unsaved_changes` for a `.tine-swap-` file, with no writer. The guess was a full disk.
+The sequence that reproduces the message needs none (`TestRestoreThatStopsAfterACrashLeavesNoTemporaryFile`):
+
+1. A crash leaves the swap file of `b`. The resumed restore stops at `a`, for any lasting reason, and drops its intent. It never visits `b`.
+2. The next checkpoint saves the swap file as the job's.
+3. The swap name depended on `b` alone. Every later restore of `b` between two snapshots that both hold that file took it for a job's write.
+
+Reading found two more ways in. An I/O error from `stat` or `open` counted as "differs", so a failed volume gave the same message.
+And the intent was dropped without syncing the layer, so a power loss could bring a removed swap file back. Which of the three
+the suite saw is unknown.
+
+| Change | What it ends by itself |
+|---|---|
+| A restore that fails for good walks the whole difference again, removes its temporary files, and syncs the layer | Step 1. It cannot help a fenced mount, which is read-only |
+| Captures and imports exclude the temporary names | Step 2, and the same in `rescue`. It is a test of the name in the scanner: an exclude pattern would make each moved directory a full scan in every mount |
+| The names include the digests of both snapshots | Step 3 |
+| A swap file that does hold a job's write is renamed to `tine-conflict-…` | Without it the exclusion would keep that write out of every checkpoint |
+
 ## Export drops setuid
 
 Snapshots have no owners, so an exported file belongs to whoever exports it, often root. Keeping setuid would let a job plant a program that runs as root.

@@ -39,6 +39,24 @@ Pause of an uncached read in ms, median (worst) of 15, with the test worker on a
 | SIGKILL, a thread blocked in the mount | 54 (102) | 55 (78) |
 | SIGSTOP | 256 (274) | 255 (579) |
 
+## Who keeps the grace deadline
+
+At first only a ready worker did. Then a worker that failed to start sealed the layers on its way out (bf1215e). A panic, a signal
+or a hang at every start skipped that: in each case writes went on for the test's 60 s, at a grace of 4 s.
+
+| Option | Verdict |
+|---|---|
+| Recover from panics, and seal in a deferred call | Covers neither signals, other goroutines nor hangs |
+| Seal first thing in each worker | An ordinary replacement would interrupt writes, and the worker's binary may be the broken part |
+| The supervisor starts a second program to seal | The same binary problem |
+| The supervisor seals (chosen) | Its code is the release that it started with, so a change of the layer format needs a restart, as one of the inode table does |
+
+It acts once per deadline, when no worker has been ready for 0.2 s and a quarter of the window remains. It kills the starting worker
+first, so that the layers have one user. The seal runs in the background under a lock for which the next worker waits *after* it serves
+FUSE: a killed thread inside a copy-up holds an inode lock that the seal needs, and only a new worker can release it.
+
+A ready worker that is silent is left to the rules above. Killing it after 0.2 s would hit an overloaded host just as it switches its mounts.
+
 ## Upgrades
 
 A package manager replaces the binary at the same path, so falling back by path would start the broken binary again, and any crash would be an unplanned upgrade.

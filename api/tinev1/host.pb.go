@@ -13,13 +13,14 @@
 package tinev1
 
 import (
+	reflect "reflect"
+	sync "sync"
+	unsafe "unsafe"
+
 	protoreflect "google.golang.org/protobuf/reflect/protoreflect"
 	protoimpl "google.golang.org/protobuf/runtime/protoimpl"
 	durationpb "google.golang.org/protobuf/types/known/durationpb"
 	timestamppb "google.golang.org/protobuf/types/known/timestamppb"
-	reflect "reflect"
-	sync "sync"
-	unsafe "unsafe"
 )
 
 const (
@@ -592,7 +593,7 @@ type ImportRequest struct {
 	// A ref whose unchanged data the import shares.
 	Base    string `protobuf:"bytes,7,opt,name=base,proto3" json:"base,omitempty"`
 	Message string `protobuf:"bytes,8,opt,name=message,proto3" json:"message,omitempty"`
-	// Applied if the import creates the workspace.
+	// Labels and retention are set after the checkpoint is saved. An exclude pattern that an existing workspace lacks is refused.
 	WorkspaceOptions *WorkspaceOptions `protobuf:"bytes,9,opt,name=workspace_options,json=workspaceOptions,proto3" json:"workspace_options,omitempty"`
 	// Make the hosts load what this import uploaded into their shared cache, in the background.
 	Warm          bool `protobuf:"varint,10,opt,name=warm,proto3" json:"warm,omitempty"`

@@ -9,3 +9,6 @@ func Enabled(string) bool { return false }
 
 // Reach marks a step at which a test may crash or pause the process.
 func Reach(string) {}
+
+// Pause does nothing without the failpoint tag.
+func Pause(string) {}

@@ -34,14 +34,19 @@ func Enabled(name string) bool {
 
 // Reach marks a step at which a test may crash or pause the process.
 func Reach(name string) {
+	Pause(name)
+	if os.Remove(getControlPath(name+".crash")) == nil {
+		_ = syscall.Kill(os.Getpid(), syscall.SIGKILL) // A process may always signal itself.
+		select {}
+	}
+}
+
+// Pause marks a point at which a test may only pause the process, because it is no step of an operation.
+func Pause(name string) {
 	if Enabled(name + ".pause") {
 		_ = os.WriteFile(getControlPath(name+".reached"), nil, 0o600) // The test times out if this fails.
 		for Enabled(name + ".pause") {
 			time.Sleep(pollInterval)
 		}
-	}
-	if os.Remove(getControlPath(name+".crash")) == nil {
-		_ = syscall.Kill(os.Getpid(), syscall.SIGKILL) // A process may always signal itself.
-		select {}
 	}
 }

@@ -2,7 +2,6 @@ package host
 
 import (
 	"context"
-	"runtime"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -25,35 +24,11 @@ type access struct {
 	isSettled, isWritable atomic.Bool
 	// isStopped keeps the mount read-only for an unmount, and isDetaching also keeps it from being attached again.
 	isStopped, isDetaching atomic.Bool
-	isEnforcing            atomic.Bool
+	// isShutDown is final, whereas a refused unmount clears isDetaching.
+	isShutDown  atomic.Bool
+	isEnforcing atomic.Bool
 	// problem is why the last enforce failed.
 	problem atomic.Pointer[string]
-}
-
-// graceWindow decides when writes must stop so that every mount is read-only by the deadline.
-type graceWindow struct {
-	// closedDeadline is the deadline for which the switch has begun. It keeps a shrinking estimate from reversing that.
-	closedDeadline atomic.Int64
-}
-
-func (d *daemon) isGraceOpen(status lease.Status) bool {
-	return status.Deadline.GetRemaining() > 0 && d.grace.closedDeadline.Load() != int64(status.Deadline)
-}
-
-func (d *daemon) updateGraceWindow(status lease.Status, mounts []*mount) {
-	remaining := status.Deadline.GetRemaining()
-	if !d.isGraceOpen(status) || remaining > status.Grace/2 {
-		return
-	}
-	var longest, total time.Duration
-	for _, m := range mounts {
-		estimate := m.layer.EstimateReadOnlyDuration()
-		longest, total = max(longest, estimate), total+estimate
-	}
-	if remaining <= status.Grace/20+4*enforceInterval+max(longest, total/time.Duration(runtime.GOMAXPROCS(0))) {
-		d.logger.Warn("the grace window is ending, so mounts turn read-only", "mount_count", len(mounts), "remaining", remaining)
-		d.grace.closedDeadline.Store(int64(status.Deadline))
-	}
 }
 
 // mayWrite lets an unconfirmed lease keep the access that the previous worker gave it, but never gain any.
@@ -65,7 +40,7 @@ func (d *daemon) mayWrite(m *mount) bool {
 }
 
 func (d *daemon) needsEnforcement(m *mount) bool {
-	return !m.access.isDetaching.Load() && (!m.access.isSettled.Load() || m.access.isWritable.Load() != d.mayWrite(m))
+	return !m.access.isDetaching.Load() && !m.access.isShutDown.Load() && (!m.access.isSettled.Load() || m.access.isWritable.Load() != d.mayWrite(m))
 }
 
 // enforce attaches the mount if it is detached, and makes it writable exactly if its lease allows.
@@ -130,7 +105,7 @@ func (d *daemon) runEnforcer(ctx context.Context) {
 	defer ticker.Stop()
 	for hasLeaseChanged := true; ; {
 		mounts := d.mounts.list()
-		d.updateGraceWindow(d.keeper.GetStatus(), mounts)
+		d.updateGraceWindow()
 		for _, m := range mounts {
 			if d.needsEnforcement(m) && m.access.isEnforcing.CompareAndSwap(false, true) {
 				d.background.Go(func() {

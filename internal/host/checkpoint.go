@@ -98,7 +98,7 @@ func (d *daemon) saveLayer(ctx context.Context, m *mount, options saveOptions) (
 		}
 		p := &publication{
 			lease: m.lease, attempt: attempt, requestID: options.requestID, message: options.message,
-			changes: *capture.Change, git: m.git, base: m.record.Base.Checkpoint,
+			changes: *capture.Change, contentBytes: capture.ContentBytes, git: m.git, base: m.record.Base.Checkpoint,
 			// A layer that a power loss left older than its head would make the next checkpoint revert this one.
 			syncLocalState: func() error { return m.layer.Sync(attempt.Number) },
 		}

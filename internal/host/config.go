@@ -3,6 +3,7 @@ package host
 
 import (
 	"log/slog"
+	"path/filepath"
 
 	"github.com/nuvola-labs/tine/internal/store/backend"
 )
@@ -50,3 +51,5 @@ type Config struct {
 	Version       string
 	Logger        *slog.Logger
 }
+
+func (c *Config) getLayerDirectory() string { return filepath.Join(c.DataDirectory, "layers") }

@@ -14,6 +14,7 @@ import (
 	"github.com/nuvola-labs/tine/api/tinev1"
 	"github.com/nuvola-labs/tine/internal/caller"
 	"github.com/nuvola-labs/tine/internal/errcode"
+	"github.com/nuvola-labs/tine/internal/localdir"
 )
 
 // maxJobConnectionCount keeps one job from using up the daemon's descriptors.
@@ -43,13 +44,16 @@ func (d *daemon) removeControlSocket(m *mount) error {
 	if m.record.ControlSocket == "" {
 		return nil
 	}
-	return m.record.Creator.Do(func() error {
-		info, err := os.Lstat(m.record.ControlSocket)
-		if errors.Is(err, fs.ErrNotExist) || (err == nil && info.Mode().Type() != fs.ModeSocket) {
-			return nil
+	err := localdir.UseResolvedPath(m.record.ControlSocket, m.record.Creator, func(pinnedPath string) error {
+		if info, err := os.Lstat(pinnedPath); err != nil || info.Mode().Type() != fs.ModeSocket {
+			return err
 		}
-		return os.Remove(m.record.ControlSocket)
+		return os.Remove(pinnedPath)
 	})
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil
+	}
+	return err
 }
 
 // restrictToMount rewrites a job's request so that it names m and nothing else, or refuses it.

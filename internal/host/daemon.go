@@ -34,14 +34,17 @@ type daemon struct {
 	// gitRelocator is nil on a kernel that lacks fanotify permission events.
 	gitRelocator *gitmount.Relocator
 
-	mounts mountTable
+	mounts     mountTable
+	attachGate attachGate
 	// unrecovered maps a mount id to its *unrecoveredMount.
 	unrecovered sync.Map
 	calls       callTable
 	// recentUploads holds the checkpoints that other mounts may share data with.
 	recentUploads recentUploads
-	// uploadSlots bounds the PUTs in flight, and buildSlots the builds, and so their memory.
-	uploadSlots, buildSlots *semaphore.Weighted
+	// uploadSlots bounds the PUTs in flight.
+	uploadSlots, gitImportSlots *semaphore.Weighted
+	// previews is apart from builds so that status never waits for the object store.
+	builds, previews *buildBudget
 	// enforceSignal wakes the loop that keeps each mount's access in line with its lease.
 	enforceSignal chan struct{}
 	grace         graceWindow

@@ -3,6 +3,7 @@ package host
 import (
 	"context"
 	"errors"
+	"fmt"
 	"path/filepath"
 	"slices"
 	"time"
@@ -90,14 +91,34 @@ func (d *daemon) Import(ctx context.Context, request *connect.Request[tinev1.Imp
 		}
 		return d.importWithLease(ctx, held, message)
 	})
+	if err == nil {
+		err = d.applyImportOptions(ctx, message.GetName(), options)
+	}
 	if err != nil {
 		return nil, err
 	}
 	return connect.NewResponse(&tinev1.ImportResponse{Checkpoint: convertCheckpoint(result.checkpoint), UploadedBytes: result.uploadedBytes}), nil
 }
 
+// applyImportOptions does what `tine set` does. It follows the checkpoint, so a failed import trims no history.
+func (d *daemon) applyImportOptions(ctx context.Context, name string, options *controlv1.WorkspaceOptions) error {
+	if len(options.GetLabels()) == 0 && options.GetKeepLast() == 0 && options.GetTtl().AsDuration() == 0 {
+		return nil
+	}
+	c := getCall(ctx)
+	c.mayHaveCommitted = true
+	request := &controlv1.SetOptionsRequest{RequestId: c.requestID + "/options", Name: name, SetLabels: options.GetLabels(), KeepLast: omitZero(options.GetKeepLast())}
+	if options.GetTtl().AsDuration() != 0 {
+		request.Ttl = options.GetTtl()
+	}
+	if _, err := callControl(ctx, d.control.SetOptions, request); err != nil {
+		return fmt.Errorf("the import is saved, but setting the options of workspace %q failed: %w", name, err)
+	}
+	return nil
+}
+
 func (d *daemon) importWithLease(ctx context.Context, held *lease.Lease, request *tinev1.ImportRequest) (outcome, error) {
-	// Options apply only to a new workspace. Ignoring a pattern would upload files that the caller wants left out.
+	// Ignoring a new pattern would upload the files that it names, and adding it would change every later fork.
 	for _, pattern := range request.GetWorkspaceOptions().GetExclude() {
 		if !slices.Contains(held.GetState().Options.GetExcludePatterns(), pattern) {
 			return outcome{}, errcode.FailedPrecondition.Errorf("workspace %q exists and does not exclude %q: add that with `tine set --exclude`", request.GetName(), pattern)
@@ -125,7 +146,9 @@ func (d *daemon) importDirectory(ctx context.Context, p *publication, path strin
 	if err != nil {
 		return outcome{}, err
 	}
-	scan, err := localdir.NewScan(path, identity, excluded.Match)
+	scan, err := localdir.NewScan(path, identity, func(path string, isDirectory bool) bool {
+		return exclude.IsTemporaryName(filepath.Base(path)) || excluded.Match(path, isDirectory)
+	})
 	if err != nil {
 		return outcome{}, err
 	}

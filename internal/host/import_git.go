@@ -16,6 +16,10 @@ func (d *daemon) importCommit(ctx context.Context, p *publication, request *tine
 	if err != nil {
 		return outcome{}, err
 	}
+	if err := d.builds.acquire(ctx, d.gitImportSlots, 1); err != nil {
+		return outcome{}, err
+	}
+	defer d.gitImportSlots.Release(1)
 	scratchDirectory, err := os.MkdirTemp(d.getGitScratchPattern())
 	if err == nil {
 		defer func() { _ = os.RemoveAll(scratchDirectory) }() // The next worker tries again.
@@ -27,7 +31,7 @@ func (d *daemon) importCommit(ctx context.Context, p *publication, request *tine
 	gitRequest := gitrepo.Request{
 		Repository: request.GetPath(), Revision: request.GetRevision(), Force: request.GetForce(),
 		Head: head, HeadCommit: p.attempt.Head.GetGitCommit(), Reader: d.reader,
-		ScratchDirectory: scratchDirectory, ReportActivity: func() { getCall(ctx).reportProgress(0, 1) },
+		ScratchDirectory: scratchDirectory, ReportActivity: func() { d.builds.reportProgress(ctx, 0, 1) },
 	}
 	if identity := getCall(ctx).identity; !identity.IsRoot() {
 		gitRequest.Credential = identity.GetCredential()

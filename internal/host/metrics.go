@@ -36,6 +36,8 @@ func newMetrics(d *daemon, registerer prometheus.Registerer) *metrics {
 	})
 	factory.NewGaugeFunc(prometheus.GaugeOpts{Name: "tine_host_worker_generation", Help: "Workers that the supervisor has started."},
 		func() float64 { return float64(d.worker.Generation) })
+	factory.NewGaugeFunc(prometheus.GaugeOpts{Name: "tine_host_waiting_builds", Help: "Checkpoints and imports that wait for the host's memory budget."},
+		func() float64 { return float64(d.builds.waitingCount.Load()) })
 	return &metrics{
 		callSeconds: factory.NewHistogramVec(prometheus.HistogramOpts{
 			Name: "tine_host_call_duration_seconds", Help: "API calls by method and error code.", Buckets: prometheus.ExponentialBuckets(0.001, 2, 16),

@@ -3,6 +3,7 @@ package host
 import (
 	"context"
 	"errors"
+	"fmt"
 	"math"
 	"os"
 	"time"
@@ -14,6 +15,7 @@ import (
 	"github.com/nuvola-labs/tine/internal/failpoint"
 	"github.com/nuvola-labs/tine/internal/host/record"
 	"github.com/nuvola-labs/tine/internal/lease"
+	"github.com/nuvola-labs/tine/internal/localdir"
 )
 
 const minAutosaveInterval = 100 * time.Millisecond
@@ -74,7 +76,7 @@ func (d *daemon) describeRepeated(ctx context.Context, m *mount) *tinev1.Mount {
 func (d *daemon) newRecord(c *call, options *tinev1.MountOptions) (*record.Mount, error) {
 	saved := &record.Mount{
 		RequestID: c.requestID, Creator: c.identity, Owner: caller.Identity{UID: c.identity.UID, GID: c.identity.GID},
-		MaxBytes: int64(options.GetMaxBytes()), Autosave: options.GetAutosave().AsDuration(), ControlSocket: options.GetControlSocket(),
+		MaxBytes: int64(options.GetMaxBytes()), Autosave: options.GetAutosave().AsDuration(),
 	}
 	if owner := options.GetOwner(); owner != nil {
 		saved.Owner = caller.Identity{UID: owner.GetUid(), GID: owner.GetGid()}
@@ -90,6 +92,13 @@ func (d *daemon) newRecord(c *call, options *tinev1.MountOptions) (*record.Mount
 		return nil, errcode.LimitExceeded.Errorf("max_bytes is %d; this host's limit is %d", options.GetMaxBytes(), d.config.MaxLayerBytes)
 	case saved.Autosave != 0 && saved.Autosave < minAutosaveInterval:
 		return nil, errcode.InvalidArgument.Errorf("the autosave interval is %s; the minimum is %s", saved.Autosave, minAutosaveInterval)
+	}
+	// This precedes the mount, so a socket inside it follows no symlink of the snapshot.
+	if path := options.GetControlSocket(); path != "" {
+		var err error
+		if saved.ControlSocket, err = localdir.ResolveParents(path, c.identity); err != nil {
+			return nil, fmt.Errorf("control socket: %w", err)
+		}
 	}
 	return saved, nil
 }
@@ -159,6 +168,10 @@ func (d *daemon) attachNewMount(ctx context.Context, o *opening, held *lease.Lea
 		return nil, err
 	}
 	failpoint.Reach("mount-after-record")
+	if err := d.attachGate.enter(); err != nil {
+		return nil, err
+	}
+	defer d.attachGate.leave()
 	mayWrite := d.mayWrite(m)
 	if err := created.Mount(ctx, m.lowerPath, o.target, !mayWrite); err != nil {
 		return nil, err

@@ -22,7 +22,6 @@ import (
 
 const (
 	maxConcurrentUploads = 64
-	maxConcurrentBuilds  = 64
 	// maxCachedPackBytes selects the packs that are cached when uploaded: those of checkpoints, not of bulk imports.
 	maxCachedPackBytes = 1 << 20
 	// maxAttemptCount bounds how often a checkpoint starts again after a writer, a new epoch or a collection interfered.
@@ -35,6 +34,8 @@ type publication struct {
 	attempt                       lease.Attempt
 	requestID, message, gitCommit string
 	changes                       snapshot.Change
+	// contentBytes is the size of the files in changes, or 0 if that is unknown.
+	contentBytes int64
 	// git is set if changes were captured from a mount.
 	git *gitmount.Monitor
 	// base is what changes may name as an origin. references are other checkpoints to share data with.
@@ -108,9 +109,8 @@ func confirmHead(ctx context.Context, held *lease.Lease, requestID string) (outc
 
 func (d *daemon) build(ctx context.Context, p *publication) (result *snapshot.BuildResult, head *tree.Entry, err error) {
 	config := snapshot.BuildConfig{
-		Packs:          pack.WriterConfig{Workspace: p.attempt.WorkspaceID, Epoch: p.attempt.Epoch, Attempt: p.attempt.Number, Upload: d.upload},
-		Rewrite:        convertHint(p.attempt.Hint),
-		ReportProgress: getCall(ctx).reportProgress,
+		Packs:   pack.WriterConfig{Workspace: p.attempt.WorkspaceID, Epoch: p.attempt.Epoch, Attempt: p.attempt.Number, Upload: d.upload},
+		Rewrite: convertHint(p.attempt.Hint),
 	}
 	if config.Head, err = decodeRoot(p.attempt.Head); err != nil {
 		return nil, nil, err
@@ -125,17 +125,14 @@ func (d *daemon) build(ctx context.Context, p *publication) (result *snapshot.Bu
 		}
 		config.References = append(config.References, *root)
 	}
-	waitCtx, cancel := withIdleTimeout(ctx)
-	defer cancel()
-	if d.buildSlots.Acquire(waitCtx, 1) != nil {
-		return nil, nil, errcode.Unavailable.Errorf("this host is busy with %d other checkpoints; retry later", maxConcurrentBuilds)
-	}
-	defer d.buildSlots.Release(1)
-	changes := p.changes
-	if p.git != nil {
-		changes = p.git.PrepareCheckpoint(ctx, changes, config)
-	}
-	result, err = snapshot.Build(ctx, d.reader, changes, config)
+	err = d.builds.run(ctx, p.contentBytes, &config, func() (err error) {
+		changes := p.changes
+		if p.git != nil {
+			changes = p.git.PrepareCheckpoint(ctx, changes, config)
+		}
+		result, err = snapshot.Build(ctx, d.reader, changes, config)
+		return err
+	})
 	return result, config.Head, err
 }
 
@@ -146,6 +143,9 @@ func (d *daemon) upload(ctx context.Context, id pack.ID, data []byte) error {
 		return nil
 	}
 	failpoint.Reach("checkpoint-before-upload")
+	if len(data) > maxCachedPackBytes {
+		failpoint.Pause("bulk-pack-before-upload")
+	}
 	ctx, cancel := withIdleTimeout(ctx)
 	defer cancel()
 	if err := d.uploadSlots.Acquire(ctx, 1); err != nil {

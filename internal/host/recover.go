@@ -49,6 +49,9 @@ func (d *daemon) recoverMounts(ctx context.Context) error {
 	if err := os.WriteFile(sealedPath, nil, 0o600); err != nil {
 		return err
 	}
+	// A worker that dies soon after every start never runs the enforcer.
+	d.updateSwitchEstimate()
+	d.updateGraceWindow()
 	for _, m := range d.mounts.list() {
 		group.Go(func() error {
 			_ = d.enforce(m) // The enforcer retries, and status shows the cause.
@@ -120,19 +123,4 @@ func sealAndDetach(ctx context.Context, sealed *layer.Layer) error {
 		return err
 	}
 	return sealed.Detach()
-}
-
-// detachAll runs when the daemon stops, after which nothing would enforce the grace window.
-func (d *daemon) detachAll(ctx context.Context) error {
-	var group errgroup.Group
-	group.SetLimit(maxConcurrentRecoveries)
-	for _, m := range d.mounts.list() {
-		group.Go(func() error {
-			m.access.isDetaching.Store(true)
-			m.access.mutex.Lock()
-			defer m.access.mutex.Unlock()
-			return sealAndDetach(ctx, m.layer)
-		})
-	}
-	return group.Wait()
 }

@@ -71,7 +71,7 @@ func (d *daemon) rescue(ctx context.Context, m *mount, request *tinev1.RescueReq
 			return outcome{}, err
 		}
 		defer capture.Close()
-		p.changes, p.git = *capture.Change, m.git
+		p.changes, p.contentBytes, p.git = *capture.Change, capture.ContentBytes, m.git
 		result, err := d.publish(ctx, p)
 		if errors.Is(err, errcode.SourceGone) {
 			if references == nil {

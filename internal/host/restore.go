@@ -117,6 +117,11 @@ func (d *daemon) writeThroughMount(ctx context.Context, m *mount, config localdi
 		defer func() { _ = root.Close() }()
 		err = d.restoreWithGit(ctx, m, root, config)
 	}
+	if err != nil {
+		// The intent may be dropped next, so a power loss must not bring back temporary or partial files.
+		// If the volume has failed, this finds that out, and the intent stays.
+		err = errors.Join(err, m.layer.Sync(0))
+	}
 	if err != nil && !d.mayWrite(m) {
 		return cmp.Or(m.lease.GetState().CheckHeld(), errcode.Unavailable.Errorf("workspace %q is not writable: %s", m.getName(), d.explainState(m)))
 	}

@@ -4,40 +4,35 @@ import (
 	"context"
 	"errors"
 	"io/fs"
-	"path/filepath"
-	"time"
 
 	"github.com/nuvola-labs/tine/internal/host/record"
 	"github.com/nuvola-labs/tine/internal/layer"
 	"github.com/nuvola-labs/tine/internal/lease"
-	"github.com/nuvola-labs/tine/internal/supervisor"
 )
 
-const (
-	// minSealLead exceeds the supervisor's longest pause between two workers.
-	minSealLead       = 3 * time.Second
-	workerLockTimeout = time.Second
-)
+// graceGuard is the supervisor's guard of the grace deadline, for the time in which no worker is ready.
+type graceGuard struct {
+	config *Config
+	// claimed is nil before the first claim.
+	claimed *record.Deadline
+}
 
-func (c *Config) getLayerDirectory() string { return filepath.Join(c.DataDirectory, "layers") }
+// ClaimDeadline leaves Seal the last quarter of the grace window, since no layer is open to estimate its duration.
+// A new supervisor has no deadline, so it first seals the overlays that survived its predecessor.
+func (g *graceGuard) ClaimDeadline() bool {
+	saved := record.LoadDeadline(g.config.getRuntimePath(deadlineFileName))
+	if (g.claimed != nil && *g.claimed == saved) || lease.Instant(saved.SinceBoot).GetRemaining() > saved.Grace/4 {
+		return false
+	}
+	g.claimed = &saved
+	return true
+}
 
-// sealBeforeDeadline keeps the grace deadline for a worker that cannot start, whose successors may fail too.
-// isExclusive is true if the worker has already waited for the previous ones.
-func sealBeforeDeadline(ctx context.Context, config *Config, worker *supervisor.Worker, isExclusive bool) {
-	saved := record.LoadDeadline(config.getRuntimePath(deadlineFileName))
-	if lease.Instant(saved.SinceBoot).GetRemaining() > max(saved.Grace/2, minSealLead) {
-		return
+// Seal makes every mount read-only.
+func (g *graceGuard) Seal(ctx context.Context) error {
+	err := layer.SealMounted(ctx, g.config.getLayerDirectory())
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil // No worker has created the directory yet.
 	}
-	var err error
-	if !isExclusive {
-		waitCtx, cancel := context.WithTimeout(ctx, workerLockTimeout)
-		defer cancel()
-		err = worker.WaitForPreviousWorkers(waitCtx)
-	}
-	if err == nil {
-		err = layer.SealMounted(ctx, config.getLayerDirectory())
-	}
-	if err != nil && !errors.Is(err, fs.ErrNotExist) {
-		config.Logger.Error("mounts may stay writable past the grace window", "error", err)
-	}
+	return err
 }

@@ -7,7 +7,6 @@ import (
 	"io/fs"
 	"net"
 	"os"
-	"path/filepath"
 	"syscall"
 
 	"golang.org/x/sys/unix"
@@ -24,30 +23,22 @@ type socketAccess struct {
 }
 
 // listenUnix creates a socket at path, and replaces one that nobody listens on. Closing the listener leaves the file.
+// path comes from localdir.ResolveParents: a job that can write to a parent would otherwise choose where root creates it.
 func listenUnix(ctx context.Context, path string, access socketAccess) (listener net.Listener, err error) {
-	if !filepath.IsAbs(path) {
-		return nil, errcode.InvalidArgument.Errorf("socket path %q is not absolute", path)
-	}
 	// A socket inherits the mode of its descriptor, so it is never more accessible than intended.
 	listenConfig := net.ListenConfig{Control: func(_, _ string, raw syscall.RawConn) (err error) {
 		controlErr := raw.Control(func(descriptor uintptr) { err = unix.Fchmod(int(descriptor), access.mode) })
 		return errors.Join(controlErr, err)
 	}}
-	err = access.creator.Do(func() error {
-		directory, err := os.OpenFile(filepath.Dir(path), unix.O_PATH|unix.O_DIRECTORY, 0)
-		if err != nil {
+	err = localdir.UseResolvedPath(path, access.creator, func(pinnedPath string) (err error) {
+		if err := removeStaleSocket(ctx, pinnedPath); err != nil {
 			return err
 		}
-		defer func() { _ = directory.Close() }()
-		shortPath := filepath.Join(localdir.GetDescriptorPath(directory), filepath.Base(path))
-		if err := removeStaleSocket(ctx, shortPath); err != nil {
-			return err
-		}
-		if listener, err = listenConfig.Listen(ctx, "unix", shortPath); err != nil {
+		if listener, err = listenConfig.Listen(ctx, "unix", pinnedPath); err != nil {
 			return err
 		}
 		listener.(*net.UnixListener).SetUnlinkOnClose(false)
-		if err := setSocketAccess(shortPath, access); err != nil {
+		if err := setSocketAccess(pinnedPath, access); err != nil {
 			return errors.Join(err, listener.Close())
 		}
 		return nil

@@ -112,8 +112,12 @@ func (d *daemon) findUnsaved(ctx context.Context, m *mount, limit int, isFullSca
 	}
 	reader := d.reader.WithRetryTimeout(0)
 	if capture.Change != nil {
-		config := snapshot.BuildConfig{Head: current, Base: m.base, ReportProgress: getCall(ctx).reportProgress}
-		if *current, reader, err = snapshot.Preview(ctx, reader, gitmount.PrepareComparison(ctx, reader, *capture.Change, config), config); err != nil {
+		config := snapshot.BuildConfig{Head: current, Base: m.base}
+		err = d.previews.run(ctx, capture.ContentBytes, &config, func() (err error) {
+			*current, reader, err = snapshot.Preview(ctx, reader, gitmount.PrepareComparison(ctx, reader, *capture.Change, config), config)
+			return err
+		})
+		if err != nil {
 			return unsaved, err
 		}
 	}

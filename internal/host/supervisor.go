@@ -11,8 +11,10 @@ import (
 	"path/filepath"
 	"strconv"
 
+	"github.com/nuvola-labs/tine/internal/caller"
 	"github.com/nuvola-labs/tine/internal/errcode"
 	"github.com/nuvola-labs/tine/internal/layer"
+	"github.com/nuvola-labs/tine/internal/localdir"
 	"github.com/nuvola-labs/tine/internal/supervisor"
 )
 
@@ -67,6 +69,7 @@ func RunSupervisor(ctx context.Context, config Config) error {
 		WorkerCommand: config.WorkerCommand,
 		Listen:        func() (map[string]net.Listener, error) { return prepareRuntime(ctx, &config) },
 		Thaw:          layer.Thaw,
+		Guard:         &graceGuard{config: &config},
 		Logger:        config.Logger,
 	})
 }
@@ -82,8 +85,12 @@ func prepareRuntime(ctx context.Context, config *Config) (map[string]net.Listene
 	if err != nil {
 		return nil, err
 	}
+	socketPath, err := localdir.ResolveParents(config.SocketPath, caller.Identity{})
+	if err != nil {
+		return nil, fmt.Errorf("socket: %w", err)
+	}
 	listeners := map[string]net.Listener{}
-	if listeners[apiListenerName], err = listenUnix(ctx, config.SocketPath, socketAccess{gid: operatorGID, mode: 0o660}); err != nil {
+	if listeners[apiListenerName], err = listenUnix(ctx, socketPath, socketAccess{gid: operatorGID, mode: 0o660}); err != nil {
 		return nil, err
 	}
 	for name, address := range map[string]string{peerListenerName: config.PeerListenAddress, metricsListenerName: config.MetricsListenAddress} {

@@ -17,6 +17,7 @@ import (
 	"golang.org/x/sync/semaphore"
 
 	"github.com/nuvola-labs/tine/internal/control"
+	"github.com/nuvola-labs/tine/internal/failpoint"
 	"github.com/nuvola-labs/tine/internal/host/record"
 	"github.com/nuvola-labs/tine/internal/layer"
 	"github.com/nuvola-labs/tine/internal/lease"
@@ -30,7 +31,7 @@ const shutdownTimeout = time.Second
 
 // RunWorker is the process that RunSupervisor starts. The process must exit when it returns: until then it keeps
 // answering the lower filesystem, whose unanswered requests pass to the next worker.
-func RunWorker(ctx context.Context, config Config) (err error) {
+func RunWorker(ctx context.Context, config Config) error {
 	config.CacheBytes = cmp.Or(config.CacheBytes, DefaultCacheBytes)
 	config.MaxLayerBytes = cmp.Or(config.MaxLayerBytes, DefaultMaxLayerBytes)
 	config.MaxMountCount = cmp.Or(config.MaxMountCount, DefaultMaxMountCount)
@@ -38,12 +39,6 @@ func RunWorker(ctx context.Context, config Config) (err error) {
 	if err != nil {
 		return err
 	}
-	var isExclusive, isEnforcing bool
-	defer func() {
-		if err != nil && !isEnforcing && ctx.Err() == nil {
-			sealBeforeDeadline(ctx, &config, worker, isExclusive)
-		}
-	}()
 	credentials, err := pki.Load(config.CAPath, config.CertificatePath, config.Logger)
 	if err != nil {
 		return err
@@ -53,7 +48,8 @@ func RunWorker(ctx context.Context, config Config) (err error) {
 	d := &daemon{
 		config: config, logger: config.Logger, identity: credentials.Identity(), worker: worker, lifetime: lifetime,
 		mounts: mountTable{byPath: map[string]*mount{}}, enforceSignal: make(chan struct{}, 1),
-		uploadSlots: semaphore.NewWeighted(maxConcurrentUploads), buildSlots: semaphore.NewWeighted(maxConcurrentBuilds),
+		uploadSlots: semaphore.NewWeighted(maxConcurrentUploads), gitImportSlots: semaphore.NewWeighted(maxGitImportCount),
+		builds: newBuildBudget(bulkBuildBudgetBytes), previews: newBuildBudget(bulkPreviewBudgetBytes),
 	}
 	if d.records, d.host, err = record.Open(config.DataDirectory, d.identity.ClusterID); err != nil {
 		return err
@@ -68,19 +64,23 @@ func RunWorker(ctx context.Context, config Config) (err error) {
 	go func() { stop(d.lower.Serve(untilExit)) }()
 	d.background.Go(func() { d.prefetcher.Run(lifetime) })
 
+	failpoint.Pause("worker-before-recovery")
+	if failpoint.Enabled("panic-before-recovery") {
+		panic("failpoint panic-before-recovery")
+	}
 	if err := worker.WaitForPreviousWorkers(ctx); err != nil {
 		return err
 	}
-	isExclusive = true
 	if err := d.openState(lifetime, credentials, registry); err != nil {
 		return err
 	}
-	isEnforcing = true
 	d.background.Go(func() { d.keeper.Run(lifetime) })
 	d.background.Go(func() { d.runEnforcer(lifetime) })
+	d.background.Go(func() { d.runSwitchEstimator(lifetime) })
 	err = d.serveAPI(ctx, registry)
 	if _, statErr := os.Stat(config.getRuntimePath(stoppingFileName)); statErr == nil {
 		err = errors.Join(err, d.detachAll(untilExit))
+		failpoint.Pause("stop-after-detach")
 	}
 	stop(nil)
 	d.background.Wait()

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"fmt"
 	"os"
 
 	"golang.org/x/sys/unix"
@@ -33,16 +34,44 @@ type RestoreConfig struct {
 // Restore changes directory from one snapshot to another in place, while jobs may use it.
 // It fails with errcode.UnsavedChanges rather than remove anything that From does not hold.
 // After a crash or a failure, a call with the same snapshots continues the work.
+// Only after errcode.Unavailable, or if the directory cannot be changed, does it leave temporary files.
 func Restore(ctx context.Context, reader *snapshot.Reader, directory *os.File, config RestoreConfig) error {
 	r := &restorer{isExcluded: config.IsExcluded, isAfterCrash: config.IsAfterCrash, writer: writer{
 		reader: reader, owner: &config.Owner, fileModeMask: tree.ModeMask,
 		reportProgress: config.ReportProgress, slots: make(chan struct{}, maxConcurrentDirectories),
 	}}
-	return r.restoreChildren(ctx, directory, snapshot.Difference{Old: &config.From, New: &config.To})
+	r.id = fmt.Sprint(tree.HashRoot(config.From), tree.HashRoot(config.To))
+	root := snapshot.Difference{Old: &config.From, New: &config.To}
+	err := r.restoreChildren(ctx, directory, root)
+	if err == nil || errcode.Classify(err) == errcode.Unavailable {
+		return err
+	}
+	// An earlier call may have been interrupted at a path that this one did not reach.
+	return errors.Join(err, r.removeAllLeftovers(ctx, directory, root))
+}
+
+// removeAllLeftovers goes on after an error, so that one path does not keep the others from being cleaned.
+func (r *restorer) removeAllLeftovers(ctx context.Context, directory *os.File, parent snapshot.Difference) error {
+	var firstErr error
+	err := r.reader.DiffChildren(ctx, parent, func(child snapshot.Difference) error {
+		r.reportProgress(1, 0)
+		name := cmp.Or(child.Old, child.New).Name
+		err := newLeafReplacement(r, directory, name, child).removeLeftovers(ctx)
+		if isDirectory(child.Old) || isDirectory(child.New) {
+			if subdirectory, openErr := openDirectoryAt(directory, name); openErr == nil {
+				err = errors.Join(err, r.removeAllLeftovers(ctx, subdirectory, child), subdirectory.Close())
+			}
+		}
+		firstErr = cmp.Or(firstErr, addPath(err, child.Path))
+		return nil
+	})
+	return cmp.Or(firstErr, err)
 }
 
 type restorer struct {
 	writer
+	// id is part of each temporary name, so that no other restore mistakes such a file for its own.
+	id           string
 	isExcluded   func(path string, isDirectory bool) bool
 	isAfterCrash bool
 }
@@ -63,10 +92,8 @@ func (r *restorer) restoreChildren(ctx context.Context, directory *os.File, pare
 func (r *restorer) restoreEntry(ctx context.Context, directory *os.File, d snapshot.Difference) error {
 	name := cmp.Or(d.Old, d.New).Name
 	leaf := newLeafReplacement(r, directory, name, d)
-	if leaf.oldEntry != nil || leaf.newEntry != nil {
-		if err := leaf.removeLeftovers(ctx); err != nil {
-			return err
-		}
+	if err := leaf.removeLeftovers(ctx); err != nil {
+		return err
 	}
 	switch {
 	case isDirectory(d.New):

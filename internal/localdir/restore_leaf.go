@@ -10,6 +10,7 @@ import (
 
 	"github.com/nuvola-labs/tine/internal/caller"
 	"github.com/nuvola-labs/tine/internal/errcode"
+	"github.com/nuvola-labs/tine/internal/exclude"
 	"github.com/nuvola-labs/tine/internal/failpoint"
 	"github.com/nuvola-labs/tine/internal/object"
 	"github.com/nuvola-labs/tine/internal/snapshot"
@@ -25,14 +26,19 @@ type leafReplacement struct {
 	restorer                  *restorer
 	directory                 *os.File
 	name, draftName, swapName string
+	// conflictName is an ordinary name, which the next checkpoint saves.
+	conflictName string
 	// An entry is nil if its snapshot has no file or symlink under name.
 	oldEntry, newEntry *tree.Entry
 }
 
 func newLeafReplacement(r *restorer, directory *os.File, name string, d snapshot.Difference) *leafReplacement {
-	digest := object.Hash([]byte(name))
-	suffix := hex.EncodeToString(digest[:12])
-	l := &leafReplacement{restorer: r, directory: directory, name: name, draftName: ".tine-draft-" + suffix, swapName: ".tine-swap-" + suffix}
+	digest := object.Hash([]byte(r.id + name))
+	suffix := hex.EncodeToString(digest[:])[:exclude.TemporarySuffixLength]
+	l := &leafReplacement{
+		restorer: r, directory: directory, name: name,
+		draftName: exclude.DraftPrefix + suffix, swapName: exclude.SwapPrefix + suffix, conflictName: "tine-conflict-" + suffix,
+	}
 	if !isDirectory(d.Old) {
 		l.oldEntry = d.Old
 	}
@@ -61,17 +67,19 @@ func (l *leafReplacement) unlink(name string) error {
 func (l *leafReplacement) isEqual(ctx context.Context, name string, entry *tree.Entry) (bool, error) {
 	var status unix.Stat_t
 	err := unix.Fstatat(int(l.directory.Fd()), name, &status, unix.AT_SYMLINK_NOFOLLOW)
-	if isAbsent := errors.Is(err, unix.ENOENT); isAbsent || entry == nil {
-		return isAbsent && entry == nil, nil
-	} else if err != nil {
+	if errors.Is(err, unix.ENOENT) {
+		return entry == nil, nil
+	} else if err != nil || entry == nil {
 		return false, os.NewSyscallError("stat", err)
 	}
 	local, err := describeEntry(caller.Identity{}, int(l.directory.Fd()), name, &status)
 	if err != nil || local.Type != entry.Type || local.ModTime != entry.ModTime || (local.Type == tree.File && local.Mode != entry.Mode) {
 		return false, nil // What cannot be described is not the entry.
 	}
-	if local.Type == tree.File && l.hasWriter(name) {
-		return false, nil
+	if local.Type == tree.File {
+		if hasWriter, err := l.hasWriter(name); hasWriter || err != nil {
+			return false, err
+		}
 	}
 	isEqual, err := snapshot.HasContent(ctx, local, entry.Ref)
 	if errors.Is(err, snapshot.ErrChanged) {
@@ -91,18 +99,23 @@ func (l *leafReplacement) isReplaceable(ctx context.Context, name string, entrie
 }
 
 // hasWriter relies on the kernel refusing a read lease exactly while the file is open for writing.
-func (l *leafReplacement) hasWriter(name string) bool {
+func (l *leafReplacement) hasWriter(name string) (bool, error) {
 	file, err := openAt(l.directory, name, unix.O_RDONLY, 0)
-	if err != nil {
-		return true
+	if errors.Is(err, unix.ENOENT) || errors.Is(err, unix.ELOOP) || errors.Is(err, unix.EWOULDBLOCK) {
+		return true, nil // A job has replaced the file, or holds a write lease.
+	} else if err != nil {
+		return false, err
 	}
 	defer func() { _ = file.Close() }()
 	_, err = unix.FcntlInt(file.Fd(), unix.F_SETLEASE, unix.F_RDLCK)
-	return errors.Is(err, unix.EAGAIN)
+	return errors.Is(err, unix.EAGAIN), nil
 }
 
-// removeLeftovers deletes the temporary names, unless one holds a job's write.
+// removeLeftovers deletes the temporary names. One that holds a job's write is renamed to conflictName instead.
 func (l *leafReplacement) removeLeftovers(ctx context.Context) error {
+	if l.oldEntry == nil && l.newEntry == nil {
+		return nil
+	}
 	if err := l.unlink(l.draftName); err != nil {
 		return err
 	}
@@ -111,7 +124,10 @@ func (l *leafReplacement) removeLeftovers(ctx context.Context) error {
 	} else if isReplaceable {
 		return l.unlink(l.swapName)
 	}
-	return errcode.UnsavedChanges.Errorf("it was written during the restore, and that version is kept beside it as %q", l.swapName)
+	if err := l.rename(l.swapName, l.conflictName, unix.RENAME_NOREPLACE); err != nil {
+		return err
+	}
+	return errcode.UnsavedChanges.Errorf("it was written during the restore, and that version is kept beside it as %q", l.conflictName)
 }
 
 func (l *leafReplacement) run(ctx context.Context) error {

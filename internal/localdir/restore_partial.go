@@ -19,8 +19,11 @@ func (l *leafReplacement) isPartialCopy(ctx context.Context, name string) (bool,
 	expected, directory := l.newEntry, int(l.directory.Fd())
 	var status unix.Stat_t
 	if !l.restorer.isAfterCrash || expected == nil || expected.Type != tree.File || unix.Fstatat(directory, name, &status, unix.AT_SYMLINK_NOFOLLOW) != nil ||
-		status.Mode != unix.S_IFREG|expected.Mode || getModTime(&status) != expected.ModTime || uint64(status.Size) > expected.Ref.Size || l.hasWriter(name) {
+		status.Mode != unix.S_IFREG|expected.Mode || getModTime(&status) != expected.ModTime || uint64(status.Size) > expected.Ref.Size {
 		return false, nil
+	}
+	if hasWriter, err := l.hasWriter(name); hasWriter || err != nil {
+		return false, err
 	}
 	content, err := openFile(caller.Identity{}, directory, name, getSignature(&status))
 	if err != nil {

@@ -87,13 +87,36 @@ func ReopenOwnedDirectory(path string, identity caller.Identity) (directory *os.
 
 // RemoveDirectory removes the empty directory at path, which must have no symlink, with the rights of identity.
 func RemoveDirectory(path string, identity caller.Identity) error {
+	return UseResolvedPath(path, identity, func(pinnedPath string) error { return os.NewSyscallError("rmdir", unix.Rmdir(pinnedPath)) })
+}
+
+// UseResolvedPath calls use with the rights of identity, unless a parent of the absolute path is a symlink.
+// pinnedPath names the same entry whatever happens to the parents, and is short enough for a socket address.
+func UseResolvedPath(path string, identity caller.Identity, use func(pinnedPath string) error) error {
 	return identity.Do(func() error {
 		parent, err := openResolvedPath(filepath.Dir(path), false)
 		if err != nil {
 			return err
 		}
-		return errors.Join(os.NewSyscallError("rmdir", unix.Unlinkat(int(parent.Fd()), filepath.Base(path), unix.AT_REMOVEDIR)), parent.Close())
+		defer func() { _ = parent.Close() }()
+		return use(filepath.Join(GetDescriptorPath(parent), filepath.Base(path)))
 	})
+}
+
+// ResolveParents resolves the symlinks in those parents of path that exist, with the rights of identity.
+func ResolveParents(path string, identity caller.Identity) (resolved string, err error) {
+	if !filepath.IsAbs(path) {
+		return "", errcode.InvalidArgument.Errorf("path %q is not absolute", path)
+	}
+	err = identity.Do(func() error {
+		for parent, rest := filepath.Dir(path), filepath.Base(path); ; parent, rest = filepath.Dir(parent), filepath.Join(filepath.Base(parent), rest) {
+			if resolved, err = filepath.EvalSymlinks(parent); !errors.Is(err, fs.ErrNotExist) {
+				resolved = filepath.Join(resolved, rest)
+				return err
+			}
+		}
+	})
+	return resolved, err
 }
 
 // openResolvedPath opens the directory at an absolute path one component at a time, and follows no symlink.
@@ -113,7 +136,7 @@ func openResolvedPath(path string, createsMissing bool) (*os.File, error) {
 		_ = parent.Close() // It was opened with O_PATH.
 	}
 	if errors.Is(err, unix.ENOTDIR) {
-		return nil, errcode.FailedPrecondition.Errorf("a directory of the path %q has been replaced by a symlink or a file: remove that", path)
+		return nil, errcode.FailedPrecondition.Errorf("a directory of the path %q is now a symlink or a file: remove that", path)
 	} else if err != nil {
 		return nil, fmt.Errorf("directory %q: %w", path, err)
 	}

@@ -28,6 +28,9 @@ type BuildConfig struct {
 	Rewrite    RewriteHint
 	// ReportProgress, if set, is called concurrently with the files and bytes read since its last call.
 	ReportProgress func(fileCount, byteCount int64)
+	// AdmitBytes, if set, is called from one goroutine before each batch of files is read, with the size of all files up
+	// to the end of that batch. It may block, to bound the memory of concurrent builds.
+	AdmitBytes func(ctx context.Context, totalBytes int64) error
 }
 
 // BuildResult is a snapshot whose objects are all durable.
@@ -108,6 +111,7 @@ type builder struct {
 
 	isReferenceUsed []atomic.Bool
 	group           *errgroup.Group
+	submittedBytes  int64
 	openBatch       *batch
 	batches         chan *batch
 	windowSlots     chan struct{}

@@ -80,6 +80,11 @@ func (b *builder) closeDirectory(ctx context.Context, closed *directory) error {
 func (b *builder) submitBatch(ctx context.Context) error {
 	full := b.openBatch
 	b.openBatch = newBatch()
+	if b.submittedBytes += full.smallBytes + full.largeBytes; b.config.AdmitBytes != nil {
+		if err := b.config.AdmitBytes(ctx, b.submittedBytes); err != nil {
+			return err
+		}
+	}
 	select {
 	case b.batches <- full:
 	case <-ctx.Done():

@@ -17,7 +17,10 @@ import (
 // Files in the data directory.
 const (
 	supervisorLockFileName = "supervisor.lock"
-	workerLockFileName     = "worker.lock"
+	// workerLockFileName is locked by a worker until its last thread has exited.
+	workerLockFileName = "worker.lock"
+	// guardLockFileName is locked while Guard.Seal runs.
+	guardLockFileName = "guard.lock"
 	// WorkerPIDFileName holds the current worker's pid in decimal. It is stale after a crash of the supervisor.
 	WorkerPIDFileName = "worker.pid"
 )
@@ -34,10 +37,8 @@ func lockFile(path string) (*os.File, error) {
 	return file, nil
 }
 
-// waitForWorkerLock takes the lock that a worker holds until its last thread has exited.
-func waitForWorkerLock(ctx context.Context, dataDirectory string) (*os.File, error) {
+func waitForLock(ctx context.Context, path string) (*os.File, error) {
 	const pollInterval = 2 * time.Millisecond
-	path := filepath.Join(dataDirectory, workerLockFileName)
 	for {
 		lock, err := lockFile(path)
 		if !errors.Is(err, unix.EWOULDBLOCK) {
@@ -46,7 +47,7 @@ func waitForWorkerLock(ctx context.Context, dataDirectory string) (*os.File, err
 		select {
 		case <-time.After(pollInterval):
 		case <-ctx.Done():
-			return nil, fmt.Errorf("an earlier worker still holds %s; see lslocks for its pid: %w", path, ctx.Err())
+			return nil, fmt.Errorf("another process still holds %s; see lslocks for its pid: %w", path, ctx.Err())
 		}
 	}
 }

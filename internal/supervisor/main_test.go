@@ -150,7 +150,7 @@ func performAction(w *Worker, filesystem *lowerfs.Filesystem, deadlock *sync.Mut
 	switch action {
 	case "describe":
 		binary, err := os.Executable()
-		return fmt.Sprintf("%d|%v|%s|%s", os.Getpid(), w.IsResumed(), filepath.Base(binary), w.UpgradeError), err
+		return fmt.Sprintf("%d|%v|%s|%s", os.Getpid(), w.Generation > 1, filepath.Base(binary), w.UpgradeError), err
 	case "attach":
 		stored, err := os.ReadFile(path)
 		if err != nil {

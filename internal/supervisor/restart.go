@@ -18,6 +18,9 @@ const (
 
 // runWorkers runs one worker after another until ctx ends. Only a worker that keeps exiting by itself is delayed.
 func (s *supervisor) runWorkers(ctx context.Context) error {
+	if s.Guard != nil && s.Guard.ClaimDeadline() {
+		s.startSeal(ctx)
+	}
 	var delay time.Duration
 	for {
 		isUpgrade, start := s.upgrade != nil, time.Now()
@@ -26,6 +29,10 @@ func (s *supervisor) runWorkers(ctx context.Context) error {
 			cause = s.watchProcess(ctx, p)
 			p.sendSignal(syscall.SIGKILL)
 			s.resendRequests(ctx, p)
+		}
+		// A worker may die before its first check, so each death counts as one.
+		if errors.Is(cause, errSealDue) || (ctx.Err() == nil && s.checkGuard()) {
+			s.startSeal(ctx)
 		}
 		if ctx.Err() != nil {
 			return nil
@@ -45,9 +52,7 @@ func (s *supervisor) runWorkers(ctx context.Context) error {
 			delay = min(max(2*delay, minRestartDelay), maxRestartDelay)
 		}
 		s.Logger.Warn("replacing the worker", "cause", cause, "generation", s.parameters.Generation, "delay", delay)
-		select {
-		case <-time.After(delay):
-		case <-ctx.Done():
+		if !s.waitBeforeRestart(ctx, delay) {
 			return nil
 		}
 	}
@@ -100,6 +105,9 @@ func (s *supervisor) watchProcess(ctx context.Context, p *process) error {
 			if p.isReady.Load() && isDying(p.command.Process.Pid) {
 				return errWorkerDying
 			}
+			if !p.isReady.Load() && s.checkGuard() {
+				return errSealDue
+			}
 			if p.hasHeartbeat.Swap(false) {
 				silent = silence{}
 				continue
@@ -113,6 +121,7 @@ func (s *supervisor) watchProcess(ctx context.Context, p *process) error {
 }
 
 func (s *supervisor) recordReady() {
+	s.unattended = 0
 	if s.upgrade != nil {
 		s.binary.close()
 		s.binary, s.upgrade = s.upgrade, nil

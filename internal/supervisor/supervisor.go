@@ -36,7 +36,9 @@ type Config struct {
 	Listen func() (map[string]net.Listener, error)
 	// Thaw thaws the filesystem that a worker named in ReportFrozen, and returns nil or EINVAL if it is not frozen.
 	// The default takes path for a mount point.
-	Thaw   func(ctx context.Context, path string) error
+	Thaw func(ctx context.Context, path string) error
+	// Guard may be nil.
+	Guard  Guard
 	Logger *slog.Logger
 
 	// HangTimeout is how long a worker may sleep without a heartbeat; default 2 s. One that is runnable or waits for a
@@ -59,6 +61,8 @@ type supervisor struct {
 	// binary is what the next worker runs, unless upgrade is set. An upgrade becomes binary when its worker is ready.
 	binary, upgrade *executable
 	wasEverReady    bool
+	// unattended is the time since a worker was last ready, counted in checks.
+	unattended time.Duration
 
 	background   sync.WaitGroup
 	pidFileMutex sync.Mutex
@@ -101,6 +105,10 @@ func Run(ctx context.Context, config Config) (err error) {
 	defer func() {
 		err = errors.Join(err, s.connection.Close())
 		s.background.Wait()
+		if s.Guard != nil {
+			s.startSeal(ctx)
+			s.background.Wait()
+		}
 		err = errors.Join(err, os.RemoveAll(filepath.Join(s.DataDirectory, WorkerPIDFileName)))
 	}()
 	if err := waitForCrashedWorker(ctx, s.DataDirectory, s.StopTimeout); err != nil {
@@ -132,7 +140,7 @@ func lockDataDirectory(directory string) (*os.File, error) {
 func waitForCrashedWorker(ctx context.Context, dataDirectory string, timeout time.Duration) error {
 	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
-	lock, err := waitForWorkerLock(ctx, dataDirectory)
+	lock, err := waitForLock(ctx, filepath.Join(dataDirectory, workerLockFileName))
 	if err != nil {
 		return err
 	}

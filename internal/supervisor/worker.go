@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"net"
 	"os"
+	"path/filepath"
 	"sync"
 	"time"
 
@@ -82,10 +83,6 @@ func inheritFile(descriptor int, name string) *os.File {
 	return os.NewFile(uintptr(descriptor), name)
 }
 
-// IsResumed reports whether an earlier worker had this connection, so that overlays on it may exist and still work.
-// If not, the mount is new, and every overlay that survived has a dead lower layer.
-func (w *Worker) IsResumed() bool { return w.Generation > 1 }
-
 // RunHeartbeat tells the supervisor that this worker is alive, until ctx ends. It calls probe, which may be nil, before
 // each heartbeat. A probe takes the locks that a deadlock would hold: if it blocks, the worker is replaced.
 func (w *Worker) RunHeartbeat(ctx context.Context, probe func()) error {
@@ -106,13 +103,21 @@ func (w *Worker) RunHeartbeat(ctx context.Context, probe func()) error {
 	}
 }
 
-// WaitForPreviousWorkers returns once every earlier worker of this data directory has exited completely. Call it once.
+// WaitForPreviousWorkers returns once every earlier worker of this data directory has exited completely, and
+// Guard.Seal has ended. Call it once.
 //
 // A killed worker can have a thread inside a system call on the FUSE mount, such as mount(2) of an overlay. That call
 // completes, and the old worker's file locks are released, only after this worker has answered its request.
 // So serve Connection first, and change mounts and layers only afterwards.
 func (w *Worker) WaitForPreviousWorkers(ctx context.Context) error {
-	lock, err := waitForWorkerLock(ctx, w.dataDirectory)
+	guardLock, err := waitForLock(ctx, filepath.Join(w.dataDirectory, guardLockFileName))
+	if err == nil {
+		err = guardLock.Close()
+	}
+	if err != nil {
+		return err
+	}
+	lock, err := waitForLock(ctx, filepath.Join(w.dataDirectory, workerLockFileName))
 	if err != nil {
 		return err
 	}

@@ -1,7 +1,6 @@
 package e2e
 
 import (
-	"fmt"
 	"slices"
 	"testing"
 
@@ -43,15 +42,7 @@ func TestDaemonMemoryFollowsTheChange(t *testing.T) {
 	second.runScript(mount.Path, "truncate -s 1T sparse; echo edit | dd of=large bs=4k seek=100000 conv=notrunc status=none")
 	require.Less(t, second.runTine("checkpoint", mount.Workspace).UploadedBytes, uint64(1<<20))
 
-	var peakKibibytes int
-	_, err := fmt.Sscanf(second.runScript("", fmt.Sprintf("grep VmHWM /proc/%d/status", second.getWorkerPID())), "VmHWM: %d", &peakKibibytes)
-	require.NoError(t, err)
+	peakKibibytes := second.getWorkerStatus("VmHWM")
 	t.Logf("peak resident memory: %d MiB", peakKibibytes>>10)
 	require.Less(t, peakKibibytes, 768<<10, "the file has 1 GB")
-}
-
-func (h host) getWorkerPID() int {
-	nodes, err := h.cluster.GetStatus()
-	require.NoError(h, err)
-	return *nodes[slices.IndexFunc(nodes, func(node devcluster.NodeStatus) bool { return node.Name == h.node.Name })].PID
 }

@@ -6,7 +6,6 @@ import (
 	"os"
 	"sync"
 	"testing"
-	"time"
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
@@ -70,22 +69,44 @@ func TestRacingCommandsFailClearlyAndLeakNothing(t *testing.T) {
 	require.Empty(t, h.runScript(h.node.DataDirectory, "find mounts layers/used "+sockets+" -mindepth 1"))
 }
 
-func TestGraceDeadlineHoldsWhileNoWorkerCanStart(t *testing.T) {
+func TestBulkImportsShareAMemoryBudgetAndDelayNoSmallCheckpoint(t *testing.T) {
 	t.Parallel()
-	h, _ := startHosts(t, devcluster.Options{ServerCount: 1, Grace: 4 * time.Second})
+	const importCount = 16
+	h, _ := startHosts(t, devcluster.Options{ServerCount: 1})
+	source := h.newDirectory()
+	h.runScript(source, "head -c 72M /dev/urandom > large")
 	h.importScript("main", "true")
-	log, err := os.Create(h.runTine("fork", "main", "--name", "job").Path + "/log")
-	require.NoError(t, err)
-	defer func() { require.NoError(t, log.Close()) }()
+	h.runScript(h.runTine("fork", "main", "--name", "job").Path, "touch small")
+	upload := h.pauseAt("bulk-pack-before-upload")
 
-	h.runScript(h.node.Directory, fmt.Sprint("mv host.pem moved.pem; kill -KILL ", h.getWorkerPID()))
-	h.waitUntil("a refused write", func() bool {
-		_, err := log.WriteString("line\n")
-		return err != nil
+	var waits []func() reply
+	for index := range importCount {
+		waits = append(waits, h.startTine("import", source, fmt.Sprint("import", index), "--request-id", fmt.Sprint(index)))
+	}
+	h.waitUntil("every import to read its file or wait", func() bool {
+		settledCount := int(h.sumMetric("tine_host_waiting_builds"))
+		for index := range importCount {
+			if h.getProgressBytes(fmt.Sprint(index)) >= 64<<20 {
+				settledCount++
+			}
+		}
+		return settledCount >= importCount
 	})
-	h.runScript(h.node.Directory, "mv moved.pem host.pem")
-	h.waitForState("job", "writable")
-	_, err = log.WriteString("line\n")
-	require.NoError(t, err)
-	h.runTine("checkpoint", "job")
+	peakKibibytes := h.getWorkerStatus("VmHWM")
+	t.Logf("peak resident memory: %d MiB", peakKibibytes>>10)
+	require.Less(t, peakKibibytes, 1280<<10)
+	require.EqualValues(t, 1, h.runTine("checkpoint", "job").Sequence)
+
+	upload.resume()
+	for _, waitForReply := range waits {
+		require.Zero(t, waitForReply().Error)
+	}
+}
+
+// getProgressBytes returns 0 for a call that is not running.
+func (h host) getProgressBytes(requestID string) (byteCount uint64) {
+	output := h.runScript("", fmt.Sprintf(`curl -s --unix-socket %s --json '{"request_id": "%s"}' http://tine/tine.v1.HostService/GetProgress | jq -r '.byte_count // 0'`, h.node.Socket, requestID))
+	_, err := fmt.Sscan(output, &byteCount)
+	require.NoError(h, err)
+	return byteCount
 }

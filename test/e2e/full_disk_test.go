@@ -15,8 +15,7 @@ import (
 
 const smallDiskBytes = 384 << 20
 
-// startHostsWithSmallDisk starts a cluster whose first host has its data directory on an ext4 filesystem of its own,
-// and takes failpoints from its node directory.
+// startHostsWithSmallDisk starts a cluster whose first host has its data directory on an ext4 filesystem of its own.
 func startHostsWithSmallDisk(t *testing.T) (first, second host, diskPath string) {
 	t.Helper()
 	directory := t.TempDir()
@@ -26,7 +25,6 @@ func startHostsWithSmallDisk(t *testing.T) (first, second host, diskPath string)
 	first, second = startHosts(t, devcluster.Options{ServerCount: 1, CustomizeNode: func(node *devcluster.Node) {
 		if node.Name == "host0" {
 			node.DataDirectory = filepath.Join(diskPath, "data")
-			node.Environment = []string{"TINE_FAILPOINT_DIR=" + node.Directory}
 		}
 	}})
 	return first, second, diskPath
@@ -58,13 +56,6 @@ func (h host) fillFile(path string) int64 {
 	require.NoError(h, err)
 	require.NoError(h, file.Close())
 	return info.Size()
-}
-
-func (h host) restartDaemon() {
-	h.Helper()
-	require.NoError(h, h.cluster.Kill(h.Context(), h.node.Name))
-	require.NoError(h, h.cluster.DetachMounts(h.Context(), h.node.Name))
-	require.NoError(h, h.cluster.Start(h.Context(), h.node.Name))
 }
 
 // forkUntilRefused uses up the volumes that were ready before the disk filled.

@@ -62,6 +62,18 @@ func TestOutageStopsWritesInAContainerAndThenResumesThem(t *testing.T) {
 	require.Equal(t, "line\nline\nline\n", first.runScript(first.runTine("mount", "job").Path, "cat log"))
 }
 
+func TestBlockedEstimateDoesNotDelayTheReadOnlySwitch(t *testing.T) {
+	t.Parallel()
+	h, _ := startHosts(t, devcluster.Options{ServerCount: 1, Grace: 4 * time.Second})
+	h.importScript("main", "true")
+	path := h.runTine("fork", "main").Path + "/file"
+	estimate := h.pauseAt("switch-estimate")
+	defer estimate.resume()
+	require.NoError(t, h.cluster.Kill(t.Context(), "server0"))
+	estimate.waitUntilReached()
+	h.waitUntil("a refused write", func() bool { return os.WriteFile(path, nil, 0o644) != nil })
+}
+
 func TestFencedChangesCanBeRescued(t *testing.T) {
 	t.Parallel()
 	first, second := startHosts(t, devcluster.Options{ServerCount: 1})
@@ -95,13 +107,7 @@ func TestMountSurvivesCrashesOfItsDaemon(t *testing.T) {
 	run, stop := second.startShell(mount.Path)
 	second.runScript(mount.Path, "echo saved > saved; tine checkpoint; echo unsaved > unsaved")
 
-	nodes, err := second.cluster.GetStatus()
-	require.NoError(t, err)
-	for _, node := range nodes {
-		if node.Name == second.node.Name {
-			require.NoError(t, syscall.Kill(*node.PID, syscall.SIGKILL))
-		}
-	}
+	second.killWorker()
 	require.Equal(t, "one", run("echo more >> unsaved; cat one"))
 	second.runTine("host", "upgrade")
 	require.Equal(t, "writable", second.runTine("status", "job").State)

@@ -2,6 +2,7 @@
 package e2e
 
 import (
+	"bytes"
 	"encoding/json"
 	"fmt"
 	"os"
@@ -36,9 +37,16 @@ type host struct {
 	prefix []string
 }
 
-// startHosts starts a cluster and returns its first two hosts.
+// startHosts starts a cluster and returns its first two hosts. Each node takes failpoints from its own directory.
 func startHosts(t *testing.T, options devcluster.Options) (first, second host) {
 	t.Helper()
+	customize := options.CustomizeNode
+	options.CustomizeNode = func(node *devcluster.Node) {
+		node.Environment = append(node.Environment, "TINE_FAILPOINT_DIR="+node.Directory)
+		if customize != nil {
+			customize(node)
+		}
+	}
 	cluster := devclustertest.Start(t, options)
 	nodes := cluster.ListNodes(devcluster.RoleHost)
 	return host{T: t, cluster: cluster, node: nodes[0]}, host{T: t, cluster: cluster, node: nodes[1]}
@@ -101,13 +109,24 @@ type reply struct {
 
 type change struct{ Path, Kind string }
 
-func (h host) tryTine(arguments ...string) reply {
+func (h host) startTine(arguments ...string) (waitForReply func() reply) {
 	h.Helper()
 	command := h.newCommand(h.cluster.ScratchDirectory, append([]string{devclustertest.GetBinary(), "--json"}, arguments...)...)
-	output, _ := command.Output() // The exit status is part of the result.
-	result := reply{exitStatus: command.ProcessState.ExitCode()}
-	require.NoError(h, json.Unmarshal(output, &result), "tine %q printed %q", arguments, output)
-	return result
+	var output bytes.Buffer
+	command.Stdout = &output
+	require.NoError(h, command.Start())
+	return func() reply {
+		h.Helper()
+		_ = command.Wait() // The exit status is part of the result.
+		result := reply{exitStatus: command.ProcessState.ExitCode()}
+		require.NoError(h, json.Unmarshal(output.Bytes(), &result), "tine %q printed %q", arguments, &output)
+		return result
+	}
+}
+
+func (h host) tryTine(arguments ...string) reply {
+	h.Helper()
+	return h.startTine(arguments...)()
 }
 
 func (h host) runTine(arguments ...string) reply {

@@ -8,31 +8,6 @@ import (
 	"github.com/nuvola-labs/tine/internal/devcluster"
 )
 
-func TestRestoreKeepsARunningShellAndSavesFirst(t *testing.T) {
-	t.Parallel()
-	first, second := startHosts(t, devcluster.Options{ServerCount: 1})
-	first.importScript("main", "mkdir -p sub/deep; echo base > sub/file; echo base > sub/deep/file; ln -s sub link")
-	mount := first.runTine("fork", "main", "--name", "job", "--owner", jobOwner)
-	winner := second.runTine("fork", "main", "--name", "winner")
-	second.runScript(winner.Path, "echo winner > sub/file; rm -r sub/deep link; head -c 1M /dev/urandom > link; mkdir -m 500 new")
-	expected := second.runTine("checkpoint", "winner")
-	run, stop := first.asUser(jobUser).startShell(mount.Path + "/sub")
-	defer stop()
-	run("echo unsaved > file; echo")
-
-	restored := first.runTine("restore", "job", "winner", "--request-id", "adopt")
-	require.Equal(t, expected.Digest, restored.Digest)
-	require.Equal(t, restored, first.runTine("restore", "job", "winner", "--request-id", "adopt"))
-	require.Equal(t, "winner "+jobUser, run("echo $(cat file; stat -c %u file)"))
-	requireEqualTrees(t, winner.Path, mount.Path)
-
-	first.runTine("restore", "job", "job@1")
-	require.Equal(t, "unsaved base", run("echo $(cat file deep/file)"))
-	run("exec 3>> file; echo")
-	first.requireError("unsaved_changes", "sub/file", "restore", "job", "main")
-	require.Equal(t, "unsaved", run("cat file"))
-}
-
 func TestExcludedFilesAreKeptButNeverSaved(t *testing.T) {
 	t.Parallel()
 	first, second := startHosts(t, devcluster.Options{ServerCount: 1})
@@ -82,4 +57,39 @@ func TestDrainSavesAndRefusesNewMounts(t *testing.T) {
 	require.Equal(t, "unsaved\n", second.runScript(second.runTine("mount", "job").Path, "cat file"))
 	first.runTine("host", "resume")
 	first.runTine("fork", "main")
+}
+
+func TestImportRefusesAnExcludePatternThatTheWorkspaceLacks(t *testing.T) {
+	t.Parallel()
+	h, _ := startHosts(t, devcluster.Options{ServerCount: 1})
+	source := h.importScript("main", "touch file")
+	h.runScript(source, "echo secret > .env")
+	h.requireError("failed_precondition", "tine set", "import", source, "main", "--exclude", ".env")
+	h.runTine("set", "main", "--exclude", ".env")
+	h.runTine("import", source, "main", "--exclude", ".env")
+	require.Equal(t, "file\n", h.runScript(h.runTine("fork", "main").Path, "ls -A"))
+}
+
+func TestImportAppliesLabelsAndRetentionToAnExistingWorkspace(t *testing.T) {
+	t.Parallel()
+	h, _ := startHosts(t, devcluster.Options{ServerCount: 1})
+	source := h.importScript("main", "touch file")
+	h.runTine("set", "main", "--label", "team=build", "--label", "version=1")
+	h.runScript(source, "touch other")
+	getOptions := func() string {
+		return h.runScript("", `tine list --json | jq -cS '.workspaces[0] | [.labels, .keep_last, .ttl_seconds]'`)
+	}
+
+	h.requireError("not_found", "missing", "import", source+"/missing", "main", "--keep-last", "1")
+	require.Equal(t, `[{"team":"build","version":"1"},null,null]`+"\n", getOptions())
+
+	arguments := []string{"import", source, "main", "--label", "version=2", "--keep-last", "1", "--ttl", "1h", "--request-id", "import"}
+	h.runTine(arguments...)
+	require.Equal(t, `[{"team":"build","version":"2"},1,3600]`+"\n", getOptions())
+	require.Len(t, h.runTine("log", "main").Checkpoints, 1)
+
+	h.runTine("set", "main", "--label", "version=3")
+	h.runTine(arguments...)
+	h.runTine("import", source, "main", "--label", "team=release")
+	require.Equal(t, `[{"team":"release","version":"3"},1,3600]`+"\n", getOptions())
 }

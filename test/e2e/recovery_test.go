@@ -12,7 +12,6 @@ import (
 	"github.com/nuvola-labs/tine/api/tinev1"
 	"github.com/nuvola-labs/tine/client"
 	"github.com/nuvola-labs/tine/internal/devcluster"
-	"github.com/nuvola-labs/tine/internal/devcluster/devclustertest"
 )
 
 func TestRestartMountsNothingThroughASymlinkThatAJobPlanted(t *testing.T) {
@@ -34,6 +33,38 @@ func TestRestartMountsNothingThroughASymlinkThatAJobPlanted(t *testing.T) {
 	h.asUser(jobUser).runScript(home, "rm parent")
 	h.waitForState("job", "writable")
 	require.FileExists(t, mount.Path+"/file")
+}
+
+func TestControlSocketFollowsNoSymlinkThatAJobPlanted(t *testing.T) {
+	t.Parallel()
+	h, _ := startHosts(t, devcluster.Options{ServerCount: 1})
+	home, protected := h.newDirectory(), h.newDirectory()
+	h.importScript("main", "ln -s "+protected+" run")
+	h.runScript(home, "mkdir sockets; ln -s sockets operators-link; chown -R "+jobOwner+" .")
+	h.runTine("fork", "main", "--name", "job", "--owner", jobOwner, "--control-socket", home+"/operators-link/socket")
+	h.withSocket(home+"/sockets/socket").runTine("status", "job")
+
+	h.asUser(jobUser).runScript(home, "mv sockets moved; ln -s "+protected+" sockets")
+	h.runTine("host", "upgrade")
+	require.Empty(t, h.runScript(protected, "ls"))
+	h.requireError("failed_precondition", "symlink", "fork", "main", home+"/mount", "--control-socket", home+"/mount/run/socket")
+
+	h.runTine("fork", "main", "--name", "other", "--control-socket", protected+"/socket")
+	h.runTine("discard", "job")
+	h.withSocket(protected+"/socket").runTine("status", "other")
+}
+
+func TestRecoveredMountReportsItsOwnEpochDuringAnOutage(t *testing.T) {
+	t.Parallel()
+	first, second := startHosts(t, devcluster.Options{ServerCount: 1})
+	first.importScript("main", "true")
+	fenced := first.runTine("fork", "main", "--name", "job")
+	taken := second.runTine("mount", "job", "--force")
+	require.Greater(t, taken.Epoch, fenced.Epoch)
+
+	require.NoError(t, second.cluster.Kill(t.Context(), "server0"))
+	second.restartDaemon()
+	require.Equal(t, taken.Epoch, second.runTine("status", "job").Epoch)
 }
 
 func TestStatusThatRacesADiscardFindsTheMountOrNothing(t *testing.T) {
@@ -74,43 +105,6 @@ func (h host) cutPower(diskPath string) {
 	h.waitUntil("an idle disk", func() bool { return unix.Unmount(diskPath, 0) == nil })
 	h.runScript(filepath.Dir(diskPath), "mount -o loop,noinit_itable image disk")
 	require.NoError(h, h.cluster.Start(h.Context(), h.node.Name))
-}
-
-func TestRestoreFinishesAfterAPowerLoss(t *testing.T) {
-	t.Parallel()
-	first, second, diskPath := startHostsWithSmallDisk(t)
-	second.importScript("main", "seq 1000 > replaced")
-	expected := second.importScript("target", "seq 2 100000 > replaced; seq 50 > added")
-	mount := first.runTine("fork", "main", "--name", "job")
-
-	pausePath := filepath.Join(first.node.Directory, "restore-before-checkpoint.pause")
-	require.NoError(t, os.WriteFile(pausePath, nil, 0o600))
-	restore := first.newCommand("", devclustertest.GetBinary(), "restore", "job", "target")
-	require.NoError(t, restore.Start())
-	first.waitUntil("the restored files", func() bool {
-		_, err := os.Stat(filepath.Join(first.node.Directory, "restore-before-checkpoint.reached"))
-		return err == nil
-	})
-	// This commits the renames, as ext4 does every 5 s. It leaves the files' data unwritten for up to 30 s.
-	first.runScript(mount.Path, "sync .")
-	require.NoError(t, restore.Process.Kill())
-	require.Error(t, restore.Wait())
-	first.cutPower(diskPath)
-	require.NoError(t, os.Remove(pausePath))
-
-	first.waitForState("job", "writable")
-	require.Equal(t, second.runTine("log", "target").Checkpoints[0].Digest, first.runTine("checkpoint", "job").Digest)
-	requireEqualTrees(t, expected, mount.Path)
-}
-
-func TestStoppedRestoreLeavesNewDirectoriesToTheirOwner(t *testing.T) {
-	t.Parallel()
-	h, _ := startHosts(t, devcluster.Options{ServerCount: 1})
-	h.importScript("main", "true")
-	h.importScript("target", "mkdir new; head -c 8M /dev/urandom > new/large")
-	mount := h.runTine("fork", "main", "--name", "job", "--owner", jobOwner, "--max-bytes", "4MiB")
-	h.requireError("no_space", "new/large", "restore", "job", "target")
-	require.Equal(t, "./new\n", h.asUser(jobUser).runScript(mount.Path, "find . -mindepth 1"))
 }
 
 func TestRestartBringsNoDeletedEntryBackUnderAnExcludedPath(t *testing.T) {

@@ -62,14 +62,3 @@ func TestRepeatedRunSavesAndUnmounts(t *testing.T) {
 		require.Empty(t, h.runTine("list", "--local").Workspaces)
 	}
 }
-
-func TestImportRefusesOptionsThatTheWorkspaceLacks(t *testing.T) {
-	t.Parallel()
-	h, _ := startHosts(t, devcluster.Options{ServerCount: 1})
-	source := h.importScript("main", "touch file")
-	h.runScript(source, "echo secret > .env")
-	h.requireError("failed_precondition", "tine set", "import", source, "main", "--exclude", ".env")
-	h.runTine("set", "main", "--exclude", ".env")
-	h.runTine("import", source, "main", "--exclude", ".env")
-	require.Equal(t, "file\n", h.runScript(h.runTine("fork", "main").Path, "ls -A"))
-}

@@ -12,6 +12,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/nuvola-labs/tine/internal/errcode"
+	"github.com/nuvola-labs/tine/internal/exclude"
 	"github.com/nuvola-labs/tine/internal/layer/fd"
 	"github.com/nuvola-labs/tine/internal/layer/watch"
 	"github.com/nuvola-labs/tine/internal/snapshot"
@@ -60,10 +61,10 @@ func (s *scanner) examineEntry(at position, previous *node) (*node, error) {
 	fileType := stat.Mode & unix.S_IFMT
 	found := attributes{name: at.name}
 	var err error
-	switch exclude := s.tracker.exclude; {
+	switch isExcluded := s.tracker.exclude; {
 	case fileType != unix.S_IFREG && fileType != unix.S_IFDIR && fileType != unix.S_IFLNK:
 		found.kind = kindHidden
-	case exclude != nil && exclude(at.path, fileType == unix.S_IFDIR):
+	case exclude.IsTemporaryName(at.name), isExcluded != nil && isExcluded(at.path, fileType == unix.S_IFDIR):
 		found.kind, found.signature = kindExcluded, signature{inode: watch.Inode(stat.Ino), mode: fileType}
 	case fileType == unix.S_IFDIR:
 		return s.examineDirectory(at, previous)

@@ -1,0 +1,61 @@
+package supervisor
+
+import (
+	"context"
+	"errors"
+	"path/filepath"
+	"time"
+)
+
+// unattendedTimeout is how long no worker may be ready before the Guard is asked. It covers an ordinary replacement.
+const unattendedTimeout = 4 * checkInterval
+
+// Guard keeps a deadline that only a ready worker keeps otherwise. It runs in the supervisor's process, because a worker
+// that panics, hangs or is killed at every start runs none of its own code reliably.
+type Guard interface {
+	// ClaimDeadline reports whether Seal must run now. It returns true at most once for each deadline.
+	ClaimDeadline() bool
+	// Seal runs after ClaimDeadline, and when the supervisor stops. Every earlier worker has been killed by then,
+	// and a later one waits for Seal in WaitForPreviousWorkers.
+	Seal(ctx context.Context) error
+}
+
+var errSealDue = errors.New("no worker became ready before the grace deadline")
+
+// checkGuard accounts for one checkInterval with no ready worker, and reports whether startSeal must follow.
+func (s *supervisor) checkGuard() bool {
+	s.unattended += checkInterval
+	return s.unattended >= unattendedTimeout && s.Guard != nil && s.Guard.ClaimDeadline()
+}
+
+// startSeal does not wait for the seal: a killed worker's thread may hold a lock that it needs, until the next worker
+// answers that thread's FUSE request.
+func (s *supervisor) startSeal(ctx context.Context) {
+	lock, err := lockFile(filepath.Join(s.DataDirectory, guardLockFileName))
+	s.background.Go(func() {
+		if err == nil {
+			err = errors.Join(s.Guard.Seal(context.WithoutCancel(ctx)), lock.Close())
+		}
+		if err != nil {
+			s.Logger.Error("mounts may stay writable past the grace window", "error", err)
+		}
+	})
+}
+
+// waitBeforeRestart reports whether ctx is still live after delay.
+func (s *supervisor) waitBeforeRestart(ctx context.Context, delay time.Duration) bool {
+	ticker := time.NewTicker(checkInterval)
+	defer ticker.Stop()
+	for elapsed := time.After(delay); ; {
+		select {
+		case <-ticker.C:
+			if s.checkGuard() {
+				s.startSeal(ctx)
+			}
+		case <-elapsed:
+			return true
+		case <-ctx.Done():
+			return false
+		}
+	}
+}

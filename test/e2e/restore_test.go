@@ -1,0 +1,125 @@
+package e2e
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/nuvola-labs/tine/internal/devcluster"
+	"github.com/nuvola-labs/tine/internal/devcluster/devclustertest"
+)
+
+func TestRestoreKeepsARunningShellAndSavesFirst(t *testing.T) {
+	t.Parallel()
+	first, second := startHosts(t, devcluster.Options{ServerCount: 1})
+	first.importScript("main", "mkdir -p sub/deep; echo base > sub/file; echo base > sub/deep/file; ln -s sub link")
+	mount := first.runTine("fork", "main", "--name", "job", "--owner", jobOwner)
+	winner := second.runTine("fork", "main", "--name", "winner")
+	second.runScript(winner.Path, "echo winner > sub/file; rm -r sub/deep link; head -c 1M /dev/urandom > link; mkdir -m 500 new")
+	expected := second.runTine("checkpoint", "winner")
+	run, stop := first.asUser(jobUser).startShell(mount.Path + "/sub")
+	defer stop()
+	run("echo unsaved > file; echo")
+
+	restored := first.runTine("restore", "job", "winner", "--request-id", "adopt")
+	require.Equal(t, expected.Digest, restored.Digest)
+	require.Equal(t, restored, first.runTine("restore", "job", "winner", "--request-id", "adopt"))
+	require.Equal(t, "winner "+jobUser, run("echo $(cat file; stat -c %u file)"))
+	requireEqualTrees(t, winner.Path, mount.Path)
+
+	first.runTine("restore", "job", "job@1")
+	require.Equal(t, "unsaved base", run("echo $(cat file deep/file)"))
+	run("exec 3>> file; echo")
+	first.requireError("unsaved_changes", "sub/file", "restore", "job", "main")
+	require.Equal(t, "unsaved", run("cat file"))
+}
+
+func TestRestoreFinishesAfterAPowerLoss(t *testing.T) {
+	t.Parallel()
+	first, second, diskPath := startHostsWithSmallDisk(t)
+	second.importScript("main", "seq 1000 > replaced")
+	expected := second.importScript("target", "seq 2 100000 > replaced; seq 50 > added")
+	mount := first.runTine("fork", "main", "--name", "job")
+
+	step := first.pauseAt("restore-before-checkpoint")
+	restore := first.newCommand("", devclustertest.GetBinary(), "restore", "job", "target")
+	require.NoError(t, restore.Start())
+	step.waitUntilReached()
+	// This commits the renames, as ext4 does every 5 s. It leaves the files' data unwritten for up to 30 s.
+	first.runScript(mount.Path, "sync .")
+	require.NoError(t, restore.Process.Kill())
+	require.Error(t, restore.Wait())
+	first.cutPower(diskPath)
+	step.resume()
+
+	first.waitForState("job", "writable")
+	require.Equal(t, second.runTine("log", "target").Checkpoints[0].Digest, first.runTine("checkpoint", "job").Digest)
+	requireEqualTrees(t, expected, mount.Path)
+}
+
+func TestStoppedRestoreLeavesNewDirectoriesToTheirOwner(t *testing.T) {
+	t.Parallel()
+	h, _ := startHosts(t, devcluster.Options{ServerCount: 1})
+	h.importScript("main", "true")
+	h.importScript("target", "mkdir new; head -c 8M /dev/urandom > new/large")
+	mount := h.runTine("fork", "main", "--name", "job", "--owner", jobOwner, "--max-bytes", "4MiB")
+	h.requireError("no_space", "new/large", "restore", "job", "target")
+	require.Equal(t, "./new\n", h.asUser(jobUser).runScript(mount.Path, "find . -mindepth 1"))
+}
+
+// startPausedRestore returns a restore of the workspace "job" that has added the file a, and holds b's old version under a temporary name.
+func (h host) startPausedRestore() (path string, step pausedStep, waitForReply func() reply) {
+	h.Helper()
+	h.importScript("main", "echo old > b")
+	h.importScript("target", "echo new > a; echo new > b")
+	path, step = h.runTine("fork", "main", "--name", "job").Path, h.pauseAt("restore-after-swap")
+	waitForReply = h.startTine("restore", "job", "target", "--request-id", "restore")
+	step.waitUntilReached()
+	return path, step, waitForReply
+}
+
+func TestRestoreThatStopsAfterACrashLeavesNoTemporaryFile(t *testing.T) {
+	t.Parallel()
+	h, _ := startHosts(t, devcluster.Options{ServerCount: 1})
+	path, step, waitForReply := h.startPausedRestore()
+	h.runScript(path, "echo job > a")
+	h.killWorker()
+	step.resume()
+	waitForReply()
+
+	saved := h.runTine("checkpoint", "job")
+	assert.Equal(t, "a\nb\n", h.runScript(path, "ls -A"))
+	assert.Equal(t, "a\nb\njob\n", h.runScript(h.runTine("fork", "job").Path, "ls -A; cat a"))
+	h.runScript(path, "echo edit > b")
+	require.Equal(t, saved.Digest, h.runTine("restore", "job", saved.Digest).Digest)
+}
+
+func TestWriteThatACrashedRestoreMovedAsideIsSaved(t *testing.T) {
+	t.Parallel()
+	h, _ := startHosts(t, devcluster.Options{ServerCount: 1})
+	path, step, waitForReply := h.startPausedRestore()
+	// This is the state that a write between the restore's check and its exchange leaves.
+	h.runScript(path, "echo job > .tine-swap-*")
+	h.killWorker()
+	step.resume()
+	waitForReply()
+
+	h.runTine("unmount", "job", "--checkpoint")
+	require.Equal(t, "job\n", h.runScript(h.runTine("mount", "job").Path, "cat tine-conflict-*"))
+}
+
+func TestRestoreThatIsFencedInTheMiddleEnds(t *testing.T) {
+	t.Parallel()
+	first, second := startHosts(t, devcluster.Options{ServerCount: 1})
+	_, step, waitForReply := first.startPausedRestore()
+	second.runTine("mount", "job", "--force")
+	first.waitForState("job", "fenced")
+	first.killWorker()
+	step.resume()
+	waitForReply()
+
+	first.requireError("fenced", "rescue", "restore", "job", "target", "--request-id", "restore")
+	first.runTine("rescue", "job", "--name", "rescued")
+	require.Equal(t, "a\nb\n", second.runScript(second.runTine("mount", "rescued").Path, "ls -A"))
+}

@@ -1,0 +1,84 @@
+package e2e
+
+import (
+	"os"
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/nuvola-labs/tine/internal/devcluster"
+)
+
+func TestGraceDeadlineHoldsWhileNoWorkerCanStart(t *testing.T) {
+	t.Parallel()
+	for name, scripts := range map[string]struct{ inject, repair string }{
+		"error":  {"mv host.pem moved.pem", "mv moved.pem host.pem"},
+		"panic":  {"touch panic-before-recovery", "rm panic-before-recovery"},
+		"signal": {"touch worker-before-recovery.pause", "rm worker-before-recovery.pause"},
+		"hang":   {"touch worker-before-recovery.pause", "rm worker-before-recovery.pause"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			h, _ := startHosts(t, devcluster.Options{ServerCount: 1, Grace: 4 * time.Second})
+			h.importScript("main", "true")
+			log, err := os.Create(h.runTine("fork", "main", "--name", "job").Path + "/log")
+			require.NoError(t, err)
+			defer func() { require.NoError(t, log.Close()) }()
+
+			h.runScript(h.node.Directory, scripts.inject)
+			h.killWorker()
+			h.waitUntil("a refused write", func() bool {
+				if name == "signal" {
+					_ = syscall.Kill(h.getWorkerPID(), syscall.SIGKILL) // The supervisor may have killed it.
+				}
+				_, err := log.WriteString("line\n")
+				return err != nil
+			})
+			h.runScript(h.node.Directory, scripts.repair)
+			h.waitForState("job", "writable")
+			_, err = log.WriteString("line\n")
+			require.NoError(t, err)
+			h.runTine("checkpoint", "job")
+		})
+	}
+}
+
+func TestDaemonThatStopsWithNoWorkerLeavesNoWritableMount(t *testing.T) {
+	t.Parallel()
+	h, _ := startHosts(t, devcluster.Options{ServerCount: 1})
+	h.importScript("main", "true")
+	log, err := os.Create(h.runTine("fork", "main").Path + "/log")
+	require.NoError(t, err)
+	defer func() { require.NoError(t, log.Close()) }()
+	supervisorPID := h.getWorkerStatus("PPid")
+	h.runScript(h.node.Directory, "touch panic-before-recovery")
+	h.killWorker()
+
+	require.NoError(t, syscall.Kill(supervisorPID, syscall.SIGTERM))
+	h.waitUntil("a refused write", func() bool {
+		_, err := log.WriteString("line\n")
+		return err != nil
+	})
+}
+
+func TestSlowForkAttachesNothingAfterTheDaemonBeganToStop(t *testing.T) {
+	t.Parallel()
+	h, _ := startHosts(t, devcluster.Options{ServerCount: 1})
+	h.importScript("main", "true")
+	path := h.newDirectory()
+	fork, stop := h.pauseAt("mount-after-record"), h.pauseAt("stop-after-detach")
+	waitForReply := h.startTine("fork", "main", path, "--timeout", "3s")
+	fork.waitUntilReached()
+	require.NoError(t, syscall.Kill(h.getWorkerStatus("PPid"), syscall.SIGTERM))
+	stop.waitUntilReached()
+
+	fork.resume()
+	isMounted := func() bool { return h.newCommand("", "mountpoint", "-q", path).Run() == nil }
+	h.waitUntil("the end of the fork", func() bool { return isMounted() || h.runScript(h.node.DataDirectory, "ls mounts") == "" })
+	assert.False(t, isMounted())
+	stop.resume()
+	require.NotZero(t, waitForReply().exitStatus)
+}
