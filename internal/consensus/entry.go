@@ -76,11 +76,13 @@ func applyEntry(machine StateMachine, batch *pebble.Batch, applied *storage.Appl
 	outcome := appliedEntry{position: applied.Position}
 	if entry.GetType() == raftpb.EntryConfChange {
 		// The change's context is the whole new list of servers.
-		outcome.change, outcome.membership.Index = &raftpb.ConfChange{}, entry.GetIndex()
+		outcome.change = &raftpb.ConfChange{}
 		if err := proto.Unmarshal(entry.GetData(), outcome.change); err != nil {
 			return outcome, err
 		}
-		err := json.Unmarshal(outcome.change.GetContext(), &outcome.membership.Servers)
+		var servers []replica.Server
+		err := json.Unmarshal(outcome.change.GetContext(), &servers)
+		outcome.membership = applied.Cluster.Membership.Replace(entry.GetIndex(), servers)
 		applied.Cluster.Membership = outcome.membership
 		return outcome, err
 	}

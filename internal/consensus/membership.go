@@ -17,6 +17,7 @@ const membershipPollInterval = 10 * time.Millisecond
 
 // AddServer adds member as a learner, and waits until it has caught up and become a voter. The new server runs Open on an
 // empty directory, before or after the call. The call is idempotent, and if it ends early the leader still promotes the learner.
+// It refuses the name of a removed server.
 func (n *Node) AddServer(ctx context.Context, member Member) error {
 	if err := member.check(); err != nil {
 		return err
@@ -29,6 +30,9 @@ func (n *Node) AddServer(ctx context.Context, member Member) error {
 			case server.Name == member.Name || server.Address == member.Address:
 				return false, errcode.AlreadyExists.Errorf("server %q at %s is a member; remove it first", server.Name, server.Address)
 			}
+		}
+		if slices.Contains(l.replica.GetMembership().RemovedNames, member.Name) {
+			return false, errcode.AlreadyExists.Errorf("server %q was removed, and a name is used only once; issue a certificate with a new name", member.Name)
 		}
 		if len(servers) >= MaxMemberCount {
 			return false, errcode.LimitExceeded.Errorf("the cluster has %d servers, which is the limit; remove one first", len(servers))

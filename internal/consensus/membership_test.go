@@ -137,3 +137,21 @@ func TestDiskFromSingleServerAsksBeforeLeading(t *testing.T) {
 	cluster.Start(0)
 	cluster.requireEverywhere("key", "value")
 }
+
+// The removed process may still run. With the id of a new member it would vote without the entries that the member acknowledged.
+func TestNameOfARemovedServerIsNeverReused(t *testing.T) {
+	t.Parallel()
+	cluster := startCluster(t, consensustest.Options{Size: 3})
+	removed := cluster.ListMembers()[2]
+	requireNoError(t, cluster.removeServer(removed.Name))
+	cluster.Stop(2)
+	cluster.set("key", "value")
+	cluster.requireEverywhere("key", "value")
+	cluster.ReplaceDisk(2, nil)
+	cluster.Stop(0)
+	cluster.Stop(1)
+	for index := range 3 {
+		cluster.Start(index)
+	}
+	requireCode(t, cluster.addServer(removed), errcode.AlreadyExists)
+}

@@ -32,6 +32,19 @@ type Server struct {
 type Membership struct {
 	Index   uint64   `json:"index"`
 	Servers []Server `json:"servers"`
+	// RemovedNames must never join again. Raft requires that of an id, and the removed process may still be running.
+	RemovedNames []string `json:"removed_names,omitempty"`
+}
+
+// Replace returns the membership after the log entry at index has set the list of servers.
+func (m Membership) Replace(index uint64, servers []Server) Membership {
+	next := Membership{Index: index, Servers: servers, RemovedNames: slices.Clone(m.RemovedNames)}
+	for _, server := range m.Servers {
+		if _, isMember := next.Find(DeriveID(server.Name)); !isMember {
+			next.RemovedNames = append(next.RemovedNames, server.Name)
+		}
+	}
+	return next
 }
 
 // Find returns the server with the given id.

@@ -87,7 +87,8 @@ type Transport struct {
 // peer is what the transport knows of one server, this one included. Transport.mutex guards its fields.
 type peer struct {
 	name string
-	// An old disk has an old membership, so the address that the peer last announced takes precedence.
+	// announcedAddress serves a peer that the local membership lacks. It never takes precedence, or two processes with
+	// one name could vote in turn.
 	memberAddress, announcedAddress string
 	queue                           chan replica.Message // nil until the first Send
 }
@@ -118,11 +119,7 @@ func (t *Transport) SetMembers(servers []replica.Server) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	for _, server := range servers {
-		known := t.ensurePeer(server.Name)
-		if known.memberAddress != "" && known.memberAddress != server.Address {
-			known.announcedAddress = ""
-		}
-		known.memberAddress = server.Address
+		t.ensurePeer(server.Name).memberAddress = server.Address
 	}
 }
 
@@ -134,7 +131,7 @@ func (t *Transport) Resolve(id replica.ID) (name, address string) {
 	if known == nil {
 		return "", ""
 	}
-	return known.name, cmp.Or(t.config.Addresses[known.name], known.announcedAddress, known.memberAddress)
+	return known.name, cmp.Or(t.config.Addresses[known.name], known.memberAddress, known.announcedAddress)
 }
 
 // Close ends every connection and waits for the transport's goroutines. The Receiver must not block any more.

@@ -143,3 +143,20 @@ func FuzzReadFrame(f *testing.F) {
 		}
 	})
 }
+
+// A second process with a member's name, such as a replaced machine that returns, must not receive that member's messages.
+func TestAnnouncedAddressDoesNotReplaceThatOfAMember(t *testing.T) {
+	receiver := New(Config{ClusterID: "cluster", Name: "receiver"})
+	defer receiver.Close()
+	receiver.SetMembers([]replica.Server{{Name: "member", Address: "registered:1"}})
+	for name, expected := range map[string]string{"member": "registered:1", "unknown": "announced:1"} {
+		greeting := `{"cluster_id":"cluster","to":"receiver","incarnation":1,"from_address":"announced:1","from":"` + name + `"}`
+		if _, err := receiver.admit(http.Header{"Upgrade": {protocol}, helloHeader: {greeting}}); err != nil {
+			t.Fatal(err)
+		}
+		receiver.goroutines.Done()
+		if _, address := receiver.Resolve(replica.DeriveID(name)); address != expected {
+			t.Errorf("server %q has address %s, expected %s", name, address, expected)
+		}
+	}
+}
