@@ -154,11 +154,13 @@ func TestFenceVoidsEveryLeaseAndSkipsEpochs(t *testing.T) {
 	require.NoError(t, err)
 	require.Greater(t, next.workspace.GetEpoch(), uint64(1<<40))
 	reused := next.publish(next.startAttempt()).GetCheckpoint()
-	rescue := a.startImport("rescued").startAttempt()
-	rescue.Sources = []*controlv1.CheckpointID{{WorkspaceId: reused.GetWorkspaceId(), Sequence: reused.GetSequence(), Epoch: mount.workspace.GetEpoch()}}
-	f.requireRefused("a", rescue, errcode.SourceGone)
-	rescue.Sources[0].Epoch = reused.GetEpoch()
-	f.requireApplied("a", rescue)
+	// The lost checkpoint is refused whether or not the mount pins the one that has reused its sequence.
+	for _, request := range []*controlv1.PublishRequest{a.startImport("rescued").startAttempt(), next.startAttempt()} {
+		request.Sources = []*controlv1.CheckpointID{{WorkspaceId: reused.GetWorkspaceId(), Sequence: reused.GetSequence(), Epoch: mount.workspace.GetEpoch()}}
+		f.requireRefused("a", request, errcode.SourceGone)
+		request.Sources[0].Epoch = reused.GetEpoch()
+		f.requireApplied("a", request)
+	}
 	require.ErrorIs(t, f.newReader().CheckCollectionEnabled(), ErrCollectionSuspended)
 	f.requireRefused("", &catalogv1.Collect{ViewIndex: 3}, errcode.FailedPrecondition)
 }

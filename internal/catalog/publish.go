@@ -22,7 +22,7 @@ func (t *transaction) publishCheckpoint(request *controlv1.PublishRequest) (*con
 		if mount == nil || workspace == nil || workspace.GetIsDeleted() {
 			return nil, describeLostLease(mount)
 		}
-		if err := cmp.Or(checkWriter(workspace, mount, request), checkPacks(request), t.checkSources(workspace, mount, request)); err != nil {
+		if err := cmp.Or(checkWriter(workspace, mount, request), checkPacks(request), t.checkSources(mount, request)); err != nil {
 			return nil, err
 		}
 		hint = t.takeRewriteHint(workspace)
@@ -73,21 +73,18 @@ func checkPacks(request *controlv1.PublishRequest) error {
 }
 
 // checkSources refuses a source whose objects the collector may have found unreachable.
-func (r *Reader) checkSources(workspace *catalogv1.Workspace, mount *catalogv1.Mount, request *controlv1.PublishRequest) error {
+func (r *Reader) checkSources(mount *catalogv1.Mount, request *controlv1.PublishRequest) error {
+	if failpoint.Enabled("skip-source-check") {
+		return nil
+	}
 	for _, source := range request.GetSources() {
-		if hasPin(mount, source) || failpoint.Enabled("skip-source-check") {
-			continue
-		}
-		owner := workspace
-		if source.GetWorkspaceId() != workspace.GetId() {
-			owner = r.getWorkspace(source.GetWorkspaceId())
-		}
-		if !isRetained(owner, source.GetSequence()) && !r.findPinnedSequences(source.GetWorkspaceId())[source.GetSequence()] {
+		if !hasPin(mount, source) && !isRetained(r.getWorkspace(source.GetWorkspaceId()), source.GetSequence()) &&
+			!r.findPinnedSequences(source.GetWorkspaceId())[source.GetSequence()] {
 			return errcode.SourceGone.Errorf("source checkpoint %d of workspace id %d is neither retained nor pinned",
 				source.GetSequence(), source.GetWorkspaceId())
 		}
-		// A host may remember a checkpoint that a restore has lost, and whose sequence has been used again.
-		if r.cluster.GetFenceIndex() != 0 && r.getCheckpoint(owner, source.GetSequence()).GetEpoch() != source.GetEpoch() {
+		// A host may remember a checkpoint that a restore has lost, and whose sequence has been used again, even by a pin.
+		if r.cluster.GetFenceIndex() != 0 && r.getCheckpointByID(source).GetEpoch() != source.GetEpoch() {
 			return errcode.SourceGone.Errorf("source checkpoint %d of workspace id %d, of epoch %d, was lost in a restore of the catalog",
 				source.GetSequence(), source.GetWorkspaceId(), source.GetEpoch())
 		}
