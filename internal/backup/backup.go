@@ -12,7 +12,6 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"slices"
 	"strings"
 	"time"
 
@@ -25,7 +24,7 @@ const (
 	partBytes       = 16 << 20
 	manifestSuffix  = ".json"
 	maxAttemptCount = 3
-	// A name is its creation time in this layout and a random suffix, so names sort by age and keys are never reused.
+	// A name is a time in this layout and a random suffix, so names sort by age and keys are never reused.
 	timeLayout = "20060102T150405.000Z"
 )
 
@@ -91,14 +90,17 @@ func (r Repository) Create(ctx context.Context, produce func(context.Context, io
 }
 
 func (r Repository) createOnce(ctx context.Context, produce func(context.Context, io.Writer) error) (*Manifest, error) {
-	manifest := &Manifest{FormatVersion: formatVersion, CreatedAt: time.Now().UTC()}
-	manifest.Name = manifest.CreatedAt.Format(timeLayout) + "-" + rand.Text()[:8]
+	name, err := r.generateName(ctx)
+	if err != nil {
+		return nil, err
+	}
+	manifest := &Manifest{FormatVersion: formatVersion, Name: name, CreatedAt: time.Now().UTC()}
 	writer := &partWriter{upload: func(part []byte) error {
 		key := r.getPartKey(manifest.Name, len(manifest.PartDigests))
 		manifest.Size, manifest.PartDigests = manifest.Size+int64(len(part)), append(manifest.PartDigests, hashPart(part))
 		return r.Store.Put(ctx, key, part)
 	}}
-	err := produce(ctx, writer)
+	err = produce(ctx, writer)
 	if err == nil && len(writer.buffer) > 0 {
 		err = writer.upload(writer.buffer)
 	}
@@ -112,6 +114,19 @@ func (r Repository) createOnce(ctx context.Context, produce func(context.Context
 	return manifest, r.Store.Put(ctx, r.getManifestKey(manifest.Name), encoded)
 }
 
+// generateName returns a name that sorts after every listed one. By the clock alone, a backup from a clock that was ahead
+// would remain the newest: a restore would choose it, and Prune would delete later backups first.
+func (r Repository) generateName(ctx context.Context) (string, error) {
+	names, err := r.ListNames(ctx)
+	nameTime := time.Now().UTC()
+	if len(names) > 0 {
+		if earliest := parseNameTime(names[len(names)-1]).Add(time.Millisecond); earliest.After(nameTime) {
+			nameTime = earliest
+		}
+	}
+	return nameTime.Format(timeLayout) + "-" + rand.Text()[:8], err
+}
+
 // ListNames returns the names of the complete backups, oldest first.
 func (r Repository) ListNames(ctx context.Context) ([]string, error) {
 	var names []string
@@ -120,47 +135,16 @@ func (r Repository) ListNames(ctx context.Context) ([]string, error) {
 			return nil, err
 		}
 		name := strings.TrimSuffix(strings.TrimPrefix(object.Key, r.getManifestPrefix()), manifestSuffix)
-		if !ParseCreationTime(name).IsZero() {
+		if !parseNameTime(name).IsZero() {
 			names = append(names, name)
 		}
 	}
 	return names, nil
 }
 
-// ParseCreationTime returns the time in a backup's name, or the zero time if name is not one.
-func ParseCreationTime(name string) time.Time {
+// parseNameTime returns the time in a backup's name, or the zero time if name is not one.
+func parseNameTime(name string) time.Time {
 	text, _, _ := strings.Cut(name, "-")
 	createdAt, _ := time.Parse(timeLayout, text) // An error comes with the zero time.
 	return createdAt
-}
-
-// Prune deletes all but the newest keepCount backups, and the parts of incomplete ones that precede the newest.
-// It must not run during a Create that started before the newest backup's.
-func (r Repository) Prune(ctx context.Context, keepCount int) error {
-	names, err := r.ListNames(ctx)
-	if err != nil || len(names) == 0 {
-		return err
-	}
-	var manifestKeys, partKeys []string
-	keptNames := names[max(len(names)-keepCount, 0):]
-	for _, name := range names[:len(names)-len(keptNames)] {
-		manifestKeys = append(manifestKeys, r.getManifestKey(name))
-	}
-	if err := r.Store.Delete(ctx, manifestKeys); err != nil {
-		return err
-	}
-	for object, err := range r.Store.List(ctx, r.getPartPrefix(), "") {
-		if err != nil {
-			return err
-		}
-		name := strings.TrimPrefix(object.Key[:max(strings.LastIndexByte(object.Key, '-'), 0)], r.getPartPrefix())
-		if ParseCreationTime(name).IsZero() || name >= names[len(names)-1] || slices.Contains(keptNames, name) {
-			continue
-		}
-		// A listing may omit a manifest, so only a read shows that there is none.
-		if _, err := r.Store.Get(ctx, r.getManifestKey(name), 0, 1); errcode.Classify(err) == errcode.NotFound {
-			partKeys = append(partKeys, object.Key)
-		}
-	}
-	return r.Store.Delete(ctx, partKeys)
 }

@@ -76,7 +76,10 @@ func TestPruneKeepsTheNewestCompleteBackups(t *testing.T) {
 func TestBackupStartsAgainAfterAWriteInDoubt(t *testing.T) {
 	var keys []string
 	r := Repository{ClusterID: "cluster"}
-	r.Store = store.WithInterceptor(memory.New(), func(_ context.Context, _ store.Operation, key string, proceed func() error) error {
+	r.Store = store.WithInterceptor(memory.New(), func(_ context.Context, operation store.Operation, key string, proceed func() error) error {
+		if operation != store.OperationPut {
+			return proceed()
+		}
 		if keys = append(keys, key); len(keys) == 1 {
 			return errcode.ErrWriteInDoubt
 		}
@@ -88,4 +91,22 @@ func TestBackupStartsAgainAfterAWriteInDoubt(t *testing.T) {
 	require.NoError(t, err)
 	require.Equal(t, "catalog", string(restored))
 	require.NotContains(t, keys[1:], keys[0])
+}
+
+func TestBackupFromAFastClockDoesNotStayTheNewest(t *testing.T) {
+	r := Repository{Store: memory.New(), ClusterID: "cluster"}
+	// The clock of each bubble starts at the same time.
+	synctest.Test(t, func(t *testing.T) {
+		time.Sleep(24 * time.Hour)
+		_, err := createBackup(t, r, []byte("older"), nil)
+		require.NoError(t, err)
+	})
+	synctest.Test(t, func(t *testing.T) {
+		_, err := createBackup(t, r, []byte("newer"), nil)
+		require.NoError(t, err)
+		require.NoError(t, r.Prune(t.Context(), 1))
+		restored, err := readBackup(t, r, "")
+		require.NoError(t, err)
+		require.Equal(t, "newer", string(restored))
+	})
 }

@@ -11,34 +11,43 @@ import (
 	"github.com/nuvola-labs/tine/internal/store"
 )
 
-// Open returns a backup's manifest and its verified contents, which are readable until ctx ends.
-// The empty name selects the newest backup.
-func (r Repository) Open(ctx context.Context, name string) (*Manifest, io.Reader, error) {
+// ReadManifest returns the manifest of a backup. The empty name selects the newest, and fails with errcode.NotFound if there is none.
+func (r Repository) ReadManifest(ctx context.Context, name string) (*Manifest, error) {
 	if name == "" {
 		names, err := r.ListNames(ctx)
 		if err != nil {
-			return nil, nil, err
+			return nil, err
 		}
 		if len(names) == 0 {
-			return nil, nil, errcode.NotFound.Errorf("the store has no backup of cluster %s; check the store's settings", r.ClusterID)
+			return nil, errcode.NotFound.Errorf("the store has no backup of cluster %s; check the store's settings", r.ClusterID)
 		}
 		name = names[len(names)-1]
 	}
 	encoded, err := r.Store.Get(ctx, r.getManifestKey(name), 0, store.ToEnd)
 	if err != nil {
-		return nil, nil, fmt.Errorf("read the manifest of backup %q: %w", name, err)
+		return nil, fmt.Errorf("read the manifest of backup %q: %w", name, err)
 	}
 	manifest := &Manifest{}
 	if err := json.Unmarshal(encoded, manifest); err != nil {
-		return nil, nil, errcode.Corrupt.Errorf("the manifest of backup %q is damaged; restore an older backup: %w", name, err)
+		return nil, errcode.Corrupt.Errorf("the manifest of backup %q is damaged; restore an older backup: %w", name, err)
 	}
 	if manifest.FormatVersion != formatVersion {
-		return nil, nil, errcode.Unsupported.Errorf("backup %q has format version %d, and this release reads %d", name, manifest.FormatVersion, formatVersion)
+		return nil, errcode.Unsupported.Errorf("backup %q has format version %d, and this release reads %d", name, manifest.FormatVersion, formatVersion)
+	}
+	return manifest, nil
+}
+
+// Open returns a backup's manifest and its verified contents, which are readable until ctx ends.
+// The empty name selects the newest backup.
+func (r Repository) Open(ctx context.Context, name string) (*Manifest, io.Reader, error) {
+	manifest, err := r.ReadManifest(ctx, name)
+	if err != nil {
+		return nil, nil, err
 	}
 	return manifest, &partReader{partCount: len(manifest.PartDigests), download: func(index int) ([]byte, error) {
-		part, err := r.Store.Get(ctx, r.getPartKey(name, index), 0, store.ToEnd)
+		part, err := r.Store.Get(ctx, r.getPartKey(manifest.Name, index), 0, store.ToEnd)
 		if err == nil && hashPart(part) != manifest.PartDigests[index] {
-			err = errcode.Corrupt.Errorf("part %d of backup %q does not match its digest; restore an older backup", index, name)
+			err = errcode.Corrupt.Errorf("part %d of backup %q does not match its digest; restore an older backup", index, manifest.Name)
 		}
 		return part, err
 	}}, nil

@@ -142,3 +142,28 @@ func TestSecondBootstrapIsAnOldDisk(t *testing.T) {
 	cluster.Start(0)
 	cluster.requireEverywhere("key", "acknowledged")
 }
+
+type writerFunc func([]byte) (int, error)
+
+func (f writerFunc) Write(buffer []byte) (int, error) { return f(buffer) }
+
+// The next leader takes the parts of an unfinished backup for garbage, and may have deleted them.
+func TestBackupFailsIfTheLeaderChanges(t *testing.T) {
+	t.Parallel()
+	cluster := startCluster(t, consensustest.Options{Size: 3})
+	for isInterrupted := false; !isInterrupted; {
+		index, leader := cluster.WaitForLeader()
+		err := leader.Backup(t.Context(), writerFunc(func(buffer []byte) (int, error) {
+			if !isInterrupted {
+				isInterrupted = true
+				cluster.Isolate(index)
+				cluster.WaitUntil("another server leads", func() bool {
+					nextIndex, next := cluster.FindLeader()
+					return next != nil && nextIndex != index
+				})
+			}
+			return len(buffer), nil
+		}))
+		requireCode(t, err, errcode.Unavailable)
+	}
+}

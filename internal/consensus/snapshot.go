@@ -15,12 +15,21 @@ import (
 )
 
 // Backup writes a consistent copy of the state machine for Restore, while commands continue. It holds every command
-// acknowledged before the call, so only the leader serves it.
+// acknowledged before the call, so only the leader serves it. It fails unless this server leads throughout, so the
+// successful backups of two leaders never overlap.
 func (n *Node) Backup(ctx context.Context, writer io.Writer) error {
-	if _, err := n.ReadBarrier(ctx); err != nil {
+	startTerm, err := n.ReadBarrier(ctx)
+	if err != nil {
 		return err
 	}
-	return n.writeArchive(contextWriter{getError: ctx.Err, writer: writer})
+	if err := n.writeArchive(contextWriter{getError: ctx.Err, writer: writer}); err != nil {
+		return err
+	}
+	endTerm, err := n.ReadBarrier(ctx)
+	if err == nil && endTerm != startTerm {
+		return errcode.Unavailable.Errorf("the term changed from %d to %d during the backup; repeat it", startTerm, endTerm)
+	}
+	return err
 }
 
 type contextWriter struct {

@@ -2,6 +2,7 @@ package server
 
 import (
 	"context"
+	"errors"
 	"time"
 
 	"connectrpc.com/connect"
@@ -9,6 +10,7 @@ import (
 
 	"github.com/nuvola-labs/tine/api/controlv1"
 	"github.com/nuvola-labs/tine/internal/backup"
+	"github.com/nuvola-labs/tine/internal/errcode"
 )
 
 const maxBackupCheckInterval = time.Minute
@@ -48,19 +50,20 @@ func (s *server) createBackup(ctx context.Context) (*backup.Manifest, error) {
 // runBackups takes its schedule from the store, so that a change of leader neither adds nor delays a backup.
 func (s *server) runBackups(ctx context.Context) {
 	s.repeatTask(ctx, "back up the catalog", min(s.config.BackupInterval, maxBackupCheckInterval), func() error {
-		names, err := s.config.getBackups().ListNames(ctx)
-		if err != nil {
+		// A newest backup that is missing or damaged counts as none.
+		previous := s.startedAt
+		newest, err := s.config.getBackups().ReadManifest(ctx, "")
+		if err == nil {
+			previous = newest.CreatedAt
+			s.metrics.backupTime.Set(float64(previous.Unix()))
+		} else if !errors.Is(err, errcode.NotFound) && !errors.Is(err, errcode.Corrupt) {
 			return err
 		}
-		previous := s.startedAt
-		if len(names) > 0 {
-			previous = backup.ParseCreationTime(names[len(names)-1])
-			s.metrics.backupTime.Set(float64(previous.Unix()))
-		}
 		// A backup that is dated far ahead by a wrong clock must not stop the schedule.
-		if time.Since(previous).Abs() >= s.config.BackupInterval {
-			_, err = s.createBackup(ctx)
+		if time.Since(previous).Abs() < s.config.BackupInterval {
+			return nil
 		}
+		_, err = s.createBackup(ctx)
 		return err
 	})
 }
