@@ -1,17 +1,32 @@
 #!/usr/bin/env bash
 # Runs one measurement of docs/performance-control.md on a new local cluster, and removes the cluster. It needs root.
 # Usage: bench-control.sh SCENARIO [flags of tine bench]. TINE names the binary, bin/tine by default.
+# For large and rejoin, CHECKPOINTS sets the size of the catalog, and TABLES names a directory that keeps its rows between runs.
 set -euo pipefail
 cd "$(dirname "$0")/.."
 tine=$(realpath "${TINE:-bin/tine}")
-scenario=${1:?name a scenario: steady, saturation, backlog, outage, large, gc or collect}
+scenarios="steady, saturation, backlog, outage, lapsed, large, rejoin, gc or collect"
+scenario=${1:?name a scenario: $scenarios}
 shift
 directory=$(mktemp -d)
 cluster=$directory/cluster
 dev="$tine dev --dir $cluster"
+kill_servers="for index in 0 1 2; do $dev kill server\$index; done"
 trap '$dev down >/dev/null; rm -rf "$directory"' EXIT
 
 start_cluster() { $dev up --hosts 1 "$@" >/dev/null 2>&1; }
+
+start_large_cluster() {
+  start_cluster
+  $dev down >/dev/null
+  local states=("$cluster"/nodes/server*/data/state-*)
+  go test ./internal/catalog -run '^$' -bench Fill -benchtime 1x -timeout 0 -tables "${TABLES:-}" \
+    -checkpoints "${CHECKPOINTS:-20000000}" -states "$(IFS=,; echo "${states[*]}")" | grep '^Benchmark'
+  du -sh "${states[0]}" | cut -f 1
+  start_cluster
+}
+
+list_metrics_urls() { $dev status | awk '/^server/ {printf "%s ", $3}'; }
 
 # The generator holds the heaps of 1,000 hosts, so its garbage collections are longer than any real host's.
 run_benchmark() { GOGC=400 "$tine" bench "$@" --dir "$cluster" --work-dir "$directory" --files 1000 --keep; }
@@ -31,23 +46,28 @@ backlog)
   ;;
 outage)
   start_cluster --grace 5s
-  run_benchmark fleet --duration 22s --allow-errors \
-    --fault "2s=for index in 0 1 2; do $dev kill server\$index; done" --fault "12s=$dev up" "$@"
+  run_benchmark fleet --duration 22s --allow-errors --fault "2s=$kill_servers" --fault "12s=$dev up" "$@"
+  ;;
+lapsed)
+  start_cluster --grace 5s
+  # The generator, which is the parent of a fault's shell, is paused until its hosts have lapsed. Then the outage begins.
+  run_benchmark fleet --duration 24s --allow-errors --fault "2s=kill -STOP \$PPID; sleep 9
+    for url in $(list_metrics_urls); do curl -s \$url; done | grep '^tine_server_lapses_total' >$directory/lapses
+    $kill_servers; kill -CONT \$PPID" --fault "13s=$dev up" "$@"
+  awk '{count += $2} END {print "lapsed hosts:", count}' "$directory/lapses"
   ;;
 large)
-  start_cluster
-  $dev down >/dev/null
-  states=("$cluster"/nodes/server*/data/state-*)
-  go test ./internal/catalog -run '^$' -bench Fill -benchtime 1x -timeout 0 \
-    -checkpoints "${CHECKPOINTS:-20000000}" -states "$(IFS=,; echo "${states[*]}")" | grep '^Benchmark'
-  du -sh "${states[0]}" | cut -f 1
-  start_cluster
+  start_large_cluster
+  run_benchmark fleet "$@"
+  ;;
+rejoin)
+  start_large_cluster
   # `dev up` returns when every server has caught up. The first fault is a crash, and the second the loss of a disk.
   follower="\$($dev status | awk '/^server/ {print \$1, \$3}' | while read -r name url; do
     curl -s \$url | grep -q '^tine_consensus_is_leader 0' && echo \$name; done | head -n 1)"
-  run_benchmark fleet --rate 2500,2501,2502 --duration 30s \
-    --fault "30s=name=$follower; $dev kill \$name; $dev up" \
-    --fault "40s=name=$follower; $dev kill \$name; rm -r $cluster/nodes/\$name/data; $dev up --timeout 10m" "$@"
+  run_benchmark fleet --duration 50s \
+    --fault "10s=name=$follower; $dev kill \$name; $dev up" \
+    --fault "15s=name=$follower; $dev kill \$name; rm -r $cluster/nodes/\$name/data; $dev up --timeout 10m" "$@"
   ;;
 gc)
   start_cluster --collection-interval 1h
@@ -58,7 +78,7 @@ collect)
   run_benchmark checkpoint --mounts 200 --rate 250 --collect --keep-last 3 "$@"
   ;;
 *)
-  echo "unknown scenario $scenario: expected steady, saturation, backlog, outage, large, gc or collect" >&2
+  echo "unknown scenario $scenario: expected $scenarios" >&2
   exit 2
   ;;
 esac

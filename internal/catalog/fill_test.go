@@ -2,6 +2,7 @@ package catalog
 
 import (
 	"bytes"
+	"cmp"
 	"crypto/rand"
 	"encoding/binary"
 	"errors"
@@ -29,7 +30,10 @@ import (
 	"github.com/nuvola-labs/tine/internal/catalog/catalogv1"
 )
 
-var filledStates = flag.String("states", "", "DIRECTORY,... of the states of all servers of a stopped benchmark cluster, for BenchmarkFill")
+var (
+	filledStates   = flag.String("states", "", "DIRECTORY,... of the states of all servers of a stopped benchmark cluster, for BenchmarkFill")
+	tableDirectory = flag.String("tables", "", "directory on the states' filesystem in which BenchmarkFill keeps its tables, for runs with the same -checkpoints")
+)
 
 const (
 	checkpointsPerFilledWorkspace = 20
@@ -51,7 +55,23 @@ func (m rowMap) Delete(k []byte, _ *pebble.WriteOptions) error     { delete(m, s
 // BenchmarkFill adds a day of history with -checkpoints checkpoints to -states, or to a temporary database. It applies real
 // commands on all cores and ingests their rows, which is much faster than the log. It holds all rows in memory.
 func BenchmarkFill(b *testing.B) {
-	shards, workspaceCount := make([][]filledRow, runtime.GOMAXPROCS(0)), *benchmarkCheckpointCount/checkpointsPerFilledWorkspace
+	directory, workspaceCount := cmp.Or(*tableDirectory, b.TempDir()), *benchmarkCheckpointCount/checkpointsPerFilledWorkspace
+	directory = filepath.Join(directory, fmt.Sprint(workspaceCount))
+	if _, err := os.Stat(directory); err != nil {
+		require.NoError(b, os.MkdirAll(directory+".partial", 0o700))
+		require.NoError(b, writeTables(directory+".partial", generateShards(b, workspaceCount)))
+		require.NoError(b, os.Rename(directory+".partial", directory))
+	}
+	tables, err := filepath.Glob(filepath.Join(directory, "*.table"))
+	require.NoError(b, err)
+	for state := range strings.SplitSeq(cmp.Or(*filledStates, b.TempDir()), ",") {
+		ingestTables(b, state, tables, uint64(workspaceCount))
+	}
+}
+
+// generateShards returns the rows of workspaceCount workspaces in one sorted list for each core.
+func generateShards(b *testing.B, workspaceCount int) [][]filledRow {
+	shards := make([][]filledRow, runtime.GOMAXPROCS(0))
 	empty, start := newFixture(b).database, time.Now().Add(-24*time.Hour)
 	var group errgroup.Group
 	for shard := range shards {
@@ -68,15 +88,7 @@ func BenchmarkFill(b *testing.B) {
 		})
 	}
 	require.NoError(b, group.Wait())
-	tables, err := writeTables(b.TempDir(), shards)
-	require.NoError(b, err)
-	directories := strings.Split(*filledStates, ",")
-	if *filledStates == "" {
-		directories[0] = b.TempDir()
-	}
-	for _, directory := range directories {
-		ingestTables(b, directory, tables, uint64(workspaceCount))
-	}
+	return shards
 }
 
 // generateWorkspace returns the rows that one import-and-publish job leaves, without those of its host.
@@ -119,10 +131,10 @@ func generateWorkspace(empty pebble.Reader, workspaceIndex int, now time.Time) (
 }
 
 // writeTables merges sorted shards into tables with disjoint key ranges, which it takes from the first shard.
-func writeTables(directory string, shards [][]filledRow) (paths []string, err error) {
+func writeTables(directory string, shards [][]filledRow) error {
 	var group errgroup.Group
 	group.SetLimit(len(shards))
-	for len(shards[0]) > 0 {
+	for tableIndex := 0; len(shards[0]) > 0; tableIndex++ {
 		var rows []filledRow
 		upper := filledRow{key: []byte{0xff}}
 		if step := rowsPerTable / len(shards); step < len(shards[0]) {
@@ -132,11 +144,10 @@ func writeTables(directory string, shards [][]filledRow) (paths []string, err er
 			end, _ := slices.BinarySearchFunc(shard, upper, compareRows)
 			rows, shards[index] = append(rows, shard[:end]...), shard[end:]
 		}
-		path := filepath.Join(directory, fmt.Sprint(len(paths)))
-		paths = append(paths, path)
+		path := filepath.Join(directory, fmt.Sprintf("%d.table", tableIndex))
 		group.Go(func() error { return writeTable(path, rows) })
 	}
-	return paths, group.Wait()
+	return group.Wait()
 }
 
 func writeTable(path string, rows []filledRow) error {
