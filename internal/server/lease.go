@@ -22,13 +22,6 @@ func getLapseTimeout(grace time.Duration) time.Duration {
 	return grace + grace/8 + 500*time.Millisecond
 }
 
-// peerList caches the live hosts, which every host asks for after each change.
-type peerList struct {
-	version      uint64
-	peers        []*controlv1.Peer
-	removedNames []string
-}
-
 func (s *server) Renew(ctx context.Context, request *connect.Request[controlv1.RenewRequest]) (*connect.Response[controlv1.RenewResponse], error) {
 	// A later leader starts its clocks after this confirmation, which is after the host sent the request.
 	if _, err := s.node.ReadBarrier(ctx); err != nil {
@@ -41,42 +34,21 @@ func (s *server) Renew(ctx context.Context, request *connect.Request[controlv1.R
 		if err != nil {
 			return nil, err
 		}
-		peers, err := s.getPeerList(reader)
-		if err != nil {
-			return nil, err
-		}
 		response := &controlv1.RenewResponse{
 			Session: host.GetSession(), MustReconcile: !host.IsLive || host.GetSession() == lapsingSession,
-			GraceNanoseconds: int64(s.config.Grace), LostMountIds: lostMountIDs, PeerListVersion: peers.version,
+			GraceNanoseconds: int64(s.config.Grace), LostMountIds: lostMountIDs, PeerListVersion: request.Msg.GetPeerListVersion(),
 		}
-		if peers.version != request.Msg.GetPeerListVersion() {
-			response.Peers, response.RemovedNames = peers.peers, peers.removedNames
+		// After an outage each reconciliation changes the list, and every host that waits for its own would fetch each version.
+		if response.MustReconcile {
+			return response, nil
 		}
-		return response, nil
+		list, err := s.peerLists.getList(reader)
+		if err == nil && list.version != response.PeerListVersion {
+			response.PeerListVersion, response.Peers, response.RemovedNames = list.version, list.peers, list.removedNames
+		}
+		return response, err
 	})
 	return connect.NewResponse(response), err
-}
-
-func (s *server) getPeerList(reader *catalog.Reader) (*peerList, error) {
-	cluster, err := reader.GetCluster()
-	if cached := s.peerList.Load(); err != nil || (cached != nil && cached.version >= cluster.GetPeerListVersion()) {
-		return cached, err
-	}
-	hosts, err := reader.ListHosts()
-	if err != nil {
-		return nil, err
-	}
-	list := &peerList{version: cluster.GetPeerListVersion()}
-	if list.removedNames, err = reader.ListRemovedNames(); err != nil {
-		return nil, err
-	}
-	for _, host := range hosts {
-		if host.IsLive && host.GetPeerAddress() != "" {
-			list.peers = append(list.peers, &controlv1.Peer{HostId: host.GetId(), Address: host.GetPeerAddress()})
-		}
-	}
-	s.peerList.Store(list)
-	return list, nil
 }
 
 func (s *server) Reconcile(ctx context.Context, request *connect.Request[controlv1.ReconcileRequest]) (*connect.Response[controlv1.ReconcileResponse], error) {

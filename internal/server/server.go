@@ -9,7 +9,6 @@ import (
 	"net"
 	"net/http"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"connectrpc.com/connect"
@@ -37,7 +36,7 @@ type server struct {
 	collector *gc.Collector
 	admission *admission
 	leases    leaseClocks
-	peerList  atomic.Pointer[peerList]
+	peerLists peerListCache
 	// backupSlot admits one backup at a time.
 	backupSlot chan struct{}
 	startedAt  time.Time

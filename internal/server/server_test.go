@@ -52,7 +52,8 @@ func TestSilentHostLapsesOnlyAfterItsGraceWindow(t *testing.T) {
 	after := renew(t, silent, before.GetPeerListVersion())
 	require.True(t, after.GetMustReconcile())
 	require.Equal(t, []string{mount.ID}, after.GetLostMountIds())
-	require.Len(t, after.GetPeers(), 1)
+	require.Empty(t, after.GetPeers(), "a host that must reconcile gets no list")
+	require.Len(t, renew(t, other, before.GetPeerListVersion()).GetPeers(), 1)
 }
 
 func TestOutageLapsesNoLease(t *testing.T) {
