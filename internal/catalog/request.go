@@ -15,7 +15,8 @@ import (
 
 const (
 	// MaxExpiredRequestCount is the number of results that one ExpireRequests command removes at most.
-	MaxExpiredRequestCount = 256
+	// Publications wait behind it in the applier.
+	MaxExpiredRequestCount = 64
 	maxRefusedCallCount    = 64
 	uuidLength             = 36
 	publishKind            = "publish"
