@@ -5,6 +5,8 @@ import (
 	"crypto/sha256"
 	"encoding/hex"
 	"fmt"
+	"maps"
+	"slices"
 	"time"
 
 	"github.com/nuvola-labs/tine/client"
@@ -43,13 +45,15 @@ const (
 const (
 	// Start is the first operation of each recorder process. Any but a shard's first may follow a power loss.
 	Start Kind = "start"
-	// Finish says that an agent has saved and removed its mount.
+	// Finish says that an agent has saved and removed its mount, or that the read-back is complete.
 	Finish Kind = "finish"
 	Fault  Kind = "fault"
 	// FinalLog, ReadBack and Verify run after all traffic has ended.
 	FinalLog Kind = "final-log"
 	ReadBack Kind = "read-back"
 	Verify   Kind = "verify"
+	// Leftovers fails if it finds a pin or a pack that nothing needs.
+	Leftovers Kind = "leftovers"
 )
 
 // The values of Operation.Disk, for a host that did not return on its current disk.
@@ -63,6 +67,11 @@ const FileError client.Code = "file_error"
 
 // Files maps each path of a tree to the HashContent of its file.
 type Files map[string]string
+
+// HasContent is false for an edit that may have written nothing, because it only removes files.
+func (f Files) HasContent() bool {
+	return slices.ContainsFunc(slices.Collect(maps.Values(f)), func(content string) bool { return content != "" })
+}
 
 // HashContent returns a short digest of a file's bytes.
 func HashContent(content []byte) string {

@@ -62,6 +62,10 @@ func ListHostFaults() []Fault {
 		{Name: "host-data-partition", Weight: 2, inject: func(i *injection) error {
 			return i.filterFor(i.drawShortDuration(), matchBothWays([]*Node{i.node}, slices.Concat(i.Hosts, i.Stores), dropAll))
 		}},
+		{Name: "host-peer-partition", Weight: 1, inject: func(i *injection) error {
+			return i.filterFor(i.drawLongDuration(), matchBothWays([]*Node{i.node}, i.Hosts, dropAll))
+		}},
+		{Name: "host-damaged-cache", Weight: 2, inject: (*injection).damageCache},
 		newRandomCrash(CrashWorker), newRandomCrash(CrashHost), newRandomCrash(CrashPower),
 	}
 }

@@ -1,18 +1,31 @@
 package inject
 
 import (
-	"golang.org/x/sys/unix"
+	"errors"
+	"io/fs"
+	"os"
+	"path/filepath"
 
 	"github.com/nuvola-labs/tine/internal/devcluster"
 )
 
-// syncGarageFiles runs after a node's start. Garage writes a marker file then, apparently without fsync,
-// and refuses to start if a power loss has torn that.
-func (n *Node) syncGarageFiles() error {
+// syncGarageFiles runs after a node's start. Garage writes its own identity and layout without fsync, and refuses to start
+// if a power loss has torn them. Nothing that holds an object is synced, so the store's durability stays under test.
+func (n *Node) syncGarageFiles() (err error) {
 	if n.Role != devcluster.RoleStore {
 		return nil
 	}
-	return n.disk.useRoot(unix.Syncfs)
+	for _, name := range []string{"garage-marker", "data_layout", "cluster_layout", "node_key*"} {
+		paths, _ := filepath.Glob(filepath.Join(n.DataDirectory, "*", name)) // The patterns are valid.
+		for _, path := range paths {
+			if file, openErr := os.Open(path); openErr == nil {
+				err = errors.Join(err, file.Sync(), file.Close())
+			} else if !errors.Is(openErr, fs.ErrNotExist) {
+				err = errors.Join(err, openErr)
+			}
+		}
+	}
+	return err
 }
 
 // ListStoreFaults returns the faults of a store node. The embedded store has only a disk.

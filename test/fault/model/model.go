@@ -2,12 +2,6 @@
 // and only for the mount that took the lease last.
 package model
 
-import (
-	"fmt"
-
-	"github.com/anishathalye/porcupine"
-)
-
 // Action is an atomic step of the control service.
 type Action string
 
@@ -82,23 +76,4 @@ func (s state) apply(step Step) (state, bool) {
 	default:
 		return s, false
 	}
-}
-
-// New returns the model of one workspace.
-func New() porcupine.Model {
-	specification := porcupine.NondeterministicModel{
-		Init: func() []any { return []any{state{}} },
-		Step: func(current, input, _ any) (successors []any) {
-			step := input.(Step)
-			if step.IsOptional {
-				successors = append(successors, current)
-			}
-			if next, isPossible := current.(state).apply(step); isPossible {
-				successors = append(successors, next)
-			}
-			return successors
-		},
-		DescribeOperation: func(input, _ any) string { return fmt.Sprintf("%+v", input) },
-	}
-	return specification.ToModel()
 }

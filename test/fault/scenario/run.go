@@ -66,8 +66,8 @@ func Run(ctx context.Context, config Config) (report *validate.Report, err error
 	}
 	defer func() { err = errors.Join(err, unix.Unmount(directory, unix.MNT_DETACH), os.Remove(directory)) }()
 
-	if report, err = runCluster(ctx, &config, directory); report != nil && len(report.Violations) > 0 {
-		err = errors.Join(err, fmt.Errorf("found %d violations", len(report.Violations)))
+	if report, err = runCluster(ctx, &config, directory); report != nil {
+		err = errors.Join(err, report.GetError())
 	}
 	if err != nil {
 		savedPath, saveErr := saveArtifacts(&config, directory, report)
@@ -104,7 +104,7 @@ func runCluster(ctx context.Context, config *Config, directory string) (report *
 	}
 	// A cluster that did not recover from a fault may still show what went wrong.
 	clients.drain()
-	report, validationErr := readBackAndCheck(context.WithoutCancel(ctx), cluster, host, paths)
+	report, validationErr := readBackAndCheck(context.WithoutCancel(ctx), cluster, host, paths, config.DrainTimeout)
 	return report, errors.Join(err, validationErr)
 }
 
@@ -115,21 +115,28 @@ func waitForImports(ctx context.Context, host *client.Client, seed uint64) error
 	return err
 }
 
-func readBackAndCheck(ctx context.Context, cluster *inject.Cluster, host *client.Client, paths []string) (*validate.Report, error) {
-	if err := cluster.ReplaceHosts(); err != nil {
-		return nil, err
-	}
+func readBackAndCheck(ctx context.Context, cluster *inject.Cluster, host *client.Client, paths []string, timeout time.Duration) (*validate.Report, error) {
+	readBackPath, leftoversPath := filepath.Join(filepath.Dir(paths[0]), "read-back.jsonl"), filepath.Join(filepath.Dir(paths[0]), "leftovers.jsonl")
 	operations, err := history.Load(paths...)
 	if err != nil {
 		return nil, err
 	}
-	readBackPath := filepath.Join(filepath.Dir(paths[0]), "read-back.jsonl")
-	if err := validate.ReadBack(ctx, host, operations, readBackPath); err != nil {
-		return nil, err
-	}
-	readBacks, err := history.Load(readBackPath)
+	writer, _, err := history.OpenWriter(leftoversPath, leftoversShard)
 	if err != nil {
 		return nil, err
 	}
-	return validate.Check(append(operations, readBacks...), validate.Config{}), nil
+	search := &leftoverSearch{cluster: cluster, writer: writer, timeout: timeout}
+	if err = errors.Join(search.record(ctx, search.findPins), cluster.ReplaceHosts()); err == nil {
+		readCtx, cancel := context.WithTimeout(ctx, validate.DefaultReadBackTimeout)
+		defer cancel()
+		err = errors.Join(validate.ReadBack(readCtx, host, operations, readBackPath, nil), search.record(ctx, search.findPacks))
+	}
+	if err = errors.Join(err, writer.Close()); err != nil {
+		return nil, err
+	}
+	findings, err := history.Load(readBackPath, leftoversPath)
+	if err != nil {
+		return nil, err
+	}
+	return validate.Check(append(operations, findings...), validate.Config{}), nil
 }

@@ -29,6 +29,8 @@ type agentMount struct {
 	needsStatus bool
 	isFenced    bool
 	isRescued   bool
+	// isWriteRefused is true from a failed edit until one that writes succeeds.
+	isWriteRefused bool
 }
 
 // getMountID returns the mount that the agent has or is making, or "".
@@ -90,6 +92,7 @@ func (a *agent) observe(o *history.Operation) {
 		m.needsScan = !o.IsAcknowledged()
 	case history.Edit:
 		m.needsScan = !o.IsAcknowledged()
+		m.isWriteRefused = !o.IsAcknowledged() || m.isWriteRefused && !o.Files.HasContent()
 	case history.Restore:
 		m.needsScan = true
 	case history.Rescue:

@@ -10,8 +10,12 @@ import (
 	"github.com/nuvola-labs/tine/test/fault/history"
 )
 
-// maxSequence is the length at which a workspace is deleted or retired.
-const maxSequence = 24
+const (
+	// maxSequence is the length at which a workspace is deleted or retired.
+	maxSequence = 24
+	// persistentAgent repeats a refused edit until its mount is writable or fenced. So it does not finish unless writes resume.
+	persistentAgent = 1
+)
 
 func (a *agent) choosePercent(percent int) bool { return a.random.IntN(100) < percent }
 
@@ -27,6 +31,10 @@ func (a *agent) chooseOperation(ctx context.Context, isDraining bool) (*history.
 		o.Kind = history.Status
 	case m.needsScan:
 		o.Kind = history.Scan
+	case m.isFenced && !m.isWriteRefused && !isDraining && a.choosePercent(30):
+		return a.chooseEdit(o) // It must fail.
+	case !m.isFenced && m.isWriteRefused && a.index == persistentAgent:
+		return a.chooseEdit(o)
 	case m.isFenced && !m.isRescued && (isDraining || draw < 70):
 		o.Kind, o.Workspace = history.Rescue, a.generateName()
 	case m.isFenced:
@@ -48,14 +56,18 @@ func (a *agent) chooseOperation(ctx context.Context, isDraining bool) (*history.
 	case draw < 55:
 		o.Kind = history.Save
 	default:
-		o.Kind, o.IsSynced, o.Files = history.Edit, a.choosePercent(30), history.Files{}
-		changes := a.chooseChanges()
-		for _, change := range changes {
-			change.describe(o.Files)
-		}
-		return o, changes
+		return a.chooseEdit(o)
 	}
 	return o, nil
+}
+
+func (a *agent) chooseEdit(o *history.Operation) (*history.Operation, []fileChange) {
+	o.Kind, o.IsSynced, o.Files = history.Edit, a.choosePercent(30), history.Files{}
+	changes := a.chooseChanges()
+	for _, change := range changes {
+		change.describe(o.Files)
+	}
+	return o, changes
 }
 
 func (a *agent) chooseChanges() []fileChange {

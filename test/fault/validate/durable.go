@@ -7,7 +7,8 @@ import (
 
 // checkDurable requires a read-back of each checkpoint that any client saw, unless a deletion or retention removed it.
 func (c *checker) checkDurable() {
-	readBacks, keepLast, mayBeDeleted, isVerified := map[string]*history.Operation{}, map[string]uint64{}, map[string]bool{}, false
+	readBacks, keepLast, mayBeDeleted := map[string]*history.Operation{}, map[string]uint64{}, map[string]bool{}
+	var isVerified, isComplete bool
 	for _, o := range c.operations {
 		switch o.Kind {
 		case history.ReadBack:
@@ -17,15 +18,16 @@ func (c *checker) checkDurable() {
 			mayBeDeleted[o.Workspace] = mayBeDeleted[o.Workspace] || !o.IsAcknowledged()
 		case history.Delete:
 			mayBeDeleted[o.Workspace] = mayBeDeleted[o.Workspace] || !c.isRefused(o)
+		case history.Finish:
+			isComplete = isComplete || o.Shard == readBackShard
 		case history.Verify:
 			if isVerified = true; !o.IsAcknowledged() || len(o.Result.WrongPaths) > 0 {
 				c.fail(Durable, "verify --all: %+v", o.Result)
 			}
 		}
 	}
-	if !isVerified {
-		c.fail(Durable, "the history has no read-back")
-		return
+	if isComplete = isComplete && isVerified; !isComplete {
+		c.fail(NotChecked, "durability: the read-back is missing or incomplete")
 	}
 	isChecked := map[string]bool{}
 	for _, o := range c.operations {
@@ -37,9 +39,9 @@ func (c *checker) checkDurable() {
 			if isChecked[ref] || log != nil && isRemoved(checkpoint, log, keepLast[checkpoint.Workspace], mayBeDeleted[checkpoint.Workspace]) {
 				continue
 			}
-			if isChecked[ref] = true; readBacks[ref] == nil {
+			if isChecked[ref] = true; readBacks[ref] == nil && isComplete {
 				c.fail(Durable, "%s, which %v saw, is not in the final log", ref, o)
-			} else if !readBacks[ref].IsAcknowledged() {
+			} else if readBacks[ref] != nil && !readBacks[ref].IsAcknowledged() {
 				c.fail(Durable, "%s cannot be read back: %+v", ref, readBacks[ref].Result)
 			}
 		}

@@ -1,7 +1,6 @@
 package validate
 
 import (
-	"maps"
 	"slices"
 	"time"
 
@@ -24,7 +23,7 @@ func (c *checker) checkGraceDeadline() {
 		}
 	}
 	for _, write := range c.operations {
-		if !write.IsAcknowledged() || write.Kind != history.Probe && (write.Kind != history.Edit || !hasContent(write.Files)) {
+		if !write.IsAcknowledged() || write.Kind != history.Probe && (write.Kind != history.Edit || !write.Files.HasContent()) {
 			continue
 		}
 		if write.Result.IsPastDeadline && !wasStopped(stops, write.Shard, write.Time.SinceBoot-resumeAllowance, write.Time.SinceBoot) {
@@ -42,9 +41,41 @@ func (c *checker) checkGraceDeadline() {
 	}
 }
 
-// hasContent is false for an edit that may have written nothing, because it only removes files.
-func hasContent(files history.Files) bool {
-	return slices.ContainsFunc(slices.Collect(maps.Values(files)), func(content string) bool { return content != "" })
+// checkOutages requires that no call which needs the control service succeeds within an isolation of its host.
+func (c *checker) checkOutages() {
+	for _, isolation := range c.operations {
+		if isolation.Fault == nil || len(isolation.Fault.IsolatedShards) == 0 || isolation.Result == nil {
+			continue
+		}
+		for _, o := range c.operations {
+			needsServer := slices.Contains([]history.Kind{history.Fork, history.Mount, history.Save, history.Restore, history.Rescue, history.Delete, history.Log}, o.Kind)
+			if needsServer && o.IsAcknowledged() && slices.Contains(isolation.Fault.IsolatedShards, o.Shard) &&
+				o.Time.SinceBoot > isolation.Time.SinceBoot && o.Result.Time.SinceBoot < isolation.Result.Time.SinceBoot {
+				c.fail(Outage, "%v succeeded during fault %s, while its host reached no server", o, isolation.ID)
+			}
+		}
+	}
+}
+
+// checkRefusedForks allows lease_held for a fork only if another mount may have taken its new workspace before that answer.
+func (c *checker) checkRefusedForks() {
+	for _, fork := range c.operations {
+		if fork.Kind != history.Fork || !fork.HasFailedWith(client.LeaseHeld) {
+			continue
+		}
+		clock := c.getTimeline(fork.Result.Time.Boot)
+		if !slices.ContainsFunc(c.operations, func(rival *history.Operation) bool {
+			call, _, _ := clock.convert(rival.Time)
+			return rival.Workspace == fork.Workspace && mayHaveAcquired(rival) && call <= int64(fork.Result.Time.SinceBoot)
+		}) {
+			c.fail(Progress, "%v was refused with lease_held, but nobody had mounted its workspace", fork)
+		}
+	}
+}
+
+// mayHaveAcquired is true for a mount that failed too: it may have held the lease briefly, unless another had that.
+func mayHaveAcquired(o *history.Operation) bool {
+	return o.Kind == history.Mount && (o.Result == nil || o.Result.WasUnknown || !o.HasFailedWith(client.LeaseHeld))
 }
 
 func wasStopped(stops []*history.Operation, shard int, from, to time.Duration) bool {
@@ -60,8 +91,7 @@ func (c *checker) checkProgress() {
 		if o.Shard >= 0 && o.Agent >= 0 {
 			lastOperations[[2]int{o.Shard, o.Agent}] = o
 		}
-		// A mount that failed may have held the lease briefly, unless it was refused because another had it.
-		if o.Kind == history.Mount && (o.Result == nil || o.Result.WasUnknown || !o.HasFailedWith(client.LeaseHeld)) || o.Kind == history.Delete && !c.isRefused(o) {
+		if mayHaveAcquired(o) || o.Kind == history.Delete && !c.isRefused(o) {
 			rivals[o.Workspace] = append(rivals[o.Workspace], o)
 		}
 	}

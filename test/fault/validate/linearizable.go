@@ -5,19 +5,23 @@ import (
 	"fmt"
 	"maps"
 	"math"
+	"runtime"
 	"slices"
 	"strings"
 	"time"
 
 	"github.com/anishathalye/porcupine"
+	"golang.org/x/sync/errgroup"
 
 	"github.com/nuvola-labs/tine/test/fault/history"
 	"github.com/nuvola-labs/tine/test/fault/model"
 )
 
 const (
-	// searchTimeout bounds porcupine on one workspace. A search that it ends is a failure.
-	searchTimeout = time.Minute
+	// DefaultSearchTimeout is the default of Config.SearchTimeout.
+	DefaultSearchTimeout = 5 * time.Minute
+	// maxWorkspaceSearchTime keeps one search from taking the others' time, and all memory.
+	maxWorkspaceSearchTime = time.Minute
 	// endOfTraffic is later than every operation of a recorder, and earlier than the final logs.
 	endOfTraffic          = math.MaxInt64 - 2
 	maxDescribedStepCount = 120
@@ -26,13 +30,6 @@ const (
 // checkLinearizable checks each workspace once for each machine that used it. That machine's operations then have
 // their exact intervals, and the others' are widened by what is unknown about the clocks.
 func (c *checker) checkLinearizable() {
-	// offsets converts the time since a boot to Unix time. A later boot of a shard may have begun with a stepped clock, and has none.
-	offsets := map[string]int64{}
-	for _, starts := range c.starts {
-		if first := starts[0]; c.ClockTolerance >= 0 {
-			offsets[first.Time.Boot] = first.WallClock - int64(first.Time.SinceBoot)
-		}
-	}
 	byWorkspace := map[string][]*history.Operation{}
 	for _, o := range c.operations {
 		if len(c.getSteps(o)) > 0 {
@@ -44,21 +41,51 @@ func (c *checker) checkLinearizable() {
 			delete(byWorkspace, o.Workspace)
 		}
 	}
-	for _, workspace := range slices.Sorted(maps.Keys(byWorkspace)) {
-		boots := map[string]bool{}
-		for _, o := range byWorkspace[workspace] {
-			if o.Kind != history.FinalLog || len(boots) == 0 {
-				boots[o.Time.Boot] = true
-			}
-		}
-		for boot := range boots {
-			timed := c.convertOperations(byWorkspace[workspace], timeline{boot: boot, offsets: offsets, tolerance: c.ClockTolerance})
-			if verdict := porcupine.CheckOperationsTimeout(model.New(), timed, searchTimeout); verdict != porcupine.Ok {
-				c.fail(Linearizable, "workspace %q: porcupine's result is %s for\n%s", workspace, verdict, describeSteps(timed))
-				break
-			}
+	workspaces := slices.Sorted(maps.Keys(byWorkspace))
+	deadline, violations := time.Now().Add(cmp.Or(c.SearchTimeout, DefaultSearchTimeout)), make([]*Violation, len(workspaces))
+	progress := newProgress(c.ProgressOutput, "searched", len(workspaces))
+	var group errgroup.Group
+	group.SetLimit(runtime.GOMAXPROCS(0))
+	for index, workspace := range workspaces {
+		group.Go(func() error {
+			violations[index] = c.searchWorkspace(byWorkspace[workspace], deadline)
+			progress.addWorkspace()
+			return nil
+		})
+	}
+	_ = group.Wait() // No search returns an error.
+	for index, violation := range violations {
+		if violation != nil {
+			c.fail(violation.Rule, "workspace %q: %s", workspaces[index], violation.Message)
 		}
 	}
+}
+
+// searchWorkspace returns nil only if every search found a linearization.
+func (c *checker) searchWorkspace(operations []*history.Operation, deadline time.Time) (violation *Violation) {
+	boots := map[string]bool{}
+	for _, o := range operations {
+		if o.Kind != history.FinalLog || len(boots) == 0 {
+			boots[o.Time.Boot] = true
+		}
+	}
+	for boot := range boots {
+		timed, verdict := c.convertOperations(operations, c.getTimeline(boot)), porcupine.Unknown
+		if timeout := min(time.Until(deadline), maxWorkspaceSearchTime); timeout > 0 {
+			verdict = model.Check(timed, timeout)
+		}
+		switch verdict {
+		case porcupine.Illegal:
+			return &Violation{Rule: Linearizable, Message: "no order explains\n" + describeSteps(timed)}
+		case porcupine.Unknown:
+			violation = &Violation{Rule: NotChecked, Message: fmt.Sprintf("the search for an order of its %d steps timed out", len(timed))}
+		}
+	}
+	return violation
+}
+
+func (c *checker) getTimeline(boot string) timeline {
+	return timeline{boot: boot, offsets: c.offsets, tolerance: c.ClockTolerance}
 }
 
 // timeline expresses instants in the clock of one boot.

@@ -26,6 +26,8 @@ type mountModel struct {
 	// savedFiles is set after a return on an old disk. A mount that then lacks them must be fenced.
 	savedFiles      history.Files
 	isBehindItsHead bool
+	// isFenced is true once a status or a checkpoint has said so, until the host loses its disk.
+	isFenced bool
 }
 
 // checkMounts replays every mount. published holds the checkpoints that calls published, acknowledged or not.
@@ -66,7 +68,7 @@ func (m *mountModel) applyStarts(startIndex int) {
 		if forgetPaths(m.files, m.unsavedPaths); m.files != nil {
 			m.savedFiles = m.files
 		}
-		m.files, m.equalRefs, m.headRef, m.mayBeGone = nil, nil, "", true
+		m.files, m.equalRefs, m.headRef, m.mayBeGone, m.isFenced = nil, nil, "", true, false
 	}
 }
 
@@ -86,6 +88,10 @@ func (m *mountModel) apply(o *history.Operation) {
 	if m.isBehindItsHead && o.IsAcknowledged() && (o.Kind == history.Save || o.Kind == history.Restore) {
 		m.fail(LocalChanges, "%v succeeded on an old disk that lacks an acknowledged checkpoint", o)
 	}
+	if m.isFenced && o.Kind == history.Edit && o.IsAcknowledged() && o.Files.HasContent() {
+		m.fail(GraceDeadline, "%v succeeded in a mount that had been reported as fenced", o)
+	}
+	m.isFenced = m.isFenced || o.Kind == history.Save && o.HasFailedWith(client.Fenced) || o.Kind == history.Status && o.IsAcknowledged() && o.Result.State == "fenced"
 	switch o.Kind {
 	case history.Edit:
 		m.applyEdit(o)

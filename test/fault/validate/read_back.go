@@ -16,6 +16,9 @@ import (
 	"github.com/nuvola-labs/tine/test/fault/history"
 )
 
+// DefaultReadBackTimeout suits the history of a few minutes of traffic.
+const DefaultReadBackTimeout = 10 * time.Minute
+
 const (
 	readBackShard       = -2
 	readBackConcurrency = 16
@@ -24,7 +27,8 @@ const (
 
 // ReadBack reads the final state of every workspace of a finished history through host, whose cache should be empty.
 // It records that in a new history file at path. It also verifies every object past all caches, because peers may serve the reads.
-func ReadBack(ctx context.Context, host *client.Client, operations []*history.Operation, path string) (err error) {
+// If ctx ends first, the file is incomplete, which Check reports as NotChecked. progressOutput may be nil.
+func ReadBack(ctx context.Context, host *client.Client, operations []*history.Operation, path string, progressOutput io.Writer) (err error) {
 	writer, _, err := history.OpenWriter(path, readBackShard)
 	if err != nil {
 		return err
@@ -32,7 +36,9 @@ func ReadBack(ctx context.Context, host *client.Client, operations []*history.Op
 	defer func() { err = errors.Join(err, writer.Close()) }()
 	record := func(operation *history.Operation, read func() *history.Result) error {
 		for tryCount := 1; operation.Result == nil; tryCount++ {
-			if result := read(); result.Code != client.Unavailable || tryCount == maxReadTryCount || ctx.Err() != nil {
+			if result := read(); ctx.Err() != nil {
+				return ctx.Err()
+			} else if result.Code != client.Unavailable || tryCount == maxReadTryCount {
 				operation.Result = result
 			} else {
 				time.Sleep(time.Second)
@@ -46,22 +52,32 @@ func ReadBack(ctx context.Context, host *client.Client, operations []*history.Op
 	}
 	var group errgroup.Group
 	group.SetLimit(readBackConcurrency)
-	for _, workspace := range listWorkspaces(operations) {
+	workspaces := listWorkspaces(operations)
+	progress := newProgress(progressOutput, "read back", len(workspaces))
+	for _, workspace := range workspaces {
 		group.Go(func() error {
 			log := &history.Operation{Kind: history.FinalLog, Workspace: workspace}
-			err := record(log, func() *history.Result { return readLog(ctx, host, workspace) })
+			if err := record(log, func() *history.Result { return readLog(ctx, host, workspace) }); err != nil {
+				return err
+			}
 			for _, checkpoint := range log.Result.Checkpoints {
 				operation := &history.Operation{Kind: history.ReadBack, Workspace: workspace, Ref: checkpoint.GetRef()}
 				if len(verification.Result.WrongPaths) > 0 {
 					// Each read of a missing object would wait for it to appear.
 					operation.Result = &history.Result{Code: client.Corrupt, Message: "not read, because the store is damaged"}
 				}
-				err = errors.Join(err, record(operation, func() *history.Result { return readArchive(ctx, host, operation.Ref) }))
+				if err := record(operation, func() *history.Result { return readArchive(ctx, host, operation.Ref) }); err != nil {
+					return err
+				}
 			}
-			return err
+			progress.addWorkspace()
+			return nil
 		})
 	}
-	return errors.Join(group.Wait(), ctx.Err())
+	if err := group.Wait(); err != nil {
+		return err
+	}
+	return writer.Append(&history.Operation{Kind: history.Finish})
 }
 
 func listWorkspaces(operations []*history.Operation) (names []string) {

@@ -100,8 +100,14 @@ func (r *Report) Summarize() string {
 	for _, count := range r.FaultCounts {
 		faultCount += count
 	}
-	return fmt.Sprintf("%d faults, %d acknowledged checkpoints, %d checkpoints read back, %d unknown outcomes resolved, %d late writes refused, %d violations",
-		faultCount, r.CheckpointCount, r.ReadBackCount, r.RetriedCount, r.RefusedLateWriteCount, len(r.Violations))
+	uncheckedCount := 0
+	for _, violation := range r.Violations {
+		if violation.Rule == NotChecked {
+			uncheckedCount++
+		}
+	}
+	return fmt.Sprintf("%d faults, %d acknowledged checkpoints, %d checkpoints read back, %d unknown outcomes resolved, %d late writes refused, %d violations, %d checks without a verdict",
+		faultCount, r.CheckpointCount, r.ReadBackCount, r.RetriedCount, r.RefusedLateWriteCount, len(r.Violations)-uncheckedCount, uncheckedCount)
 }
 
 // Print writes the counts, the first violations of each rule, and the totals.
@@ -114,10 +120,25 @@ func (r *Report) Print(output io.Writer) {
 	printedCounts := map[Rule]int{}
 	for _, violation := range r.Violations {
 		if printedCounts[violation.Rule]++; printedCounts[violation.Rule] <= maxPrintedViolationCount {
-			fmt.Fprintf(output, "VIOLATION %s: %s\n", violation.Rule, violation.Message)
+			fmt.Fprintf(output, "%s: %s\n", violation.getLabel(), violation.Message)
 		}
 	}
 	fmt.Fprintln(output, r.Summarize())
+}
+
+func (v Violation) getLabel() string {
+	if v.Rule == NotChecked {
+		return "NOT CHECKED"
+	}
+	return "VIOLATION " + string(v.Rule)
+}
+
+// GetError returns nil only if every check reached a verdict and passed.
+func (r *Report) GetError() error {
+	if len(r.Violations) > 0 {
+		return fmt.Errorf("found %d violations or checks without a verdict", len(r.Violations))
+	}
+	return nil
 }
 
 func formatCounts(counts map[string]int) string {

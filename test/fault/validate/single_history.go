@@ -16,7 +16,10 @@ func (c *checker) checkSingleHistory() map[string]history.Checkpoint {
 		if !o.IsAcknowledged() {
 			continue
 		}
-		for _, seen := range o.Result.Checkpoints {
+		for index, seen := range o.Result.Checkpoints {
+			if index > 0 && o.Result.Checkpoints[index-1].Sequence != seen.Sequence+1 {
+				c.fail(SingleHistory, "%v lists %s right after %s", o, seen.GetRef(), o.Result.Checkpoints[index-1].GetRef())
+			}
 			if o.Result.State != "" {
 				seen.Epoch = 0 // A mount is described with the epoch of its lease.
 			}
@@ -47,6 +50,27 @@ func (c *checker) checkSingleHistory() map[string]history.Checkpoint {
 		}
 	}
 	return published
+}
+
+// checkEpochs requires that no two mounts of a workspace hold or publish under the same epoch. It uses no clock.
+func (c *checker) checkEpochs() {
+	type lease struct {
+		workspace string
+		epoch     uint64
+	}
+	holders := map[lease]*history.Operation{}
+	for _, o := range c.operations {
+		checkpoint, exists := o.GetCheckpoint()
+		if !exists || o.MountID == "" || o.Kind == history.Rescue || o.Result.State == "" && !o.HasPublished() {
+			continue
+		}
+		key := lease{checkpoint.Workspace, checkpoint.Epoch}
+		if first := holders[key]; first == nil {
+			holders[key] = o
+		} else if first.MountID != o.MountID {
+			c.fail(SingleHistory, "%v and %v, of different mounts, both have epoch %d", first, o, checkpoint.Epoch)
+		}
+	}
 }
 
 func (c *checker) checkPublisher(o *history.Operation, checkpoint history.Checkpoint, published map[string]history.Checkpoint) {

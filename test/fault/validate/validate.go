@@ -3,6 +3,7 @@ package validate
 
 import (
 	"fmt"
+	"io"
 	"time"
 
 	"github.com/nuvola-labs/tine/client"
@@ -16,7 +17,8 @@ type Rule string
 const (
 	// Linearizable: the heads and lease holders that clients saw have a sequential explanation.
 	Linearizable Rule = "linearizable"
-	// SingleHistory: a sequence has one digest and one message, a request publishes once, and epochs never decrease.
+	// SingleHistory: a sequence has one digest and one message, a request publishes once, logs have no gaps,
+	// and epochs never decrease and belong to one mount each.
 	SingleHistory Rule = "single-history"
 	// RefusedCall: a call that was refused left nothing.
 	RefusedCall Rule = "refused-call"
@@ -26,12 +28,18 @@ const (
 	Content Rule = "content"
 	// LocalChanges: a mount keeps what was written to it until it is saved or discarded.
 	LocalChanges Rule = "local-changes"
-	// GraceDeadline: no write succeeds after the grace window.
+	// GraceDeadline: no write succeeds after the grace window, or in a mount that was reported as fenced.
 	GraceDeadline Rule = "grace-deadline"
 	// ServedReads: uncached reads succeed for as long as the host's daemon runs.
 	ServedReads Rule = "served-reads"
-	// Progress: once faults end, every mount is saved, and none is fenced without a cause.
+	// Outage: a host that reaches no server acknowledges no fork, mount or checkpoint.
+	Outage Rule = "outage"
+	// Collected: retention trims logs, and once everything is deleted, no pin or pack remains.
+	Collected Rule = "collected"
+	// Progress: once faults end, writes resume and every mount is saved. None is fenced or refused without a cause.
 	Progress Rule = "progress"
+	// NotChecked is no rule of Tine's. It fails a validation in which a check reached no verdict.
+	NotChecked Rule = "not-checked"
 )
 
 // Violation is a broken guarantee.
@@ -45,6 +53,10 @@ type Config struct {
 	// ClockTolerance bounds the difference between two machines' clocks at their recorders' first starts, plus their
 	// drift since. Later clock steps have no effect. If it is negative, clocks of different machines are never compared.
 	ClockTolerance time.Duration
+	// SearchTimeout bounds the search for linearizations of all workspaces together; default DefaultSearchTimeout.
+	SearchTimeout time.Duration
+	// ProgressOutput, if not nil, gets a line about once a second during long phases.
+	ProgressOutput io.Writer
 }
 
 type checker struct {
@@ -56,31 +68,39 @@ type checker struct {
 	finalLogs map[string]*history.Operation
 	// claims says what each NAME@SEQUENCE must contain.
 	claims map[string][]claim
-	report *Report
+	// offsets converts the time since a boot to Unix time. A later boot of a shard may have begun with a stepped clock, and has none.
+	offsets map[string]int64
+	report  *Report
 }
 
 // Check validates the operations of all shards, each shard's in the order of its file, together with those of ReadBack.
 func Check(operations []*history.Operation, config Config) *Report {
 	c := &checker{
 		Config: config, operations: operations, byID: map[string]*history.Operation{}, starts: map[int][]*history.Operation{},
-		finalLogs: map[string]*history.Operation{}, claims: map[string][]claim{}, report: newReport(operations),
+		finalLogs: map[string]*history.Operation{}, claims: map[string][]claim{}, offsets: map[string]int64{}, report: newReport(operations),
 	}
 	for _, o := range operations {
 		switch c.byID[o.ID] = o; o.Kind {
 		case history.Start:
-			c.starts[o.Shard] = append(c.starts[o.Shard], o)
+			if c.starts[o.Shard] = append(c.starts[o.Shard], o); len(c.starts[o.Shard]) == 1 && c.ClockTolerance >= 0 {
+				c.offsets[o.Time.Boot] = o.WallClock - int64(o.Time.SinceBoot)
+			}
 		case history.FinalLog:
 			c.finalLogs[o.Workspace] = o
 		}
 	}
 	published := c.checkSingleHistory()
+	c.checkEpochs()
 	c.checkLinearizable()
 	c.checkMounts(published)
 	c.checkContent()
 	c.checkDurable()
 	c.checkGraceDeadline()
+	c.checkOutages()
 	c.checkReadsAreServed()
+	c.checkCollected()
 	c.checkProgress()
+	c.checkRefusedForks()
 	return c.report
 }
 

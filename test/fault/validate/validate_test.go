@@ -47,6 +47,8 @@ func newScript() (script, []*history.Operation) {
 		{ID: "final", Kind: history.FinalLog, Shard: readBackShard, Result: &result{Checkpoints: slices.Concat(second, first)}},
 		{ID: "read0", Kind: history.ReadBack, Shard: readBackShard, Ref: "job@0", Result: &result{Files: history.Files{"a": "old"}}},
 		{ID: "read1", Kind: history.ReadBack, Shard: readBackShard, Ref: "job@1", Result: &result{Files: history.Files{"a": "new"}}},
+		{ID: "complete", Kind: history.Finish, Shard: readBackShard},
+		{ID: "leftovers", Kind: history.Leftovers, Shard: -3, Result: &result{}},
 	}
 	byID, startIndex := script{}, 0
 	for index, o := range operations {
@@ -72,6 +74,45 @@ func (s script) fail(id string, code client.Code) {
 
 func (s script) readStaleHead() { s["log"].Result.Checkpoints = describeHead(0, 1, "") }
 
+func (s script) trimFirstCheckpoint() {
+	s["read0"].Kind, s["fork"].KeepLast, s["final"].Result.Checkpoints = history.ColdRead, 1, s["final"].Result.Checkpoints[:1]
+}
+
+func (s script) isolateDuring(id string) {
+	s["isolation"].Time.SinceBoot, s["isolation"].Result.Time.SinceBoot = s[id].Time.SinceBoot-time.Second, s[id].Result.Time.SinceBoot+time.Second
+}
+
+func (s script) writeWhileFenced() {
+	s["isolation"].Fault.IsolatedShards = nil
+	s["cold"].Kind, s["cold"].MountID, s["cold"].Files = history.Edit, "fork", history.Files{"d": "late"}
+}
+
+// refuseFork leaves only the takeover, at head 0.
+func (s script) refuseFork() {
+	s.fail("fork", client.LeaseHeld)
+	for _, id := range []string{"save", "log", "late", "read1"} {
+		s[id].Kind, s[id].Result = history.ColdRead, &history.Result{}
+	}
+	s["takeover"].Result.Checkpoints, s["final"].Result.Checkpoints = describeHead(0, 2, ""), describeHead(0, 1, "")
+}
+
+// restoreFirstCheckpoint replaces the edit and its checkpoint by a restore, which leaves content in the mount and in the store.
+func (s script) restoreFirstCheckpoint(content string) {
+	s["save"].Kind, s["save"].Ref = history.Restore, "job@0"
+	s["edit"].Files = nil
+	s["synced"].Kind, s["synced"].Result.Files = history.Scan, history.Files{"a": content}
+	s["rescan"].Result.Files, s["read1"].Result.Files = history.Files{"a": content}, history.Files{"a": content}
+}
+
+// rescueWith saves the fenced mount as a new workspace, whose file b has content.
+func (s script) rescueWith(content string) {
+	rescue, readBack := s["probe"], s["leftovers"]
+	rescue.Kind, rescue.MountID, rescue.Workspace = history.Rescue, "fork", "rescued"
+	rescue.Result = &history.Result{Time: rescue.Result.Time, Checkpoints: []history.Checkpoint{{Workspace: "rescued", Sequence: 1, Epoch: 1, Digest: "rescued", Message: rescue.ID}}}
+	readBack.Kind, readBack.Ref, readBack.Result.Files = history.ReadBack, "rescued@1", history.Files{"a": "new", "b": content, "c": "torn"}
+	s["isolation"].Fault.IsolatedShards = nil
+}
+
 func TestCheck(t *testing.T) {
 	for name, test := range map[string]struct {
 		change   func(s script)
@@ -92,7 +133,21 @@ func TestCheck(t *testing.T) {
 		"failed cold read":              {func(s script) { s.fail("cold", history.FileError) }, []Rule{ServedReads}},
 		"unreadable checkpoint":         {func(s script) { s.fail("read0", client.Corrupt) }, []Rule{Durable}},
 		"missing checkpoint":            {func(s script) { s["read0"].Kind = history.ColdRead }, []Rule{Durable}},
-		"trimmed checkpoint":            {func(s script) { s["read0"].Kind, s["fork"].KeepLast = history.ColdRead, 1 }, nil},
+		"trimmed checkpoint":            {script.trimFirstCheckpoint, nil},
+		"checkpoint was not trimmed":    {func(s script) { s["fork"].KeepLast = 1 }, []Rule{Collected}},
+		"leaked pack":                   {func(s script) { s.fail("leftovers", client.Internal) }, []Rule{Collected}},
+		"incomplete read-back":          {func(s script) { s["read0"].Kind, s["complete"].Kind = history.ColdRead, history.Probe }, []Rule{NotChecked}},
+		"gap in a log":                  {func(s script) { s["log"].Result.Checkpoints = slices.Repeat(s["log"].Result.Checkpoints, 2) }, []Rule{SingleHistory}},
+		"two mounts in one epoch":       {func(s script) { s["takeover"].Result.Checkpoints[0].Epoch = 1 }, []Rule{Progress, SingleHistory}},
+		"checkpoint in an outage":       {func(s script) { s.isolateDuring("save") }, []Rule{Outage}},
+		"write in a fenced mount":       {script.writeWhileFenced, []Rule{GraceDeadline}},
+		"refused fork after a takeover": {func(s script) { s.refuseFork(); s["takeover"].Time = s["start1"].Time }, nil},
+		"refused fork with no takeover": {script.refuseFork, []Rule{Progress}},
+		"restore":                       {func(s script) { s.restoreFirstCheckpoint("old") }, nil},
+		"restore to other contents":     {func(s script) { s.restoreFirstCheckpoint("new") }, []Rule{Content}},
+		"rescue":                        {func(s script) { s.rescueWith("synced") }, nil},
+		"rescue loses a change":         {func(s script) { s.rescueWith("") }, []Rule{Content}},
+		"unmount drops unsaved changes": {func(s script) { s["late"].Kind, s["late"].Result.Code = history.Unmount, "" }, []Rule{Content}},
 		"lost workspace":                {func(s script) { s.fail("final", client.NotFound) }, []Rule{Linearizable}},
 		"lost synced write":             {func(s script) { delete(s["rescan"].Result.Files, "b") }, []Rule{LocalChanges}},
 		"layer older than its head":     {func(s script) { s["rescan"].Result.Files["a"] = "old" }, []Rule{LocalChanges}},
@@ -113,6 +168,14 @@ func TestCheck(t *testing.T) {
 			require.Equal(t, test.expected, slices.Sorted(maps.Keys(broken)), report.Violations)
 		})
 	}
+}
+
+func TestTimeoutIsNotAPass(t *testing.T) {
+	_, operations := newScript()
+	report := Check(operations, Config{SearchTimeout: -time.Second})
+	require.True(t, report.HasViolation(NotChecked))
+	require.False(t, report.HasViolation(Linearizable))
+	require.Error(t, report.GetError())
 }
 
 func TestCheckWithoutComparableClocks(t *testing.T) {

@@ -1,6 +1,7 @@
 package main
 
 import (
+	"context"
 	"fmt"
 	"os"
 	"time"
@@ -14,7 +15,8 @@ import (
 
 func newValidateCommand() *cobra.Command {
 	var socket, readBackPath string
-	var config validate.Config
+	var readBackTimeout time.Duration
+	config := validate.Config{ProgressOutput: os.Stderr}
 	command := &cobra.Command{
 		Use:   "validate HISTORY_FILE...",
 		Short: "Merge the histories of all shards, read every retained checkpoint back, and check the guarantees",
@@ -28,7 +30,10 @@ func newValidateCommand() *cobra.Command {
 				if _, err := os.Stat(readBackPath); err == nil {
 					return fmt.Errorf("%s exists: remove it, or omit --socket and give it as a history file", readBackPath)
 				}
-				if err := validate.ReadBack(command.Context(), client.New(client.Config{Socket: socket}), operations, readBackPath); err != nil {
+				ctx, cancel := context.WithTimeout(command.Context(), readBackTimeout)
+				defer cancel()
+				// After a timeout the other rules are still checked, and the report says that durability is not.
+				if err := validate.ReadBack(ctx, client.New(client.Config{Socket: socket}), operations, readBackPath, os.Stderr); err != nil && ctx.Err() == nil {
 					return err
 				}
 				if operations, err = history.Load(append(paths, readBackPath)...); err != nil {
@@ -42,13 +47,12 @@ func newValidateCommand() *cobra.Command {
 	flags.StringVar(&socket, "socket", "", "socket of a host daemon with an empty cache; omit it if the files include a read-back")
 	flags.StringVar(&readBackPath, "read-back-file", "read-back.jsonl", "where to record the read-back")
 	flags.DurationVar(&config.ClockTolerance, "clock-tolerance", time.Second, "largest difference of two machines' clocks when their recorders first started; negative if unknown")
+	flags.DurationVar(&readBackTimeout, "read-back-timeout", validate.DefaultReadBackTimeout, "time for the read-back; what it has not read by then is reported as not checked")
+	flags.DurationVar(&config.SearchTimeout, "search-timeout", validate.DefaultSearchTimeout, "time for the linearizability search; undecided workspaces are reported as not checked")
 	return command
 }
 
 func printReport(report *validate.Report) error {
 	report.Print(os.Stdout)
-	if len(report.Violations) > 0 {
-		return fmt.Errorf("found %d violations", len(report.Violations))
-	}
-	return nil
+	return report.GetError()
 }

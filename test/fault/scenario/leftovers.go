@@ -1,0 +1,128 @@
+package scenario
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"os/exec"
+	"time"
+
+	"google.golang.org/protobuf/types/known/durationpb"
+
+	"github.com/nuvola-labs/tine/api/tinev1"
+	"github.com/nuvola-labs/tine/client"
+	"github.com/nuvola-labs/tine/internal/pack"
+	"github.com/nuvola-labs/tine/internal/store/backend"
+	"github.com/nuvola-labs/tine/test/fault/history"
+	"github.com/nuvola-labs/tine/test/fault/inject"
+)
+
+const (
+	leftoversShard       = -3
+	leftoverPollInterval = 100 * time.Millisecond
+)
+
+// leftoverSearch looks for what a fault may have leaked, once the traffic has ended.
+type leftoverSearch struct {
+	cluster *inject.Cluster
+	writer  *history.Writer
+	timeout time.Duration
+}
+
+type clusterStatus struct {
+	ClusterID string `json:"cluster_id"`
+	PackCount uint64 `json:"pack_count"`
+	Hosts     []struct {
+		ID         string `json:"id"`
+		MountCount uint64 `json:"mount_count"`
+	} `json:"hosts"`
+}
+
+func (s *leftoverSearch) runClusterCommand(ctx context.Context, arguments ...string) ([]byte, error) {
+	output, err := exec.CommandContext(ctx, GetBinary("tine"), append([]string{"--json", "cluster"}, append(arguments, "--dir", s.cluster.Directory())...)...).Output()
+	if err != nil {
+		return nil, fmt.Errorf("tine cluster %v: %w: %s", arguments, err, output)
+	}
+	return output, nil
+}
+
+func (s *leftoverSearch) getStatus(ctx context.Context) (status clusterStatus, err error) {
+	output, err := s.runClusterCommand(ctx, "status")
+	if err != nil {
+		return status, err
+	}
+	return status, json.Unmarshal(output, &status)
+}
+
+// record repeats find until it returns nil or the timeout has passed, and records its last result.
+func (s *leftoverSearch) record(ctx context.Context, find func(context.Context) error) error {
+	err := find(ctx)
+	for deadline := time.Now().Add(s.timeout); err != nil && time.Now().Before(deadline); err = find(ctx) {
+		time.Sleep(leftoverPollInterval)
+	}
+	return s.writer.Append(&history.Operation{Kind: history.Leftovers, Result: history.NewResult(err)})
+}
+
+func getHostID(ctx context.Context, node *inject.Node) (string, error) {
+	host := client.New(client.Config{Socket: node.Socket})
+	defer host.Close()
+	status, err := host.GetHostStatus(ctx, &tinev1.GetHostStatusRequest{})
+	return status.GetHostId(), err
+}
+
+// findPins fails while the control service has a mount of a running host. The recorders must have removed theirs.
+func (s *leftoverSearch) findPins(ctx context.Context) error {
+	status, err := s.getStatus(ctx)
+	for _, node := range s.cluster.Hosts {
+		id, idErr := getHostID(ctx, node)
+		err = errors.Join(err, idErr)
+		for _, host := range status.Hosts {
+			if host.ID == id && host.MountCount > 0 {
+				err = errors.Join(err, fmt.Errorf("%s still has the pins of %d mounts after the traffic's end", node.Name, host.MountCount))
+			}
+		}
+	}
+	return err
+}
+
+// findPacks removes all hosts but the first and every workspace, collects, and fails if a pack remains.
+func (s *leftoverSearch) findPacks(ctx context.Context) error {
+	status, statusErr := s.getStatus(ctx)
+	liveID, err := getHostID(ctx, s.cluster.Hosts[0])
+	if err = errors.Join(err, statusErr); err != nil {
+		return err
+	}
+	for _, host := range status.Hosts {
+		if host.ID != liveID {
+			_, removeErr := s.runClusterCommand(ctx, "remove-host", host.ID)
+			err = errors.Join(err, removeErr)
+		}
+	}
+	if err = errors.Join(err, deleteAllWorkspaces(ctx, s.cluster.Hosts[0].Socket)); err != nil {
+		return err
+	}
+	if status, err = s.getStatus(ctx); err != nil || status.PackCount > 0 {
+		return errors.Join(err, fmt.Errorf("the catalog has %d packs after every workspace was deleted and collected", status.PackCount))
+	}
+	config, err := s.cluster.GetStoreConfig()
+	if err != nil {
+		return err
+	}
+	objects, err := backend.Open(config)
+	if err != nil {
+		return err
+	}
+	for object, err := range objects.List(ctx, pack.GetKeyPrefix(status.ClusterID), "") {
+		return errors.Join(err, fmt.Errorf("the store has %s after every workspace was deleted and collected", object.Key))
+	}
+	return nil
+}
+
+func deleteAllWorkspaces(ctx context.Context, socket string) error {
+	host := client.New(client.Config{Socket: socket})
+	defer host.Close()
+	_, deleteErr := host.Delete(ctx, &tinev1.DeleteRequest{OlderThan: durationpb.New(time.Nanosecond)})
+	_, collectErr := host.CollectGarbage(ctx, &tinev1.CollectGarbageRequest{FullScan: true})
+	return errors.Join(deleteErr, collectErr)
+}
