@@ -43,7 +43,7 @@ func TestConformanceWithGarage(t *testing.T) {
 		Creds: credentials.NewFileAWSCredentials(config.CredentialsFile, "default"), Region: config.Region,
 	})
 	require.NoError(t, err)
-	storetest.Run(t, s, func(key string) {
+	storetest.Run(t, store.WithMetrics(s, nil), func(key string) {
 		_, err := client.NewMultipartUpload(t.Context(), config.Bucket, key, minio.PutObjectOptions{})
 		require.NoError(t, err)
 	})
@@ -55,6 +55,10 @@ func TestGarageNodeFaultsCauseNoError(t *testing.T) {
 	for name, steps := range map[string][]step{
 		"paused": {func(c *garagetest.Cluster) { c.SignalNode(0, syscall.SIGSTOP) }, func(c *garagetest.Cluster) { c.SignalNode(0, syscall.SIGCONT) }},
 		"wiped":  {func(c *garagetest.Cluster) { c.WipeNode(0) }, func(c *garagetest.Cluster) { c.StartNode(0) }},
+		"wiped, then another paused": {
+			func(c *garagetest.Cluster) { c.WipeNode(0) }, func(c *garagetest.Cluster) { c.StartNode(0); c.WaitUntilReady() },
+			func(c *garagetest.Cluster) { c.SignalNode(1, syscall.SIGSTOP) },
+		},
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()

@@ -167,7 +167,9 @@ func TestFaultyEndpointIsAvoidedUntilItRecovers(t *testing.T) {
 
 					fake.setResponder(respondNormally, 0)
 					repeatCall(t, s, 100, call)
-					require.False(t, s.endpoints[0].isAvoided.Load())
+					for index, endpoint := range s.endpoints {
+						require.False(t, endpoint.isAvoided.Load(), "endpoint %d", index)
+					}
 				})
 			})
 		}
