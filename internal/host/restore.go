@@ -99,7 +99,7 @@ func (d *daemon) applyRestore(ctx context.Context, m *mount, intent *record.Rest
 	defer d.attachGit(m)
 	err = d.writeThroughMount(ctx, m, localdir.RestoreConfig{
 		From: *from, To: *to, Owner: m.record.Owner, IsExcluded: m.excluded.Match, ReportProgress: getCall(ctx).reportProgress,
-		IsAfterCrash: intent.IsRecovered,
+		HasWriter: m.layer.HasWriter, IsAfterCrash: intent.IsRecovered,
 	})
 	if err != nil {
 		return outcome{}, err

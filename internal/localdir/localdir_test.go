@@ -84,7 +84,7 @@ func (f *fixture) restore(ctx context.Context, path string, config RestoreConfig
 	directory, err := os.Open(path)
 	require.NoError(f, err)
 	defer func() { _ = directory.Close() }()
-	config.IsExcluded = excludeNothing
+	config.IsExcluded, config.HasWriter = excludeNothing, func(string) (bool, error) { return false, nil }
 	if config.ReportProgress == nil {
 		config.ReportProgress = ignoreProgress
 	}

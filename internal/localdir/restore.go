@@ -27,6 +27,8 @@ type RestoreConfig struct {
 	// IsExcluded selects paths to leave alone.
 	IsExcluded     func(path string, isDirectory bool) bool
 	ReportProgress func(fileCount, byteCount int64)
+	// HasWriter reports whether a process can still write to the regular file at path.
+	HasWriter func(path string) (bool, error)
 	// IsAfterCrash also replaces the files of an earlier call whose names a power loss kept without all of their data.
 	IsAfterCrash bool
 }
@@ -36,7 +38,7 @@ type RestoreConfig struct {
 // After a crash or a failure, a call with the same snapshots continues the work.
 // Only after errcode.Unavailable, or if the directory cannot be changed, does it leave temporary files.
 func Restore(ctx context.Context, reader *snapshot.Reader, directory *os.File, config RestoreConfig) error {
-	r := &restorer{isExcluded: config.IsExcluded, isAfterCrash: config.IsAfterCrash, writer: writer{
+	r := &restorer{isExcluded: config.IsExcluded, hasWriter: config.HasWriter, isAfterCrash: config.IsAfterCrash, writer: writer{
 		reader: reader, owner: &config.Owner, fileModeMask: tree.ModeMask,
 		reportProgress: config.ReportProgress, slots: make(chan struct{}, maxConcurrentDirectories),
 	}}
@@ -73,6 +75,7 @@ type restorer struct {
 	// id is part of each temporary name, so that no other restore mistakes such a file for its own.
 	id           string
 	isExcluded   func(path string, isDirectory bool) bool
+	hasWriter    func(path string) (bool, error)
 	isAfterCrash bool
 }
 

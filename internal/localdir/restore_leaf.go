@@ -5,6 +5,7 @@ import (
 	"encoding/hex"
 	"errors"
 	"os"
+	"strings"
 
 	"golang.org/x/sys/unix"
 
@@ -23,8 +24,10 @@ import (
 // where no job looks for it, and is deleted only if it still equals oldEntry there. Otherwise it is moved back.
 // The new file is written under draftName, so whatever a crash leaves at swapName is a whole file.
 type leafReplacement struct {
-	restorer                  *restorer
-	directory                 *os.File
+	restorer  *restorer
+	directory *os.File
+	// pathPrefix is the path of directory, with its final slash.
+	pathPrefix                string
 	name, draftName, swapName string
 	// conflictName is an ordinary name, which the next checkpoint saves.
 	conflictName string
@@ -36,7 +39,7 @@ func newLeafReplacement(r *restorer, directory *os.File, name string, d snapshot
 	digest := object.Hash([]byte(r.id + name))
 	suffix := hex.EncodeToString(digest[:])[:exclude.TemporarySuffixLength]
 	l := &leafReplacement{
-		restorer: r, directory: directory, name: name,
+		restorer: r, directory: directory, pathPrefix: strings.TrimSuffix(d.Path, name), name: name,
 		draftName: exclude.DraftPrefix + suffix, swapName: exclude.SwapPrefix + suffix, conflictName: "tine-conflict-" + suffix,
 	}
 	if !isDirectory(d.Old) {
@@ -98,17 +101,8 @@ func (l *leafReplacement) isReplaceable(ctx context.Context, name string, entrie
 	return l.isPartialCopy(ctx, name)
 }
 
-// hasWriter relies on the kernel refusing a read lease exactly while the file is open for writing.
 func (l *leafReplacement) hasWriter(name string) (bool, error) {
-	file, err := openAt(l.directory, name, unix.O_RDONLY, 0)
-	if errors.Is(err, unix.ENOENT) || errors.Is(err, unix.ELOOP) || errors.Is(err, unix.EWOULDBLOCK) {
-		return true, nil // A job has replaced the file, or holds a write lease.
-	} else if err != nil {
-		return false, err
-	}
-	defer func() { _ = file.Close() }()
-	_, err = unix.FcntlInt(file.Fd(), unix.F_SETLEASE, unix.F_RDLCK)
-	return errors.Is(err, unix.EAGAIN), nil
+	return l.restorer.hasWriter(l.pathPrefix + name)
 }
 
 // removeLeftovers deletes the temporary names. One that holds a job's write is renamed to conflictName instead.

@@ -1,10 +1,13 @@
 package e2e
 
 import (
+	"errors"
+	"os"
 	"testing"
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
+	"golang.org/x/sys/unix"
 
 	"github.com/nuvola-labs/tine/internal/devcluster"
 	"github.com/nuvola-labs/tine/internal/devcluster/devclustertest"
@@ -122,4 +125,21 @@ func TestRestoreThatIsFencedInTheMiddleEnds(t *testing.T) {
 	first.requireError("fenced", "rescue", "restore", "job", "target", "--request-id", "restore")
 	first.runTine("rescue", "job", "--name", "rescued")
 	require.Equal(t, "a\nb\n", second.runScript(second.runTine("mount", "rescued").Path, "ls -A"))
+}
+
+func TestRestoreStopsAtAFileWithOnlyAWritableMapping(t *testing.T) {
+	t.Parallel()
+	h, _ := startHosts(t, devcluster.Options{ServerCount: 1})
+	h.importScript("main", "mkdir sub; echo old > sub/file")
+	h.importScript("target", "mkdir sub; echo new > sub/file")
+	path := h.runTine("fork", "main", "--name", "job").Path + "/sub/file"
+	file, err := os.OpenFile(path, os.O_RDWR, 0)
+	require.NoError(t, err)
+	mapping, err := unix.Mmap(int(file.Fd()), 0, 3, unix.PROT_READ|unix.PROT_WRITE, unix.MAP_SHARED)
+	require.NoError(t, errors.Join(err, file.Close()))
+	defer func() { require.NoError(t, unix.Munmap(mapping)) }()
+
+	h.requireError("unsaved_changes", "sub/file", "restore", "job", "target")
+	copy(mapping, "job")
+	require.Equal(t, "job\n", h.runScript("", "cat "+path))
 }

@@ -11,6 +11,8 @@ import (
 	"testing"
 	"time"
 
+	"golang.org/x/sys/unix"
+
 	"github.com/stretchr/testify/require"
 
 	"github.com/nuvola-labs/tine/internal/garage"
@@ -86,9 +88,14 @@ func (c *Cluster) KillNode(index int) {
 	}
 }
 
-// SignalNode sends a signal, such as SIGSTOP or SIGCONT, to a running node.
+// SignalNode sends a signal, such as SIGSTOP or SIGCONT, to a running node. After SIGSTOP it waits for the stop:
+// the node's other threads go on serving until the one that takes the signal is scheduled.
 func (c *Cluster) SignalNode(index int, signal syscall.Signal) {
-	require.NoError(c.t, c.processes[index].Process.Signal(signal))
+	process := c.processes[index].Process
+	require.NoError(c.t, process.Signal(signal))
+	if signal == syscall.SIGSTOP {
+		require.NoError(c.t, unix.Waitid(unix.P_PID, process.Pid, &unix.Siginfo{}, unix.WSTOPPED, nil))
+	}
 }
 
 // WipeNode kills a node and removes its data directory.

@@ -11,6 +11,7 @@ const (
 	cacheTreeExtension    = "TREE"
 	untrackedExtension    = "UNTR"
 	monitorExtension      = "FSMN"
+	splitIndexExtension   = "link"
 	endOfEntriesExtension = "EOIE"
 
 	maxExtensionCount   = 32

@@ -83,6 +83,21 @@ func TestIndexThatGitWrote(t *testing.T) {
 	})
 }
 
+func TestSplitIndexIsNotTakenForAllEntries(t *testing.T) {
+	gittest.RunWithEachGit(t, func(t *testing.T, shell gittest.Shell) {
+		worktree := t.TempDir()
+		shell.Run(t, worktree, `git init -q; printf '[index]\nversion=4\nrecordEndOfIndexEntries=true\n' >>.git/config
+			touch file; git add file; git update-index --split-index`)
+		data, err := os.ReadFile(filepath.Join(worktree, ".git/index"))
+		require.NoError(t, err)
+		file, err := openBytes(data)
+		if err == nil {
+			_, err = listEntries(file)
+		}
+		require.ErrorIs(t, err, gitindex.ErrUnsupported)
+	})
+}
+
 func FuzzReadIndex(f *testing.F) {
 	output, err := os.Create(filepath.Join(f.TempDir(), "index"))
 	require.NoError(f, err)

@@ -29,7 +29,9 @@ type Scanner struct {
 func (f *File) NewScanner() *Scanner {
 	s := &Scanner{input: io.NewSectionReader(f.content, 0, f.entriesEnd), hashSize: f.Format.Size}
 	s.buffer = make([]byte, min(f.entriesEnd+1, scanBufferSize))
-	if s.fillBuffer(); len(s.data) >= headerSize && bytes.HasPrefix(s.data, []byte(signature)) {
+	if _, err := f.findExtension(splitIndexExtension); err == nil {
+		s.err = ErrUnsupported // Most of its entries are in another file.
+	} else if s.fillBuffer(); len(s.data) >= headerSize && bytes.HasPrefix(s.data, []byte(signature)) {
 		s.remainingCount, s.data = binary.BigEndian.Uint32(s.data[len(signature):]), s.data[headerSize:]
 	} else if s.err == nil {
 		s.err = ErrUnsupported

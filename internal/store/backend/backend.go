@@ -22,7 +22,7 @@ type Config struct {
 	Bucket string
 	// Endpoints are URLs such as https://s3.example.com:9000 that all serve Bucket. Empty means Amazon S3.
 	Endpoints []string
-	// Region is the bucket's region. Empty means AWS_REGION, then AWS_DEFAULT_REGION, then us-east-1.
+	// Region is the bucket's region. Empty means that of an Amazon endpoint, then AWS_REGION, then AWS_DEFAULT_REGION, then us-east-1.
 	Region string
 	// CredentialsFile is a file in the format of ~/.aws/credentials, and then the only source of credentials.
 	// Empty means the standard chain: the environment, the shared file, then the role of the container or instance.

@@ -1,6 +1,7 @@
 package s3
 
 import (
+	"cmp"
 	"context"
 	"crypto/tls"
 	"errors"
@@ -11,15 +12,14 @@ import (
 	"strings"
 	"time"
 
+	"github.com/minio/minio-go/v7/pkg/s3utils"
+
 	"github.com/minio/minio-go/v7"
 	"github.com/minio/minio-go/v7/pkg/credentials"
-
-	"github.com/nuvola-labs/tine/internal/errcode"
 )
 
 const (
 	dialTimeout           = 3 * time.Second
-	credentialsTimeout    = 5 * time.Second
 	idleTimeout           = 90 * time.Second
 	maxIdleConnections    = 128
 	connectionBufferBytes = 32 << 10
@@ -52,33 +52,9 @@ func newClient(address, region string, provider *credentials.Credentials, transp
 		parsed.User != nil || strings.Trim(parsed.Path, "/") != "" || parsed.RawQuery != "" || parsed.Fragment != "" {
 		return nil, errors.New("expected http://HOST[:PORT] or https://HOST[:PORT], without credentials or a path")
 	}
+	// minio-go signs for this region, and also sends each request to its endpoint if address is one of Amazon's.
+	region = cmp.Or(region, s3utils.GetRegionFromURL(*parsed), os.Getenv("AWS_REGION"), os.Getenv("AWS_DEFAULT_REGION"), "us-east-1")
 	return minio.NewCore(parsed.Host, &minio.Options{
 		Creds: provider, Secure: parsed.Scheme == "https", Region: region, Transport: transport, MaxRetries: 1,
 	})
-}
-
-// loadCredentials returns the default profile of file, or the standard chain if file is empty.
-func loadCredentials(file string) (*credentials.Credentials, error) {
-	if file == "" {
-		providers := []credentials.Provider{&credentials.EnvAWS{}, &credentials.FileAWSCredentials{}}
-		if !isRoleDisabled() {
-			providers = append(providers, &credentials.IAM{Client: &http.Client{Timeout: credentialsTimeout}})
-		}
-		return credentials.NewChainCredentials(providers), nil
-	}
-	if _, err := os.ReadFile(file); err != nil {
-		return nil, errcode.InvalidArgument.Errorf("S3 credentials: %w", err)
-	}
-	provider := credentials.NewFileAWSCredentials(file, "default")
-	// The parser's error is left out because it quotes the offending line.
-	if value, err := provider.GetWithContext(nil); err != nil || value.AccessKeyID == "" {
-		return nil, errcode.InvalidArgument.Errorf("S3 credentials file %s needs a [default] section with aws_access_key_id and aws_secret_access_key", file)
-	}
-	return provider, nil
-}
-
-// isRoleDisabled reports whether the instance metadata service is turned off and no other role is configured.
-func isRoleDisabled() bool {
-	return strings.EqualFold(os.Getenv("AWS_EC2_METADATA_DISABLED"), "true") && os.Getenv("AWS_WEB_IDENTITY_TOKEN_FILE") == "" &&
-		os.Getenv("AWS_CONTAINER_CREDENTIALS_RELATIVE_URI") == "" && os.Getenv("AWS_CONTAINER_CREDENTIALS_FULL_URI") == ""
 }

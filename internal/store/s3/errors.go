@@ -3,6 +3,7 @@ package s3
 import (
 	"errors"
 	"net/http"
+	"slices"
 
 	"github.com/minio/minio-go/v7"
 
@@ -14,6 +15,9 @@ var remedies = map[errcode.Code]string{
 	errcode.FailedPrecondition: "; check the bucket's name and region, and that it exists",
 	errcode.Unavailable:        "; check that the store is up and reachable",
 }
+
+// throttlingCodes ask for fewer requests, some of them with status 400.
+var throttlingCodes = []string{"SlowDown", "Throttling", "ThrottlingException", "RequestLimitExceeded", "RequestThrottled"}
 
 // getResponse returns the S3 error in err's chain. Its status code is 0 if no response arrived.
 func getResponse(err error) minio.ErrorResponse {
@@ -31,7 +35,7 @@ func classifyError(err error) errcode.Code {
 		return errcode.NoSpace
 	case status == http.StatusNotImplemented:
 		return errcode.Unsupported
-	case status == 0, status >= http.StatusInternalServerError, status == http.StatusTooManyRequests, status == http.StatusRequestTimeout,
+	case status == 0, status >= http.StatusInternalServerError, isThrottled(err), status == http.StatusRequestTimeout,
 		response.Code == "RequestTimeout", response.Code == "XAmzContentSHA256Mismatch", response.Code == "IncompleteBody":
 		return errcode.Unavailable
 	case status == http.StatusForbidden, status == http.StatusUnauthorized, response.Code == "ExpiredToken":
@@ -44,5 +48,5 @@ func classifyError(err error) errcode.Code {
 // isThrottled reports whether the store asks for fewer requests.
 func isThrottled(err error) bool {
 	response := getResponse(err)
-	return response.Code == "SlowDown" || response.StatusCode == http.StatusTooManyRequests
+	return slices.Contains(throttlingCodes, response.Code) || response.StatusCode == http.StatusTooManyRequests
 }

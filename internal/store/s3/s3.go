@@ -8,7 +8,6 @@ import (
 	"cmp"
 	"log/slog"
 	"net/http"
-	"os"
 	"time"
 
 	"github.com/minio/minio-go/v7/pkg/s3utils"
@@ -72,12 +71,11 @@ func Open(config Config) (*Store, error) {
 	health := factory.NewGaugeVec(prometheus.GaugeOpts{
 		Name: "tine_store_endpoint_healthy", Help: "1 if the S3 endpoint is in use, 0 while it is avoided.",
 	}, []string{"endpoint"})
-	region := cmp.Or(config.Region, os.Getenv("AWS_REGION"), os.Getenv("AWS_DEFAULT_REGION"), "us-east-1")
 	if len(config.Endpoints) == 0 {
 		config.Endpoints = []string{defaultEndpoint}
 	}
 	for index, address := range config.Endpoints {
-		client, err := newClient(address, region, credentials, s.transport)
+		client, err := newClient(address, config.Region, credentials, s.transport)
 		if err != nil {
 			return nil, errcode.InvalidArgument.Errorf("S3 endpoint %d of %d: %w", index+1, len(config.Endpoints), err)
 		}

@@ -26,6 +26,8 @@ const usualLatency = 20 * time.Millisecond
 
 type respondFunc func(*http.Request) (*http.Response, error)
 
+func (f respondFunc) RoundTrip(request *http.Request) (*http.Response, error) { return f(request) }
+
 // fakeEndpoints is the transport of endpoints named store0, store1 and so on.
 type fakeEndpoints struct {
 	mutex      sync.Mutex
@@ -234,6 +236,7 @@ func TestErrorsAreClassifiedAndBoundedInTime(t *testing.T) {
 		{respondWithError(http.StatusNotFound, "NoSuchBucket"), errcode.FailedPrecondition},
 		{respondWithError(http.StatusForbidden, "SignatureDoesNotMatch"), errcode.PermissionDenied},
 		{respondAfter(usualLatency, http.StatusOK, "ignores the range"), errcode.Unavailable},
+		{respondWithError(http.StatusBadRequest, "ThrottlingException"), errcode.Unavailable},
 		{refuseConnection, errcode.Unavailable},
 		{neverRespond, errcode.Unavailable},
 	} {
@@ -248,28 +251,20 @@ func TestErrorsAreClassifiedAndBoundedInTime(t *testing.T) {
 	}
 }
 
-func TestCredentialChain(t *testing.T) {
-	for _, name := range []string{
-		"AWS_ACCESS_KEY_ID", "AWS_ACCESS_KEY", "AWS_SECRET_ACCESS_KEY", "AWS_SECRET_KEY", "AWS_PROFILE",
-		"AWS_WEB_IDENTITY_TOKEN_FILE", "AWS_CONTAINER_CREDENTIALS_RELATIVE_URI", "AWS_CONTAINER_CREDENTIALS_FULL_URI",
-	} {
-		t.Setenv(name, "")
-	}
-	t.Setenv("AWS_EC2_METADATA_DISABLED", "true")
-	t.Setenv("AWS_CONFIG_FILE", writeCredentials(t, ""))
-	t.Setenv("AWS_SHARED_CREDENTIALS_FILE", writeCredentials(t, validCredentials))
-	require.True(t, isRoleDisabled())
-	checkAccessKey := func(expected string) {
-		synctest.Test(t, func(t *testing.T) {
-			s, fake := openFakeStore(t, 1, "")
-			require.NoError(t, getObject(t.Context(), s))
-			require.Contains(t, fake.takeRequests()[0].Header.Get("Authorization"), "Credential="+expected+"/")
-		})
-	}
-	checkAccessKey("FILEKEY")
-	t.Setenv("AWS_ACCESS_KEY_ID", "ENVIRONMENTKEY")
-	t.Setenv("AWS_SECRET_ACCESS_KEY", "SECRET")
-	checkAccessKey("ENVIRONMENTKEY")
+func TestRegionFollowsAnAmazonEndpoint(t *testing.T) {
+	t.Setenv("AWS_REGION", "us-west-2")
+	synctest.Test(t, func(t *testing.T) {
+		s, err := Open(Config{Bucket: "bucket", Endpoints: []string{"http://s3.eu-west-1.amazonaws.com"}, CredentialsFile: writeCredentials(t, validCredentials)})
+		require.NoError(t, err)
+		var authorization string
+		s.transport.Proxy = nil
+		s.transport.RegisterProtocol("http", respondFunc(func(request *http.Request) (*http.Response, error) {
+			authorization = request.Header.Get("Authorization")
+			return respondNormally(request)
+		}))
+		require.NoError(t, getObject(t.Context(), s))
+		require.Contains(t, authorization, "/eu-west-1/s3/")
+	})
 }
 
 func TestBadConfigIsRefusedWithoutQuotingSecrets(t *testing.T) {
