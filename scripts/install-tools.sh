@@ -4,12 +4,13 @@ set -euo pipefail
 cd "$(dirname "$0")/.."
 tools_directory=$PWD/.tools
 
-# Each Debian package, by a command that it provides.
+# Each Debian package, by a command or a file that it provides.
 declare -A debian_packages=(
   [busybox]=busybox-static [bwrap]=bubblewrap [catatonit]=catatonit [podman]=podman [runc]=runc
   [curl]=curl [gcc]=gcc [getfattr]=attr [git]=git [ip]=iproute2 [jq]=jq [losetup]=mount [make]=make
-  [mkfs.ext4]=e2fsprogs [nft]=nftables [ps]=procps [python3]=python3 [rg]=ripgrep [rsync]=rsync
+  [mkfs.ext4]=e2fsprogs [nft]=nftables [ps]=procps [rg]=ripgrep [rsync]=rsync
   [shellcheck]=shellcheck [spin]=spin [sqlite3]=sqlite3 [strace]=strace [unshare]=util-linux
+  [/usr/bin/python3]=python3 [/usr/include/stdio.h]=libc6-dev
 )
 conda_packages=(buf=1.66.0 garage=2.2.0 git=2.56.0 golangci-lint=2.12.2)
 go_packages=(gotest.tools/gotestsum@v1.13.0)
@@ -17,7 +18,8 @@ go_packages=(gotest.tools/gotestsum@v1.13.0)
 install_debian_packages() {
   local missing=() command
   for command in "${!debian_packages[@]}"; do
-    PATH=$PATH:/usr/sbin:/sbin command -v "$command" >/dev/null || missing+=("${debian_packages[$command]}")
+    [[ $command == /* && -e $command ]] || PATH=$PATH:/usr/sbin:/sbin command -v "$command" >/dev/null ||
+      missing+=("${debian_packages[$command]}")
   done
   ((${#missing[@]} > 0)) || return 0
   if ((EUID != 0)) || ! command -v apt-get >/dev/null; then

@@ -8,15 +8,12 @@ import (
 	"path/filepath"
 	"strings"
 	"syscall"
-	"time"
 
 	"github.com/spf13/cobra"
 
 	"github.com/nuvola-labs/tine/api/tinev1"
 	"github.com/nuvola-labs/tine/internal/errcode"
 )
-
-const maxCompletionCount = 1000
 
 // expectArguments also refuses an empty argument, which is usually an unset shell variable: it must not select a default.
 func expectArguments(minimum, maximum int) cobra.PositionalArgs {
@@ -107,34 +104,4 @@ func (a *application) expandRefsInCurrentMount(ctx context.Context, refs ...*str
 		mount = directory
 	}
 	return a.expandRefs(ctx, mount, refs...)
-}
-
-// argumentKind selects the shell's completions for a positional argument.
-type argumentKind int
-
-const (
-	workspaceArgument argumentKind = iota
-	mountArgument
-	directoryArgument
-)
-
-func (a *application) completeArguments(kinds ...argumentKind) cobra.CompletionFunc {
-	return func(command *cobra.Command, arguments []string, _ string) ([]string, cobra.ShellCompDirective) {
-		if len(arguments) >= len(kinds) {
-			return nil, cobra.ShellCompDirectiveNoFileComp
-		}
-		kind := kinds[len(arguments)]
-		if kind == directoryArgument {
-			return nil, cobra.ShellCompDirectiveFilterDirs
-		}
-		ctx, cancel := context.WithTimeout(command.Context(), time.Second)
-		defer cancel()
-		// After an error there are no completions.
-		page, _ := a.getClient().ListWorkspaces(ctx, &tinev1.ListWorkspacesRequest{Local: kind == mountArgument, PageSize: maxCompletionCount})
-		var names []string
-		for _, workspace := range page.GetWorkspaces() {
-			names = append(names, workspace.GetName())
-		}
-		return names, cobra.ShellCompDirectiveNoFileComp
-	}
 }

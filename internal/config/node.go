@@ -83,7 +83,7 @@ func AddStoreFlags(flags *pflag.FlagSet, store *backend.Config) {
 	flags.Var((*Path)(&store.Directory), "store-dir", "directory of the embedded store, for a cluster on one machine")
 	flags.StringVar(&store.Bucket, "store-bucket", "", "`name` of an existing S3 bucket")
 	flags.StringSliceVar(&store.Endpoints, "store-endpoints", nil, "`URL,...` that all serve the bucket (default: Amazon S3)")
-	flags.StringVar(&store.Region, "store-region", "", "`region` of the bucket (default: AWS_REGION, then us-east-1)")
+	flags.StringVar(&store.Region, "store-region", "", "`region` of the bucket (default: that of an Amazon endpoint, AWS_REGION, then us-east-1)")
 	flags.Var((*Path)(&store.CredentialsFile), "store-credentials-file", "file like ~/.aws/credentials (default: the standard AWS credential chain)")
 }
 

@@ -41,7 +41,8 @@ func Compile(patterns []string) (*Matcher, error) {
 			return nil, errcode.InvalidArgument.Errorf("exclude pattern %.40q... has %d bytes; the limit is %d",
 				pattern, len(pattern), MaxPatternLength)
 		}
-		line := trimTrailingSpaces(pattern)
+		// Like git, this accepts the lines of a file that was saved on Windows.
+		line := trimTrailingSpaces(strings.TrimSuffix(strings.TrimPrefix(pattern, "\uFEFF"), "\r"))
 		if line == "" || line[0] == '#' {
 			continue
 		}

@@ -56,6 +56,11 @@ func compareWithGit(t *testing.T, root string, paths map[string]bool, patterns [
 	}
 }
 
+func TestLinesOfAWindowsFileAgreeWithGit(t *testing.T) {
+	root, paths := createTree(t)
+	compareWithGit(t, root, paths, []string{"\uFEFF*.o\r", "\r", "# comment\r", "ab/ \r", "!/a.o\r"})
+}
+
 func TestMatchAgreesWithGit(t *testing.T) {
 	root, paths := createTree(t)
 	for _, patterns := range []string{

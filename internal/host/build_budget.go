@@ -55,6 +55,9 @@ func (b *buildBudget) run(ctx context.Context, knownBytes int64, config *snapsho
 		return err
 	}
 	defer func() { held.Release(weight) }()
+	if c := getCall(ctx); knownBytes > 0 {
+		c.totalByteCount.Store(c.byteCount.Load() + knownBytes)
+	}
 	config.AdmitBytes = func(ctx context.Context, totalBytes int64) error {
 		if held == b.bulkBytes || totalBytes <= smallBuildBytes {
 			return nil

@@ -31,8 +31,9 @@ type call struct {
 	// mayHaveCommitted is true while an earlier call with this request id has an outcome that this one has not learned.
 	mayHaveCommitted bool
 
-	itemCount, byteCount atomic.Int64
-	isDone               chan struct{}
+	// totalByteCount is what byteCount is expected to reach, or 0 if that is unknown.
+	itemCount, byteCount, totalByteCount atomic.Int64
+	isDone                               chan struct{}
 }
 
 type callKey struct{}
@@ -100,5 +101,7 @@ func (d *daemon) GetProgress(_ context.Context, request *connect.Request[tinev1.
 	if !isRunning {
 		return nil, errcode.NotFound.Errorf("no call with request id %q is running", request.Msg.GetRequestId())
 	}
-	return connect.NewResponse(&tinev1.GetProgressResponse{ItemCount: uint64(c.itemCount.Load()), ByteCount: uint64(c.byteCount.Load())}), nil
+	return connect.NewResponse(&tinev1.GetProgressResponse{
+		ItemCount: uint64(c.itemCount.Load()), ByteCount: uint64(c.byteCount.Load()), TotalByteCount: uint64(c.totalByteCount.Load()),
+	}), nil
 }

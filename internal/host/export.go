@@ -1,11 +1,9 @@
 package host
 
 import (
-	"bufio"
 	"context"
 	"errors"
 	"io"
-	"slices"
 
 	"connectrpc.com/connect"
 
@@ -15,8 +13,6 @@ import (
 	"github.com/nuvola-labs/tine/internal/localdir"
 	"github.com/nuvola-labs/tine/internal/tree"
 )
-
-const streamMessageBytes = 256 << 10
 
 // readPinned calls read with the checkpoint ref, which no collection removes meanwhile.
 func (d *daemon) readPinned(ctx context.Context, ref string, read func(checkpoint *controlv1.Checkpoint, root tree.Entry) error) error {
@@ -53,24 +49,4 @@ func (d *daemon) StreamArchive(ctx context.Context, request *connect.Request[tin
 		return writeStream(func(data []byte) error { return stream.Send(&tinev1.StreamArchiveResponse{Data: data}) },
 			func(output io.Writer) error { return localdir.WriteArchive(ctx, d.reader, root, output) })
 	})
-}
-
-// sendFunc sends one message of a stream.
-type sendFunc func(data []byte) error
-
-func (send sendFunc) Write(data []byte) (int, error) {
-	for message := range slices.Chunk(data, streamMessageBytes) {
-		if err := send(message); err != nil {
-			return 0, err
-		}
-	}
-	return len(data), nil
-}
-
-func writeStream(send sendFunc, write func(output io.Writer) error) error {
-	output := bufio.NewWriterSize(send, streamMessageBytes)
-	if err := write(output); err != nil {
-		return err
-	}
-	return output.Flush()
 }

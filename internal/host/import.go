@@ -2,11 +2,9 @@ package host
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"path/filepath"
 	"slices"
-	"time"
 
 	"connectrpc.com/connect"
 
@@ -19,58 +17,6 @@ import (
 	"github.com/nuvola-labs/tine/internal/lease"
 	"github.com/nuvola-labs/tine/internal/localdir"
 )
-
-const importPollInterval = 100 * time.Millisecond
-
-// acquireFunc takes the lease under which a call publishes. It sets the request's name and purpose.
-type acquireFunc func(request *controlv1.AcquireRequest) (*lease.Lease, error)
-
-// runWithNewLease runs a call that publishes to the workspace name under a lease of its own, unless its request id has done so.
-// A workspace that the call creates and does not publish to disappears with the lease.
-func (d *daemon) runWithNewLease(ctx context.Context, name string, run func(acquire acquireFunc) (outcome, error)) (outcome, error) {
-	var held *lease.Lease
-	defer func() {
-		if held != nil {
-			held.Release(context.WithoutCancel(ctx))
-		}
-	}()
-	if err := d.waitForSession(ctx); err != nil {
-		return outcome{}, err
-	}
-	if result, isFound, err := d.findPublished(ctx, name); isFound || err != nil {
-		return result, err
-	}
-	getCall(ctx).mayHaveCommitted = false
-	return run(func(request *controlv1.AcquireRequest) (_ *lease.Lease, err error) {
-		request.Name, request.Purpose, request.CreateIfMissing = name, controlv1.Purpose_PURPOSE_IMPORT, true
-		held, err = d.acquireAfterImports(ctx, request)
-		return held, err
-	})
-}
-
-// waitForSession returns once none of this host's earlier calls can commit any more.
-func (d *daemon) waitForSession(ctx context.Context) error {
-	ctx, cancel := withIdleTimeout(ctx)
-	defer cancel()
-	return d.keeper.WaitForSession(ctx)
-}
-
-// acquireAfterImports waits while another import holds the workspace, as when two pushes arrive together.
-func (d *daemon) acquireAfterImports(ctx context.Context, request *controlv1.AcquireRequest) (*lease.Lease, error) {
-	for deadline := time.Now().Add(getCall(ctx).idleTimeout); ; {
-		request.RequestId = ""
-		held, err := callControl(ctx, d.keeper.Acquire, request)
-		if errors.Is(err, errcode.OutcomeUnknown) {
-			return nil, errcode.Unavailable.Errorf("nothing was saved: %s", err.Error())
-		} else if !errors.Is(err, errcode.LeaseHeld) {
-			return held, err
-		}
-		resolved, _ := callControl(ctx, d.control.Resolve, &controlv1.ResolveRequest{Ref: request.GetName()}) // A first import has no head to resolve.
-		if resolved.GetWorkspace().GetHolder().GetPurpose() == controlv1.Purpose_PURPOSE_MOUNT || time.Until(deadline) < 2*importPollInterval || !sleep(ctx, importPollInterval) {
-			return nil, err
-		}
-	}
-}
 
 // Import implements the API.
 func (d *daemon) Import(ctx context.Context, request *connect.Request[tinev1.ImportRequest]) (*connect.Response[tinev1.ImportResponse], error) {
@@ -121,7 +67,7 @@ func (d *daemon) importWithLease(ctx context.Context, held *lease.Lease, request
 	// Ignoring a new pattern would upload the files that it names, and adding it would change every later fork.
 	for _, pattern := range request.GetWorkspaceOptions().GetExclude() {
 		if !slices.Contains(held.GetState().Options.GetExcludePatterns(), pattern) {
-			return outcome{}, errcode.FailedPrecondition.Errorf("workspace %q exists and does not exclude %q: add that with `tine set --exclude`", request.GetName(), pattern)
+			return outcome{}, errcode.FailedPrecondition.Errorf("workspace %q exists and does not exclude %q: run `tine set --exclude` with that pattern and the present ones", request.GetName(), pattern)
 		}
 	}
 	var references []*controlv1.Checkpoint

@@ -3,9 +3,7 @@ package host
 import (
 	"context"
 	"errors"
-	"fmt"
 	"slices"
-	"time"
 
 	"golang.org/x/sync/errgroup"
 
@@ -20,13 +18,8 @@ import (
 	"github.com/nuvola-labs/tine/internal/tree"
 )
 
-const (
-	maxConcurrentUploads = 64
-	// maxCachedPackBytes selects the packs that are cached when uploaded: those of checkpoints, not of bulk imports.
-	maxCachedPackBytes = 1 << 20
-	// maxAttemptCount bounds how often a checkpoint starts again after a writer, a new epoch or a collection interfered.
-	maxAttemptCount = 4
-)
+// maxAttemptCount bounds how often a checkpoint starts again after a writer, a new epoch or a collection interfered.
+const maxAttemptCount = 4
 
 // publication is one attempt to append a checkpoint to a workspace.
 type publication struct {
@@ -94,7 +87,7 @@ func (d *daemon) publish(ctx context.Context, p *publication) (outcome, error) {
 
 // explainFailedBuild returns errcode.Fenced in place of err after a takeover, since the collector then aborts the uploads.
 func (d *daemon) explainFailedBuild(ctx context.Context, held *lease.Lease, err error) error {
-	if code := errcode.Classify(err); (code == errcode.Unavailable || code == errcode.FailedPrecondition) && d.keeper.GetStatus().Err == nil {
+	if code := errcode.Classify(err); (code == errcode.Unavailable || code == errcode.FailedPrecondition) && d.keeper.GetStatus().IsReachable {
 		if _, confirmErr := confirmHead(ctx, held, ""); errors.Is(confirmErr, errcode.Fenced) {
 			return confirmErr
 		}
@@ -105,61 +98,6 @@ func (d *daemon) explainFailedBuild(ctx context.Context, held *lease.Lease, err 
 func confirmHead(ctx context.Context, held *lease.Lease, requestID string) (outcome, error) {
 	response, err := callControl(ctx, held.Confirm, requestID)
 	return outcome{checkpoint: response.GetCheckpoint(), uploadedBytes: response.GetUploadedBytes(), isReplayed: response.GetReplayed()}, err
-}
-
-func (d *daemon) build(ctx context.Context, p *publication) (result *snapshot.BuildResult, head *tree.Entry, err error) {
-	config := snapshot.BuildConfig{
-		Packs:   pack.WriterConfig{Workspace: p.attempt.WorkspaceID, Epoch: p.attempt.Epoch, Attempt: p.attempt.Number, Upload: d.upload},
-		Rewrite: convertHint(p.attempt.Hint),
-	}
-	if config.Head, err = decodeRoot(p.attempt.Head); err != nil {
-		return nil, nil, err
-	}
-	if config.Base, err = decodeRoot(p.base); err != nil {
-		return nil, nil, err
-	}
-	for _, reference := range p.references {
-		root, err := decodeRoot(reference)
-		if err != nil {
-			return nil, nil, err
-		}
-		config.References = append(config.References, *root)
-	}
-	err = d.builds.run(ctx, p.contentBytes, &config, func() (err error) {
-		changes := p.changes
-		if p.git != nil {
-			changes = p.git.PrepareCheckpoint(ctx, changes, config)
-		}
-		result, err = snapshot.Build(ctx, d.reader, changes, config)
-		return err
-	})
-	return result, config.Head, err
-}
-
-func (d *daemon) upload(ctx context.Context, id pack.ID, data []byte) error {
-	if failpoint.Enabled("acknowledge-before-upload") {
-		time.AfterFunc(time.Second, func() { _ = d.store.Put(d.lifetime, id.Key(d.identity.ClusterID), data) })
-		d.disk.Insert(id, data)
-		return nil
-	}
-	failpoint.Reach("checkpoint-before-upload")
-	if len(data) > maxCachedPackBytes {
-		failpoint.Pause("bulk-pack-before-upload")
-	}
-	ctx, cancel := withIdleTimeout(ctx)
-	defer cancel()
-	if err := d.uploadSlots.Acquire(ctx, 1); err != nil {
-		return err
-	}
-	defer d.uploadSlots.Release(1)
-	if err := d.store.Put(ctx, id.Key(d.identity.ClusterID), data); err != nil {
-		return fmt.Errorf("nothing was saved, because the object store failed: %w", err)
-	}
-	getCall(ctx).reportProgress(1, 0)
-	if len(data) <= maxCachedPackBytes {
-		d.disk.Insert(id, data)
-	}
-	return nil
 }
 
 func newPublishRequest(p *publication, result *snapshot.BuildResult) *controlv1.PublishRequest {
@@ -177,17 +115,6 @@ func newPublishRequest(p *publication, result *snapshot.BuildResult) *controlv1.
 		}
 	}
 	return request
-}
-
-func convertHint(hint *controlv1.RewriteHint) snapshot.RewriteHint {
-	var converted snapshot.RewriteHint
-	for _, id := range hint.GetPacks() {
-		converted.Packs = append(converted.Packs, catalog.DecodePackID(id))
-	}
-	for _, path := range hint.GetDirectoryPaths() {
-		converted.Directories = append(converted.Directories, string(path))
-	}
-	return converted
 }
 
 // runAttempts calls try with a new attempt until one fails for a reason that another would not remove.

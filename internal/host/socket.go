@@ -16,6 +16,8 @@ import (
 	"github.com/nuvola-labs/tine/internal/localdir"
 )
 
+var errSocketInUse = errcode.AlreadyExists.Errorf("a process is listening there: choose another path")
+
 // socketAccess says with whose rights a socket file is created, and who may connect to it.
 type socketAccess struct {
 	creator        caller.Identity
@@ -34,7 +36,9 @@ func listenUnix(ctx context.Context, path string, access socketAccess) (listener
 		if err := removeStaleSocket(ctx, pinnedPath); err != nil {
 			return err
 		}
-		if listener, err = listenConfig.Listen(ctx, "unix", pinnedPath); err != nil {
+		if listener, err = listenConfig.Listen(ctx, "unix", pinnedPath); errors.Is(err, unix.EADDRINUSE) {
+			return errSocketInUse
+		} else if err != nil {
 			return err
 		}
 		listener.(*net.UnixListener).SetUnlinkOnClose(false)
@@ -60,7 +64,7 @@ func removeStaleSocket(ctx context.Context, path string) error {
 		return errcode.AlreadyExists.Errorf("a file that is not a socket is there: choose another path")
 	}
 	if connection, err := (&net.Dialer{}).DialContext(ctx, "unix", path); err == nil {
-		return errors.Join(errcode.AlreadyExists.Errorf("a process is listening there: choose another path"), connection.Close())
+		return errors.Join(errSocketInUse, connection.Close())
 	}
 	return os.Remove(path)
 }

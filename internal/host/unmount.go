@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"context"
 	"errors"
-	"fmt"
 
 	"connectrpc.com/connect"
 
@@ -14,40 +13,6 @@ import (
 	"github.com/nuvola-labs/tine/internal/lease"
 	"github.com/nuvola-labs/tine/internal/snapshot"
 )
-
-// removalKeySuffix marks a request id in the request log as that of an unmount or a discard.
-const removalKeySuffix = "\x00remove"
-
-// findMountToRemove is findMount for a call that may be a repeat. It returns nil if the mount that the first call chose
-// is gone, so a repeat never removes a later mount of the same name.
-func (d *daemon) findMountToRemove(ctx context.Context, selector string, preferredPhase lease.Phase) (*mount, error) {
-	c := getCall(ctx)
-	m, err := d.findMount(ctx, selector, preferredPhase)
-	if errors.Is(err, errcode.NotFound) && c.mayHaveCommitted && d.requests.Contains(c.requestID+removalKeySuffix) {
-		return nil, nil
-	} else if err != nil {
-		return nil, err
-	}
-	if isRepeated, err := d.bindRemoval(ctx, m.getName(), m.record.ID); isRepeated || err != nil {
-		return nil, err
-	}
-	return m, nil
-}
-
-// bindRemoval records which mount a call removes. isRepeated is true if its request id chose an earlier mount of that name.
-func (d *daemon) bindRemoval(ctx context.Context, name, mountID string) (isRepeated bool, err error) {
-	c := getCall(ctx)
-	kindKey := c.requestID + removalKeySuffix
-	nameKey, idKey := kindKey+"\x00"+name, c.requestID+"\x00"+mountID
-	switch {
-	case !c.mayHaveCommitted || d.requests.Contains(idKey):
-		return false, d.requests.Add(kindKey, nameKey, idKey, c.requestID)
-	case d.requests.Contains(nameKey):
-		return true, nil
-	default:
-		return false, errcode.InvalidArgument.Errorf("request id %q was used for another call: choose a new one", c.requestID)
-	}
-}
 
 // Unmount implements the API.
 func (d *daemon) Unmount(ctx context.Context, request *connect.Request[tinev1.UnmountRequest]) (*connect.Response[tinev1.UnmountResponse], error) {
@@ -153,60 +118,5 @@ func (d *daemon) checkSaved(ctx context.Context, m *mount, request *tinev1.Unmou
 	case len(unsaved.excludedPaths) > 0 && !request.GetDiscardExcluded():
 		return errcode.UnsavedChanges.Errorf("workspace %q has excluded files, such as %q, which no checkpoint saves: remove them with `tine unmount --discard-excluded`", m.getName(), unsaved.excludedPaths[0])
 	}
-	return nil
-}
-
-// Discard implements the API.
-func (d *daemon) Discard(ctx context.Context, request *connect.Request[tinev1.DiscardRequest]) (*connect.Response[tinev1.DiscardResponse], error) {
-	m, err := d.findMountToRemove(ctx, request.Msg.GetMount(), anyPhase)
-	if unrecovered, isUnrecovered := errors.AsType[*unrecoveredMount](err); isUnrecovered {
-		err = d.discardUnrecovered(ctx, unrecovered)
-	} else if m != nil && err == nil {
-		// From here on the discard must finish, and every operation ends promptly once it is cancelled.
-		m.isDiscarding.Store(true)
-		m.cancel()
-		m.operationLock <- struct{}{}
-		defer m.unlock()
-		if !m.isRemoved.Load() {
-			failpoint.Reach("discard-before-removal")
-			err = d.removeMount(ctx, m)
-		}
-	}
-	if err != nil {
-		return nil, err
-	}
-	return connect.NewResponse(&tinev1.DiscardResponse{}), nil
-}
-
-// removeMount deletes a mount with its layer. Deleting the record commits that: recovery finishes the rest.
-func (d *daemon) removeMount(ctx context.Context, m *mount) error {
-	ctx = context.WithoutCancel(ctx)
-	m.headMutex.Lock()
-	err := d.records.DeleteMount(m.record.ID)
-	m.isRemoved.Store(err == nil)
-	m.headMutex.Unlock()
-	if err != nil {
-		return fmt.Errorf("delete the mount's record: %w", err)
-	}
-	failpoint.Reach("removal-after-record")
-	m.cancel()
-	m.access.isDetaching.Store(true)
-	d.endServices(m)
-	m.signalRemoval()
-	m.layerUsers.Lock()
-	m.access.mutex.Lock()
-	err = m.layer.Destroy()
-	m.access.mutex.Unlock()
-	m.layerUsers.Unlock()
-	failpoint.Reach("removal-after-layer")
-	if err := errors.Join(err, d.releaseTarget(m.record), d.removeControlSocket(m)); err != nil {
-		d.logger.Warn("a removed mount left something behind", "path", m.record.Path, "error", err)
-	}
-	m.lease.Release(ctx)
-	d.background.Go(func() {
-		if err := d.lower.Detach(m.lowerPath); err != nil {
-			d.logger.Warn("cannot drop a snapshot's kernel caches", "error", err)
-		}
-	})
 	return nil
 }

@@ -110,13 +110,15 @@ type Status struct {
 	Grace    time.Duration
 	// Err is nil if the host has a session and its last renewal was acknowledged.
 	Err error
+	// IsReachable is false while renewals fail. Unlike Err, it ignores a pending reconciliation.
+	IsReachable bool
 }
 
 // GetStatus returns the current Status.
 func (k *Keeper) GetStatus() Status {
 	k.mutex.Lock()
 	defer k.mutex.Unlock()
-	return Status{Deadline: k.deadline, Grace: k.grace, Err: k.checkConnected()}
+	return Status{Deadline: k.deadline, Grace: k.grace, Err: k.checkConnected(), IsReachable: k.renewalError == nil}
 }
 
 var errNoSession = errors.New("the host has not reconciled its leases yet")

@@ -69,7 +69,7 @@ func (c *Credentials) Identity() Identity { return c.identity }
 // GetExpiry returns the time at which the node's current certificate expires.
 func (c *Credentials) GetExpiry() time.Time { return c.getMaterial().keyPair.Leaf.NotAfter }
 
-// getMaterial returns the newest usable version of the files, so that a botched rotation causes no outage.
+// getMaterial returns the newest usable version of the files, so that a failed rotation causes no outage.
 func (c *Credentials) getMaterial() *material {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
@@ -118,7 +118,7 @@ func decodeMaterial(bundlePEM, keyPairPEM []byte) (*material, error) {
 	if decoded.keyPair, err = tls.X509KeyPair(keyPairPEM, keyPairPEM); err != nil {
 		return nil, errcode.InvalidArgument.Errorf("expected a PEM certificate and its private key: %w", err)
 	}
-	// Expiry is for peers to judge: a host with an expired certificate must still restart and serve its mounts.
+	// Only peers check the expiry: a host with an expired certificate must still restart and serve its mounts.
 	decoded.identity, err = decoded.verifyCertificate(decoded.keyPair.Leaf, decoded.keyPair.Leaf.NotBefore.Add(clockSkewAllowance))
 	if err != nil {
 		return nil, err

@@ -11,9 +11,6 @@ import (
 	"golang.org/x/time/rate"
 )
 
-// thawRequest is FITHAW, _IOWR('X', 120, int).
-const thawRequest = 0xc0045878
-
 // freezeGuard thaws the filesystems that one worker has frozen, when they are overdue or the worker is dead.
 //
 // A thaw can precede the freeze that it is meant to undo, because the report is sent first and FIFREEZE takes time.
@@ -66,12 +63,4 @@ func (g *freezeGuard) thawOverdue(workerIsDead bool) {
 		})
 	}
 	thaws.Wait()
-}
-
-func thawMountPoint(_ context.Context, path string) error {
-	descriptor, err := unix.Open(path, unix.O_RDONLY|unix.O_DIRECTORY|unix.O_NOFOLLOW|unix.O_CLOEXEC, 0)
-	if err != nil {
-		return err
-	}
-	return errors.Join(unix.IoctlSetInt(descriptor, thawRequest, 0), unix.Close(descriptor))
 }

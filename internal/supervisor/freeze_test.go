@@ -1,6 +1,8 @@
 package supervisor
 
 import (
+	"context"
+	"errors"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -41,4 +43,13 @@ func TestFrozenFilesystemIsThawed(t *testing.T) {
 			waitUntil(t, "the supervisor logs the thaw", func() bool { return strings.Contains(h.readLog(), logged) })
 		})
 	}
+}
+
+func thawMountPoint(_ context.Context, path string) error {
+	const thawRequest = 0xc0045878
+	descriptor, err := unix.Open(path, unix.O_RDONLY|unix.O_DIRECTORY|unix.O_NOFOLLOW|unix.O_CLOEXEC, 0)
+	if err != nil {
+		return err
+	}
+	return errors.Join(unix.IoctlSetInt(descriptor, thawRequest, 0), unix.Close(descriptor))
 }

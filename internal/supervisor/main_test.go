@@ -61,6 +61,7 @@ func runSupervisor(ctx context.Context, directory string) error {
 			listener, err := net.Listen("unix", path)
 			return map[string]net.Listener{"test": listener}, err
 		},
+		Thaw:           thawMountPoint,
 		Logger:         slog.Default(),
 		FreezeTimeout:  3 * time.Second,
 		UpgradeTimeout: 5 * time.Second,

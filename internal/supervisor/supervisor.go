@@ -35,7 +35,6 @@ type Config struct {
 	// directory locked, so it may remove stale socket files. Run closes the listeners.
 	Listen func() (map[string]net.Listener, error)
 	// Thaw thaws the filesystem that a worker named in ReportFrozen, and returns nil or EINVAL if it is not frozen.
-	// The default takes path for a mount point.
 	Thaw func(ctx context.Context, path string) error
 	// Guard may be nil.
 	Guard  Guard
@@ -71,13 +70,10 @@ type supervisor struct {
 // Run mounts the lower filesystem and keeps a worker running until ctx ends. It then stops the worker, unmounts and
 // returns nil. It also returns, with an error, if a worker exits by itself before any was ready.
 func Run(ctx context.Context, config Config) (err error) {
-	if len(config.WorkerCommand) == 0 || config.DataDirectory == "" || config.MountPoint == "" {
-		return errcode.InvalidArgument.Errorf("supervisor needs WorkerCommand, DataDirectory and MountPoint")
+	if len(config.WorkerCommand) == 0 || config.DataDirectory == "" || config.MountPoint == "" || config.Thaw == nil {
+		return errcode.InvalidArgument.Errorf("supervisor needs WorkerCommand, DataDirectory, MountPoint and Thaw")
 	}
 	config.Logger = cmp.Or(config.Logger, slog.Default())
-	if config.Thaw == nil {
-		config.Thaw = thawMountPoint
-	}
 	config.HangTimeout = cmp.Or(config.HangTimeout, 2*time.Second)
 	config.FreezeTimeout = cmp.Or(config.FreezeTimeout, 10*time.Second)
 	config.UpgradeTimeout = cmp.Or(config.UpgradeTimeout, 30*time.Second)

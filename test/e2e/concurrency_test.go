@@ -86,7 +86,7 @@ func TestBulkImportsShareAMemoryBudgetAndDelayNoSmallCheckpoint(t *testing.T) {
 	h.waitUntil("every import to read its file or wait", func() bool {
 		settledCount := int(h.sumMetric("tine_host_waiting_builds"))
 		for index := range importCount {
-			if h.getProgressBytes(fmt.Sprint(index)) >= 64<<20 {
+			if h.getProgress(fmt.Sprint(index), "byte_count") >= 64<<20 {
 				settledCount++
 			}
 		}
@@ -103,10 +103,23 @@ func TestBulkImportsShareAMemoryBudgetAndDelayNoSmallCheckpoint(t *testing.T) {
 	}
 }
 
-// getProgressBytes returns 0 for a call that is not running.
-func (h host) getProgressBytes(requestID string) (byteCount uint64) {
-	output := h.runScript("", fmt.Sprintf(`curl -s --unix-socket %s --json '{"request_id": "%s"}' http://tine/tine.v1.HostService/GetProgress | jq -r '.byte_count // 0'`, h.node.Socket, requestID))
-	_, err := fmt.Sscan(output, &byteCount)
+func TestCheckpointReportsItsTotalSize(t *testing.T) {
+	t.Parallel()
+	h, _ := startHosts(t, devcluster.Options{ServerCount: 1})
+	h.importScript("main", "true")
+	h.runScript(h.runTine("fork", "main", "--name", "job").Path, "head -c 5000 /dev/urandom > file")
+	step := h.pauseAt("checkpoint-before-publish")
+	waitForReply := h.startTine("checkpoint", "job", "--request-id", "checkpoint")
+	step.waitUntilReached()
+	assert.EqualValues(t, 5000, h.getProgress("checkpoint", "total_byte_count"))
+	step.resume()
+	require.Zero(t, waitForReply().Error)
+}
+
+// getProgress returns a field of GetProgress, or 0 for a call that is not running.
+func (h host) getProgress(requestID, field string) (value uint64) {
+	const script = `curl -s --unix-socket %s --json '{"request_id": "%s"}' http://tine/tine.v1.HostService/GetProgress | jq -r '.%s // 0'`
+	_, err := fmt.Sscan(h.runScript("", fmt.Sprintf(script, h.node.Socket, requestID, field)), &value)
 	require.NoError(h, err)
-	return byteCount
+	return value
 }

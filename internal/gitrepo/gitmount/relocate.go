@@ -26,7 +26,7 @@ var untrackedCacheCommands = []string{
 	"restore", "revert", "rm", "stash", "status", "switch", "update-index",
 }
 
-// inspectProcess assumes the best of a process in a PID namespace that the daemon cannot see, whose ID is 0.
+// inspectProcess assumes a git that needs the cache for a process in a PID namespace that the daemon cannot see, whose ID is 0.
 func inspectProcess(processID int) (isGit, needsCache bool) {
 	if processID == 0 {
 		return true, true

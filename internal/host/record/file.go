@@ -9,6 +9,7 @@ import (
 	"path/filepath"
 
 	"github.com/nuvola-labs/tine/internal/errcode"
+	"github.com/nuvola-labs/tine/internal/layer/fd"
 )
 
 // formatVersion is the version of every file that this package writes.
@@ -65,7 +66,7 @@ func writeDurably(path string, value any) error {
 		_ = os.Remove(file.Name()) // The next start removes it otherwise.
 		return fmt.Errorf("write %s: %w", path, err)
 	}
-	return syncDirectory(filepath.Dir(path))
+	return fd.SyncDirectory(filepath.Dir(path))
 }
 
 // writeHint overwrites the file at path in place, with no flush. After a crash it may be old or unreadable.
@@ -81,12 +82,4 @@ func writeHint(path string, value any) error {
 	// Truncating to zero first would make ext4 flush the file when it is closed.
 	_, err = file.Write(data)
 	return errors.Join(err, file.Truncate(int64(len(data))), file.Close())
-}
-
-func syncDirectory(path string) error {
-	directory, err := os.Open(path)
-	if err != nil {
-		return err
-	}
-	return errors.Join(directory.Sync(), directory.Close())
 }

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/nuvola-labs/tine/internal/errcode"
+	"github.com/nuvola-labs/tine/internal/layer/fd"
 )
 
 // Host is a host's identity. An empty data directory is a new host.
@@ -32,7 +33,7 @@ func Open(dataDirectory, clusterID string) (Store, Host, error) {
 	err := readFile(s.getHostPath(), &host)
 	if errors.Is(err, fs.ErrNotExist) {
 		host = Host{ID: strings.ToLower(rand.Text()), ClusterID: clusterID}
-		err = errors.Join(s.SaveHost(host), syncDirectory(filepath.Dir(dataDirectory)))
+		err = errors.Join(s.SaveHost(host), fd.SyncDirectory(filepath.Dir(dataDirectory)))
 	}
 	if err == nil && host.ClusterID != clusterID {
 		err = errcode.FailedPrecondition.Errorf("data directory %s belongs to cluster %s, but the certificate to cluster %s: use another data directory",

@@ -13,6 +13,7 @@ import (
 
 	"github.com/nuvola-labs/tine/api/controlv1"
 	"github.com/nuvola-labs/tine/internal/caller"
+	"github.com/nuvola-labs/tine/internal/layer/fd"
 )
 
 const (
@@ -122,7 +123,7 @@ func (s Store) DeleteMount(id string) error {
 			return err
 		}
 	}
-	return syncDirectory(s.getMountDirectory())
+	return fd.SyncDirectory(s.getMountDirectory())
 }
 
 // ListMounts returns the ids of all mounts, and removes the temporary files of a crash. Call it before any SaveMount.
