@@ -19,6 +19,11 @@ type mountModel struct {
 	hasPartialRestore bool
 	// headRef is empty if a call may have moved the head without saying so.
 	headRef string
+	// head is valid while headRef is set.
+	head history.Checkpoint
+	// failedRestore is set until the next scan.
+	failedRestore      *failedRestore
+	wasFencedInRestore bool
 	// startIndex is the last start of the recorder that has been applied.
 	startIndex int
 	// mayBeGone is true after a discard was sent, or the host lost its disk.
@@ -37,7 +42,7 @@ func (c *checker) checkMounts(published map[string]history.Checkpoint) {
 		checkpoint, hasCheckpoint := o.GetCheckpoint()
 		if (o.Kind == history.Fork || o.Kind == history.Mount) && hasCheckpoint {
 			m := &mountModel{
-				checker: c, opening: o, headRef: checkpoint.GetRef(), equalRefs: []string{checkpoint.GetRef()}, startIndex: o.Result.Time.StartIndex,
+				checker: c, opening: o, head: checkpoint, headRef: checkpoint.GetRef(), equalRefs: []string{checkpoint.GetRef()}, startIndex: o.Result.Time.StartIndex,
 				unsyncedPaths: map[string]bool{}, unsavedPaths: map[string]bool{},
 			}
 			if mounts[o.MountID] = m; o.Kind == history.Fork && checkpoint.Sequence == 0 {
@@ -49,7 +54,7 @@ func (c *checker) checkMounts(published map[string]history.Checkpoint) {
 				m.applyStarts(o.Result.Time.StartIndex)
 			}
 			if own, isPublished := published[o.ID]; isPublished && o.Kind != history.Restore {
-				m.addClaim(own.GetRef(), m.files, o)
+				m.addClaim(own.GetRef(), m.getSavedFiles(), o)
 			}
 			m.apply(o)
 		}
@@ -62,13 +67,16 @@ func (m *mountModel) applyStarts(startIndex int) {
 		if forgetPaths(m.files, m.unsyncedPaths); m.hasPartialRestore {
 			m.files = nil
 		}
+		if m.failedRestore != nil {
+			forgetPaths(m.failedRestore.files, m.unsyncedPaths)
+		}
 		if m.starts[m.opening.Shard][m.startIndex+1].Disk == "" {
 			continue
 		}
 		if forgetPaths(m.files, m.unsavedPaths); m.files != nil {
 			m.savedFiles = m.files
 		}
-		m.files, m.equalRefs, m.headRef, m.mayBeGone, m.isFenced = nil, nil, "", true, false
+		m.files, m.equalRefs, m.headRef, m.mayBeGone, m.isFenced, m.failedRestore = nil, nil, "", true, false, nil
 	}
 }
 
@@ -130,7 +138,10 @@ func (m *mountModel) applyScan(o *history.Operation) {
 	if difference := findDifference(m.files, scanned); m.files != nil && difference != "" {
 		m.fail(LocalChanges, "%v: %s", o, difference)
 	}
-	if m.savedFiles != nil {
+	if m.failedRestore != nil && findDifference(m.failedRestore.files, scanned) != "" {
+		m.partialRestores = append(m.partialRestores, m.failedRestore)
+	}
+	if m.failedRestore = nil; m.savedFiles != nil {
 		m.isBehindItsHead, m.savedFiles = findDifference(m.savedFiles, scanned) != "", nil
 	}
 	for _, ref := range m.equalRefs {
@@ -142,15 +153,15 @@ func (m *mountModel) applyScan(o *history.Operation) {
 func (m *mountModel) applySave(o *history.Operation) {
 	checkpoint, isSaved := o.GetCheckpoint()
 	if !isSaved {
-		if !m.isRefused(o) || o.Kind == history.Restore {
-			m.headRef = ""
-		}
 		if o.Kind == history.Restore {
 			m.applyFailedRestore(o)
 		}
+		if !m.isRefused(o) || o.Kind == history.Restore {
+			m.headRef = ""
+		}
 		return
 	}
-	m.headRef = checkpoint.GetRef()
+	m.head, m.headRef = checkpoint, checkpoint.GetRef()
 	if m.hasLostDisk(o.Shard, o.Time, o.Result.Time) {
 		// The answer may be that of a try on the lost disk.
 		m.headRef, m.savedFiles = "", nil
@@ -171,14 +182,6 @@ func (m *mountModel) applySave(o *history.Operation) {
 		clear(m.unsavedPaths)
 		m.hasPartialRestore = false
 	}
-}
-
-// applyFailedRestore forgets the contents if the restore may have begun to write.
-func (m *mountModel) applyFailedRestore(o *history.Operation) {
-	if o.HasFailedWith(client.Unavailable) || o.HasFailedWith(client.NotFound) {
-		return
-	}
-	m.files, m.savedFiles, m.equalRefs, m.hasPartialRestore = nil, nil, nil, true
 }
 
 // applyUnmount requires an unmounted mount's contents to be its last checkpoint.

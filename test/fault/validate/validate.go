@@ -67,7 +67,8 @@ type checker struct {
 	starts    map[int][]*history.Operation
 	finalLogs map[string]*history.Operation
 	// claims says what each NAME@SEQUENCE must contain.
-	claims map[string][]claim
+	claims          map[string][]claim
+	partialRestores []*failedRestore
 	// offsets converts the time since a boot to Unix time. A later boot of a shard may have begun with a stepped clock, and has none.
 	offsets map[string]int64
 	report  *Report
@@ -94,6 +95,7 @@ func Check(operations []*history.Operation, config Config) *Report {
 	c.checkLinearizable()
 	c.checkMounts(published)
 	c.checkContent()
+	c.checkPartialRestores()
 	c.checkDurable()
 	c.checkGraceDeadline()
 	c.checkOutages()

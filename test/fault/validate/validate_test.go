@@ -113,50 +113,66 @@ func (s script) rescueWith(content string) {
 	s["isolation"].Fault.IsolatedShards = nil
 }
 
+const swapName = ".tine-swap-0123456789abcdef01234567"
+
+// rescueAfterRestore fences a restore that has left a temporary file. The mount is clean before that, or has unsaved changes.
+func (s script) rescueAfterRestore(isClean bool) {
+	s.rescueWith("")
+	if isClean {
+		s["synced"].Files, s["unsynced"].Files, s["rescan"].Result.Files = nil, nil, history.Files{"a": "new"}
+	}
+	s["late"].Kind, s["leftovers"].Result.Files = history.Restore, history.Files{"a": "old"}
+	s["isolation"].Kind, s["isolation"].Shard, s["isolation"].MountID, s["isolation"].Fault = history.Scan, 0, "fork", nil
+	s["isolation"].Result.Files = history.Files{"a": "old", swapName: "new"}
+}
+
 func TestCheck(t *testing.T) {
 	for name, test := range map[string]struct {
 		change   func(s script)
 		expected []Rule
 	}{
-		"valid":                         {func(script) {}, nil},
-		"unknown outcome was applied":   {func(s script) { s["save"].Result, s["rescan"].Result.Files["a"] = nil, "torn" }, nil},
-		"unknown outcome was lost":      {func(s script) { s["late"].Result = nil }, nil},
-		"stale head":                    {script.readStaleHead, []Rule{Linearizable}},
-		"stale head and a clock step":   {func(s script) { s.readStaleHead(); s["restart"].WallClock += int64(time.Hour) }, []Rule{Linearizable}},
-		"old head within the tolerance": {func(s script) { s.readStaleHead(); s["start1"].WallClock -= int64(8500 * time.Millisecond) }, nil},
-		"stale epoch confirms":          {func(s script) { s["late"].Result.Code, s["late"].Result.Checkpoints = "", describeHead(1, 1, "save") }, []Rule{Content, Linearizable}},
-		"unavailable was applied":       {func(s script) { s.fail("save", client.Unavailable) }, []Rule{Linearizable, RefusedCall}},
-		"two digests":                   {func(s script) { s["final"].Result.Checkpoints[0].Digest = "other" }, []Rule{SingleHistory}},
-		"wrong read-back":               {func(s script) { s["read1"].Result.Files["a"] = "old" }, []Rule{Content}},
-		"extra file in the read-back":   {func(s script) { s["read1"].Result.Files["b"] = "synced" }, []Rule{Content}},
-		"wrong cold read":               {func(s script) { s["cold"].Result.WrongPaths = []string{"a"} }, []Rule{Content}},
-		"failed cold read":              {func(s script) { s.fail("cold", history.FileError) }, []Rule{ServedReads}},
-		"unreadable checkpoint":         {func(s script) { s.fail("read0", client.Corrupt) }, []Rule{Durable}},
-		"missing checkpoint":            {func(s script) { s["read0"].Kind = history.ColdRead }, []Rule{Durable}},
-		"trimmed checkpoint":            {script.trimFirstCheckpoint, nil},
-		"checkpoint was not trimmed":    {func(s script) { s["fork"].KeepLast = 1 }, []Rule{Collected}},
-		"leaked pack":                   {func(s script) { s.fail("leftovers", client.Internal) }, []Rule{Collected}},
-		"incomplete read-back":          {func(s script) { s["read0"].Kind, s["complete"].Kind = history.ColdRead, history.Probe }, []Rule{NotChecked}},
-		"gap in a log":                  {func(s script) { s["log"].Result.Checkpoints = slices.Repeat(s["log"].Result.Checkpoints, 2) }, []Rule{SingleHistory}},
-		"two mounts in one epoch":       {func(s script) { s["takeover"].Result.Checkpoints[0].Epoch = 1 }, []Rule{Progress, SingleHistory}},
-		"checkpoint in an outage":       {func(s script) { s.isolateDuring("save") }, []Rule{Outage}},
-		"write in a fenced mount":       {script.writeWhileFenced, []Rule{GraceDeadline}},
-		"refused fork after a takeover": {func(s script) { s.refuseFork(); s["takeover"].Time = s["start1"].Time }, nil},
-		"refused fork with no takeover": {script.refuseFork, []Rule{Progress}},
-		"restore":                       {func(s script) { s.restoreFirstCheckpoint("old") }, nil},
-		"restore to other contents":     {func(s script) { s.restoreFirstCheckpoint("new") }, []Rule{Content}},
-		"rescue":                        {func(s script) { s.rescueWith("synced") }, nil},
-		"rescue loses a change":         {func(s script) { s.rescueWith("") }, []Rule{Content}},
-		"unmount drops unsaved changes": {func(s script) { s["late"].Kind, s["late"].Result.Code = history.Unmount, "" }, []Rule{Content}},
-		"lost workspace":                {func(s script) { s.fail("final", client.NotFound) }, []Rule{Linearizable}},
-		"lost synced write":             {func(s script) { delete(s["rescan"].Result.Files, "b") }, []Rule{LocalChanges}},
-		"layer older than its head":     {func(s script) { s["rescan"].Result.Files["a"] = "old" }, []Rule{LocalChanges}},
-		"old disk is fenced":            {func(s script) { s["rescan"].Result.Files["a"], s["restart"].Disk = "old", history.OldDisk }, nil},
-		"vanished mount":                {func(s script) { s["rescan"].Kind = history.Status; s.fail("rescan", client.NotFound) }, []Rule{LocalChanges}},
-		"write past the host deadline":  {func(s script) { s["probe"].Result.Code, s["isolation"].Fault.IsolatedShards = "", nil }, []Rule{GraceDeadline}},
-		"write late in an isolation":    {func(s script) { s.fail("probe", "") }, []Rule{GraceDeadline}},
-		"fenced with no takeover":       {func(s script) { s.fail("takeover", client.LeaseHeld) }, []Rule{Progress}},
-		"unfinished agent":              {func(s script) { s["finish1"].Kind = history.Status }, []Rule{Progress}},
+		"valid":                          {func(script) {}, nil},
+		"unknown outcome was applied":    {func(s script) { s["save"].Result, s["rescan"].Result.Files["a"] = nil, "torn" }, nil},
+		"unknown outcome was lost":       {func(s script) { s["late"].Result = nil }, nil},
+		"stale head":                     {script.readStaleHead, []Rule{Linearizable}},
+		"stale head and a clock step":    {func(s script) { s.readStaleHead(); s["restart"].WallClock += int64(time.Hour) }, []Rule{Linearizable}},
+		"old head within the tolerance":  {func(s script) { s.readStaleHead(); s["start1"].WallClock -= int64(8500 * time.Millisecond) }, nil},
+		"stale epoch confirms":           {func(s script) { s["late"].Result.Code, s["late"].Result.Checkpoints = "", describeHead(1, 1, "save") }, []Rule{Content, Linearizable}},
+		"unavailable was applied":        {func(s script) { s.fail("save", client.Unavailable) }, []Rule{Linearizable, RefusedCall}},
+		"two digests":                    {func(s script) { s["final"].Result.Checkpoints[0].Digest = "other" }, []Rule{SingleHistory}},
+		"wrong read-back":                {func(s script) { s["read1"].Result.Files["a"] = "old" }, []Rule{Content}},
+		"extra file in the read-back":    {func(s script) { s["read1"].Result.Files["b"] = "synced" }, []Rule{Content}},
+		"wrong cold read":                {func(s script) { s["cold"].Result.WrongPaths = []string{"a"} }, []Rule{Content}},
+		"failed cold read":               {func(s script) { s.fail("cold", history.FileError) }, []Rule{ServedReads}},
+		"unreadable checkpoint":          {func(s script) { s.fail("read0", client.Corrupt) }, []Rule{Durable}},
+		"missing checkpoint":             {func(s script) { s["read0"].Kind = history.ColdRead }, []Rule{Durable}},
+		"trimmed checkpoint":             {script.trimFirstCheckpoint, nil},
+		"checkpoint was not trimmed":     {func(s script) { s["fork"].KeepLast = 1 }, []Rule{Collected}},
+		"leaked pack":                    {func(s script) { s.fail("leftovers", client.Internal) }, []Rule{Collected}},
+		"incomplete read-back":           {func(s script) { s["read0"].Kind, s["complete"].Kind = history.ColdRead, history.Probe }, []Rule{NotChecked}},
+		"gap in a log":                   {func(s script) { s["log"].Result.Checkpoints = slices.Repeat(s["log"].Result.Checkpoints, 2) }, []Rule{SingleHistory}},
+		"two mounts in one epoch":        {func(s script) { s["takeover"].Result.Checkpoints[0].Epoch = 1 }, []Rule{Progress, SingleHistory}},
+		"checkpoint in an outage":        {func(s script) { s.isolateDuring("save") }, []Rule{Outage}},
+		"write in a fenced mount":        {script.writeWhileFenced, []Rule{GraceDeadline}},
+		"refused fork after a takeover":  {func(s script) { s.refuseFork(); s["takeover"].Time = s["start1"].Time }, nil},
+		"refused fork with no takeover":  {script.refuseFork, []Rule{Progress}},
+		"restore":                        {func(s script) { s.restoreFirstCheckpoint("old") }, nil},
+		"restore to other contents":      {func(s script) { s.restoreFirstCheckpoint("new") }, []Rule{Content}},
+		"rescue":                         {func(s script) { s.rescueWith("synced") }, nil},
+		"rescue loses a change":          {func(s script) { s.rescueWith("") }, []Rule{Content}},
+		"rescue after a fenced restore":  {func(s script) { s.rescueAfterRestore(true) }, nil},
+		"failed restore saved nothing":   {func(s script) { s.rescueAfterRestore(false) }, []Rule{LocalChanges}},
+		"temporary file with no restore": {func(s script) { s.rescueWith("synced"); s["rescan"].Result.Files[swapName] = "old" }, []Rule{Content, LocalChanges}},
+		"unmount drops unsaved changes":  {func(s script) { s["late"].Kind, s["late"].Result.Code = history.Unmount, "" }, []Rule{Content}},
+		"lost workspace":                 {func(s script) { s.fail("final", client.NotFound) }, []Rule{Linearizable}},
+		"lost synced write":              {func(s script) { delete(s["rescan"].Result.Files, "b") }, []Rule{LocalChanges}},
+		"layer older than its head":      {func(s script) { s["rescan"].Result.Files["a"] = "old" }, []Rule{LocalChanges}},
+		"old disk is fenced":             {func(s script) { s["rescan"].Result.Files["a"], s["restart"].Disk = "old", history.OldDisk }, nil},
+		"vanished mount":                 {func(s script) { s["rescan"].Kind = history.Status; s.fail("rescan", client.NotFound) }, []Rule{LocalChanges}},
+		"write past the host deadline":   {func(s script) { s["probe"].Result.Code, s["isolation"].Fault.IsolatedShards = "", nil }, []Rule{GraceDeadline}},
+		"write late in an isolation":     {func(s script) { s.fail("probe", "") }, []Rule{GraceDeadline}},
+		"fenced with no takeover":        {func(s script) { s.fail("takeover", client.LeaseHeld) }, []Rule{Progress}},
+		"unfinished agent":               {func(s script) { s["finish1"].Kind = history.Status }, []Rule{Progress}},
 	} {
 		t.Run(name, func(t *testing.T) {
 			byID, operations := newScript()

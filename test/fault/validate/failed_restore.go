@@ -1,0 +1,57 @@
+package validate
+
+import (
+	"maps"
+	"regexp"
+	"slices"
+
+	"github.com/nuvola-labs/tine/client"
+	"github.com/nuvola-labs/tine/test/fault/history"
+)
+
+var restoreTemporaryPattern = regexp.MustCompile(`(^|/)\.tine-(draft|swap)-[0-9a-f]{24}$`)
+
+// failedRestore is a restore that may have begun to write, and what its mount held before.
+type failedRestore struct {
+	claim
+	head history.Checkpoint
+}
+
+// applyFailedRestore forgets the contents if the restore may have begun to write.
+func (m *mountModel) applyFailedRestore(o *history.Operation) {
+	if o.HasFailedWith(client.Unavailable) || o.HasFailedWith(client.NotFound) {
+		return
+	}
+	if m.files != nil && m.headRef != "" {
+		m.failedRestore = &failedRestore{claim: claim{files: m.files, source: o}, head: m.head}
+	}
+	m.files, m.savedFiles, m.equalRefs, m.hasPartialRestore = nil, nil, nil, true
+	m.wasFencedInRestore = o.HasFailedWith(client.Fenced)
+}
+
+// getSavedFiles returns what a checkpoint of the mount must hold. A restore that is fenced midway cannot remove its
+// temporary files from the read-only layer, and a rescue leaves them out. In any other mount they are an error.
+func (m *mountModel) getSavedFiles() history.Files {
+	files := maps.Clone(m.files)
+	maps.DeleteFunc(files, func(path, _ string) bool { return m.wasFencedInRestore && restoreTemporaryPattern.MatchString(path) })
+	return files
+}
+
+// checkPartialRestores requires that a restore which changed its mount and then failed had saved the earlier contents.
+// Those are the head of that time, or the checkpoint after it.
+func (c *checker) checkPartialRestores() {
+	for _, restore := range c.partialRestores {
+		isExcluded := func(sequence uint64) bool {
+			return slices.ContainsFunc(c.claims[history.FormatRef(restore.head.Workspace, sequence)], func(other claim) bool {
+				return findDifference(restore.files, other.files) != ""
+			})
+		}
+		next, finalHead, hasFinalHead := restore.head.Sequence+1, history.Checkpoint{}, false
+		if log := c.finalLogs[restore.head.Workspace]; log != nil {
+			finalHead, hasFinalHead = log.GetCheckpoint()
+		}
+		if isExcluded(restore.head.Sequence) && (isExcluded(next) || hasFinalHead && finalHead.Sequence < next) {
+			c.fail(LocalChanges, "%v changed its mount, but no checkpoint has the earlier contents", restore.source)
+		}
+	}
+}
