@@ -48,6 +48,42 @@ Later runs failed in three more ways, none in the daemons.
 In seeds 300 to 311 a restore failed with `unsaved_changes` and named a `.tine-swap-` file, though no job was writing. No history
 of it was saved, because it breaks no rule. [restore-in-place.md](restore-in-place.md#a-temporary-file-in-a-checkpoint) reproduces that error.
 
+## Second check
+
+A second model, which wrote none of the product and none of the suite so far, compared the rules with the documents' promises. These had no rule that could fail:
+
+| Promise | Now |
+|---|---|
+| During an outage, forks, mounts and checkpoints are refused | `outage`. Before, a false acknowledgement showed only after a takeover |
+| Writes resume by themselves | One client per host repeats a refused edit until it succeeds or is fenced. Before, clients removed a mount that stayed read-only |
+| A fenced mount takes no write | Clients try one; `grace-deadline` |
+| An epoch belongs to one mount; a log has no gap | `single-history` |
+| A failed restore has saved what it overwrote | `local-changes`. Before, the model forgot the mount's contents |
+| Damaged cache blocks and absent peers only cost time | The faults `host-damaged-cache` and `host-peer-partition` |
+| Retention trims; faults leak no pin or pack | `collected`: each run ends by deleting everything and listing the store |
+
+Seeds 704 and 705 then failed `content`: a rescue lacked `.tine-swap-` files that a scan had seen. Both mounts were fenced in the middle of a restore, which
+cannot remove its temporary files from a read-only layer, and those names had just become excluded from checkpoints. The model was out of date. It now requires
+their absence from the rescue of such a mount, and of no other.
+
+[Validating histories from separate machines](fault-validation.md) describes the changes to the search.
+
+### Changes to tests, and whether they are as strict
+
+The verdicts are model-labelled, by that second model, from the commits.
+
+| Change | Verdict | Action |
+|---|---|---|
+| 12b0c60: a fork that fails with `lease_held` must have created its workspace | The old check was wrong, as only `unavailable` promises no change. The new one was weaker than needed: it accepted that error with no rival at all | Another mount of that workspace must have begun before the answer |
+| 798287b: `host-restart-for-failed-layer` | **A weakening.** It turned a loss of accepted writes into an expected power loss | See below |
+| d73cda9: a Garage node's whole disk is synced after each start | The need is real: Garage's source writes the marker file with no fsync. But it also made durable every object from before a kill, which could hide a store that does not sync | Only the marker, the layouts and the node's key are synced |
+| daf12e6: the Garage conformance suite has a timeout of 2 min, not 10 s | No assertion on a result changed, and a saturated store may answer `unavailable`. The default is still asserted by `TestErrorsAreClassifiedAndBoundedInTime`, and used against Garage by `TestGarageNodeFaultsCauseNoError`. The change also dropped the metrics decorator | The decorator is back |
+| 3f31de3: after a recovery one S3 endpoint must be in use, not all three | Weaker | All three again |
+| e8259da: no Garage node is paused after another has returned on an empty disk | Weaker: that sequence was dropped | It is back. It passed 10 of 10, and takes about 45 s |
+| 19ffe4a, 520f8b7: no repeated `Put` of a key; one new key after a PUT in doubt; an aborted upload may stay listed for a while | They follow the store's contract, which changed because a repeated PUT lost data. The new tests of that are stricter | None |
+| 595f8b1: the removal of a server is refused with no wait for the leader to notice a death | Stricter | None |
+| 1b92a92, 730333b, f8de5a3 in `internal/consensus` | A use after free in a fixture, a new test, and a further assertion. No limit, timing or seed changed | None |
+
 ## Long runs
 
 | Seeds | Commit | Cluster | Faults | Checkpoints | Note |
