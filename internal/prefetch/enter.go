@@ -1,9 +1,7 @@
 package prefetch
 
 import (
-	"context"
 	"slices"
-	"time"
 
 	"github.com/nuvola-labs/tine/internal/cache"
 	"github.com/nuvola-labs/tine/internal/lowerfs"
@@ -20,12 +18,6 @@ const (
 	maxWarmBytes  = 64 << 20
 	// maxUnreadCount is how many subtrees may be entered with no read before a snapshot's jobs count as reading no data.
 	maxUnreadCount = 16
-	// crawlListingCount listings of large directories, each within crawlPause of the last, are a crawl.
-	crawlListingCount = 4
-	crawlPause        = 2 * time.Second
-	// A crawl fetches the largest subtree around a listed directory that is within crawlBytesPerListing for each listing so far.
-	crawlBytesPerListing = 128 << 10
-	crawlWindowBytes     = 16 << 20
 )
 
 // ObserveMount starts to load a snapshot's large directories, which are on the way to every package, before its job runs.
@@ -78,31 +70,6 @@ func (p *Prefetcher) ObserveDirectory(directory *lowerfs.Directory, isListing bo
 	if isListing && !layout.Complete {
 		p.observeListing(directory, jobs, state)
 	}
-}
-
-// observeListing fetches what is below a large directory once its snapshot is being crawled. It needs p.mutex.
-func (p *Prefetcher) observeListing(directory *lowerfs.Directory, jobs *snapshotState, state *directoryState) {
-	if time.Since(jobs.lastListingAt) > crawlPause {
-		jobs.listingCount = 0
-	}
-	jobs.listingCount++
-	jobs.lastListingAt = time.Now()
-	includesData := jobs.unreadCount <= maxUnreadCount
-	if jobs.listingCount < crawlListingCount || state.hasCrawledData || (state.hasCrawledTrees && !includesData) {
-		return
-	}
-	state.hasCrawledTrees, state.hasCrawledData = true, includesData
-	subtreeBudget := min(int64(jobs.listingCount)*crawlBytesPerListing, crawlWindowBytes)
-	p.submit(func(ctx context.Context) {
-		w := &walker{reader: p.reader, remainingBytes: crawlWindowBytes, includesData: includesData}
-		w.walkDirectory(ctx, directory.Entry.Ref)
-		w.flush()
-		for reached := directory; reached != nil; reached = reached.Parent {
-			if !p.prefetchSubtree(ctx, reached.Entry.Ref, subtreeBudget, includesData) {
-				break
-			}
-		}
-	})
 }
 
 // limitExtents returns the first byteCount bytes of extents, which it may modify.
