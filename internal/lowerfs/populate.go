@@ -38,7 +38,9 @@ type populator struct {
 type populateTask struct {
 	*populator
 	// trigger is the file whose READ started the task. Its pages are locked until the reply, so a store would block.
-	trigger    inode.ID
+	trigger inode.ID
+	// isCrawl is set if the job will list the directories too.
+	isCrawl    bool
 	entryCount int
 	byteCount  uint64
 }
@@ -83,7 +85,7 @@ func (p *populator) handleLookup(directory *Directory) {
 	}
 	if !p.startTask(func() {
 		defer state.isClaimed.Store(false)
-		p.listEntries(directory, state.listedCount.Load()+maxTaskEntries)
+		p.listEntries(directory, state.listedCount.Load()+maxTaskEntries, false)
 	}) {
 		state.isClaimed.Store(false)
 	}
@@ -99,27 +101,28 @@ func (p *populator) handleRead(directory *Directory, file inode.ID) {
 	task := &populateTask{populator: p, trigger: file}
 	if state.wasListed.Load() { // The job will list the subdirectories itself.
 		directory.grantListingCredit()
-		p.populateAlone(task, directory)
+		p.startAndWait(func(done chan<- struct{}) {
+			task.populateDirectory(directory)
+			close(done)
+		})
 		return
 	}
 	p.startAndWait(func(firstDone chan<- struct{}) { task.run(directory, scope, firstDone) })
 }
 
 // handleListingEnd precedes the empty reply that ends a job's listing. By then the kernel has the inodes, so a job
-// that reads what it lists, as grep -r does, gets the pages without sending any READ. See journal/crawl.md.
+// that reads what it lists, as grep -r does, gets the pages without sending any READ. In a small subtree the task goes on
+// ahead of the job. See journal/crawl.md.
 func (p *populator) handleListingEnd(directory *Directory) {
 	if directory.populate.storedCount.Load() < directory.Entry.Ref.Size && directory.takeListingCredit() {
 		p.observer.ObserveRead(directory, tree.Ref{})
-		p.populateAlone(&populateTask{populator: p}, directory)
+		task := &populateTask{populator: p, isCrawl: true}
+		p.startAndWait(func(firstDone chan<- struct{}) {
+			children := task.populateDirectory(directory)
+			close(firstDone)
+			task.populateSubtrees(children, nil)
+		})
 	}
-}
-
-// populateAlone populates directory but none of its subdirectories.
-func (p *populator) populateAlone(task *populateTask, directory *Directory) {
-	p.startAndWait(func(done chan<- struct{}) {
-		task.populateDirectory(directory)
-		close(done)
-	})
 }
 
 // startAndWait starts a task, and waits until it closes its channel or maxReplyDelay has passed.
@@ -166,7 +169,7 @@ func (t *populateTask) populateDirectory(directory *Directory) (children []*Dire
 	if start == end {
 		start = 0 // Only the subdirectories are of interest.
 	}
-	t.listEntries(directory, end)
+	t.listEntries(directory, end, t.isCrawl)
 	for index := start; index < end; {
 		entries, err := t.reader.ReadEntries(t.ctx, directory.Entry.Ref, index)
 		if err != nil {

@@ -17,7 +17,7 @@ var listingBuffers = sync.Pool{New: func() any { return new([listingBytes]byte) 
 
 // listEntries makes the kernel create dentries for the entries of directory before index end, by listing it.
 // The caller has claimed directory. A failure, such as a path over PATH_MAX, leaves the entries to the job's lookups.
-func (p *populator) listEntries(directory *Directory, end uint64) {
+func (p *populator) listEntries(directory *Directory, end uint64, shouldCacheListing bool) {
 	listedCount := &directory.populate.listedCount
 	start, end := listedCount.Load(), min(end, directory.Entry.Ref.Size)
 	if start >= end {
@@ -42,7 +42,9 @@ func (p *populator) listEntries(directory *Directory, end uint64) {
 	buffer := listingBuffers.Get().(*[listingBytes]byte)
 	defer listingBuffers.Put(buffer)
 	// Stopping at the last entry saves the round trip that would find the end of the directory.
-	for entry := (fuse.DirEntry{}); entry.Off < end+dotEntryCount; {
+	// The kernel caches a listing only once it has seen that end.
+	shouldCacheListing = shouldCacheListing && end == directory.Entry.Ref.Size
+	for entry := (fuse.DirEntry{}); shouldCacheListing || entry.Off < end+dotEntryCount; {
 		length, err := unix.Getdents(descriptor, buffer[:])
 		if err != nil || length == 0 {
 			return
