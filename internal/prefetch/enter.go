@@ -43,7 +43,6 @@ func (p *Prefetcher) ObserveMount(root tree.Entry) {
 		p.reader.Prefetch(root.Layout.Trees...)
 	}
 	p.reader.Prefetch(root.Ref.Locator.Extent)
-	p.prefetchLearned(root)
 }
 
 // ObserveDirectory fetches a small subtree whole, in the round trip that its own node needs anyway.

@@ -39,8 +39,6 @@ type Prefetcher struct {
 	directories *simplelru.LRU[tree.Ref, *directoryState]
 	// warmedStripes are those whose owners were asked to load them.
 	warmedStripes *simplelru.LRU[pack.Extent, struct{}]
-	// learnedPaths is the longest recent firstPaths.
-	learnedPaths []string
 }
 
 type snapshotState struct {
@@ -53,8 +51,6 @@ type snapshotState struct {
 	lastListingAt time.Time
 	// readBytes is the stored size of the small subtrees that jobs have read. At widenAtBytes, widening is tried again.
 	readBytes, widenAtBytes int64
-	// firstPaths lists the first small subtrees that jobs read.
-	firstPaths []string
 }
 
 type directoryState struct {

@@ -42,7 +42,6 @@ func (p *Prefetcher) ObserveRead(directory *lowerfs.Directory, _ tree.Ref) {
 	case state.ownReadCount == 1 && isSmall(directory):
 		p.reader.Prefetch(directory.Entry.Layout.Data...)
 		p.submit(func(ctx context.Context) { p.prefetchLargeFiles(ctx, directory.Entry.Ref) })
-		p.learnPackage(directory, jobs)
 		jobs.readBytes += pack.SumLengths(directory.Entry.Layout.Data)
 	case state.ownReadCount == 1:
 		p.submit(func(ctx context.Context) {
