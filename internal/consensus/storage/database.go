@@ -7,6 +7,7 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/bloom"
 	"github.com/cockroachdb/pebble/v2/sstable"
+	"github.com/cockroachdb/pebble/v2/vfs"
 )
 
 const (
@@ -93,8 +94,9 @@ func (d *Directory) buildLogOptions() *pebble.Options {
 	return options
 }
 
-func (d *Directory) buildStateOptions() *pebble.Options {
+func (d *Directory) buildStateOptions(fs vfs.FS) *pebble.Options {
 	options := d.buildOptions()
+	options.FS = fs
 	// The Raft log is the state's write-ahead log.
 	options.DisableWAL = true
 	options.MemTableSize = stateMemTableBytes

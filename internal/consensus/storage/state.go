@@ -42,6 +42,7 @@ type State struct {
 	directory      *Directory
 	name           string
 	database       *pebble.DB
+	compactions    *compactionLimiter
 	applied        atomic.Pointer[Applied]
 	referenceCount atomic.Int64
 	// isInstalled keeps the files after the last Release.
@@ -52,7 +53,8 @@ type State struct {
 func (d *Directory) CreateState() (*State, error) { return d.openState(generateStateName()) }
 
 func (d *Directory) openState(name string) (*State, error) {
-	database, err := pebble.Open(d.join(name), d.buildStateOptions())
+	compactions := newCompactionLimiter(d.fs)
+	database, err := pebble.Open(d.join(name), d.buildStateOptions(compactions))
 	if err != nil {
 		return nil, fmt.Errorf("open %s: %w", name, err)
 	}
@@ -60,7 +62,7 @@ func (d *Directory) openState(name string) (*State, error) {
 	if err != nil {
 		return nil, errors.Join(fmt.Errorf("read %s: %w", name, err), database.Close())
 	}
-	state := &State{directory: d, name: name, database: database}
+	state := &State{directory: d, name: name, database: database, compactions: compactions}
 	state.applied.Store(&applied)
 	state.referenceCount.Store(1)
 	return state, nil
@@ -101,6 +103,7 @@ func (s *State) Commit(batch *pebble.Batch, applied Applied) error {
 		return err
 	}
 	s.applied.Store(&applied)
+	s.compactions.adjustLimit(func() uint64 { return s.database.Metrics().Compact.EstimatedDebt })
 	return nil
 }
 
@@ -181,6 +184,7 @@ func (s *State) Release() error {
 	if s.referenceCount.Add(-1) > 0 {
 		return nil
 	}
+	s.compactions.removeLimit()
 	err := s.database.Close()
 	if !s.isInstalled.Load() {
 		err = errors.Join(err, s.directory.fs.RemoveAll(s.directory.join(s.name)))
