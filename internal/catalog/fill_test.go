@@ -164,9 +164,27 @@ func writeTable(path string, rows []filledRow) error {
 	return errors.Join(err, writer.Close())
 }
 
-// ingestTables shares the files between the states through hard links.
+// ingestTables shares the files between the states through hard links. It recreates the database, because Pebble ingests a table
+// that overlaps existing rows into level 0, and every server would begin by rewriting most of the catalog.
 func ingestTables(b *testing.B, directory string, tables []string, workspaceCount uint64) {
-	database, err := pebble.Open(directory, &pebble.Options{DisableWAL: true, FormatMajorVersion: pebble.FormatValueSeparation, Logger: quietLogger{pebble.DefaultLogger}})
+	options := &pebble.Options{DisableWAL: true, FormatMajorVersion: pebble.FormatValueSeparation, Logger: quietLogger{pebble.DefaultLogger}}
+	previous, err := pebble.Open(directory, options)
+	require.NoError(b, err)
+	reader, rows := NewReader(previous), rowMap{}
+	for k, value := range reader.scanRange(0, key{0}, key{0xff}) {
+		rows[string(k)] = bytes.Clone(value)
+	}
+	cluster, err := reader.GetCluster()
+	require.NoError(b, errors.Join(err, previous.Close(), os.RemoveAll(directory)))
+	checkpointCount := workspaceCount * checkpointsPerFilledWorkspace
+	cluster.WorkspaceCount += workspaceCount
+	cluster.CheckpointCount += checkpointCount
+	cluster.PackCount += checkpointCount
+	cluster.PackBytes += checkpointCount
+	rows[string(newKey(clusterTable))], err = proto.Marshal(cluster)
+	require.NoError(b, err)
+
+	database, err := pebble.Open(directory, options)
 	require.NoError(b, err)
 	var links []string
 	for _, table := range tables {
@@ -174,13 +192,9 @@ func ingestTables(b *testing.B, directory string, tables []string, workspaceCoun
 		links = append(links, table+".sst")
 	}
 	require.NoError(b, database.Ingest(b.Context(), links))
-	cluster, err := NewReader(database).GetCluster()
-	require.NoError(b, err)
-	checkpointCount := workspaceCount * checkpointsPerFilledWorkspace
-	cluster.WorkspaceCount += workspaceCount
-	cluster.CheckpointCount += checkpointCount
-	cluster.PackCount += checkpointCount
-	cluster.PackBytes += checkpointCount
-	encoded, err := proto.Marshal(cluster)
-	require.NoError(b, errors.Join(err, database.Set(newKey(clusterTable), encoded, pebble.NoSync), database.Flush(), database.Close()))
+	require.Zero(b, database.Metrics().Levels[0].TablesCount)
+	for k, value := range rows {
+		require.NoError(b, database.Set([]byte(k), value, pebble.NoSync))
+	}
+	require.NoError(b, errors.Join(database.Flush(), database.Close()))
 }
