@@ -73,8 +73,9 @@ type admission struct {
 func newAdmission(maxConcurrentCommands int) *admission {
 	return &admission{
 		// A host has one renewal and one reconciliation in flight, so these queues hold the whole fleet.
-		renewals:        newLimiter(1024, 8192),
-		reconciliations: newLimiter(16, 8192),
+		renewals: newLimiter(1024, 8192),
+		// After an outage these share the applier with the backlog of commands, in proportion to the two limits.
+		reconciliations: newLimiter(128, 8192),
 		commands:        newLimiter(maxConcurrentCommands, queueFactor*maxConcurrentCommands),
 		reads:           newLimiter(256, queueFactor*256),
 		operations:      newLimiter(16, queueFactor*16),
