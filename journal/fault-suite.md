@@ -75,7 +75,7 @@ The verdicts are model-labelled, by that second model, from the commits.
 | Change | Verdict | Action |
 |---|---|---|
 | 12b0c60: a fork that fails with `lease_held` must have created its workspace | The old check was wrong, as only `unavailable` promises no change. The new one was weaker than needed: it accepted that error with no rival at all | Another mount of that workspace must have begun before the answer |
-| 798287b: `host-restart-for-failed-layer` | **A weakening.** It turned a loss of accepted writes into an expected power loss | See below |
+| d69e58f: `host-restart-for-failed-layer` | **A weakening.** It turned a loss of accepted writes into an expected power loss | See below |
 | d73cda9: a Garage node's whole disk is synced after each start | The need is real: Garage's source writes the marker file with no fsync. But it also made durable every object from before a kill, which could hide a store that does not sync | Only the marker, the layouts and the node's key are synced |
 | daf12e6: the Garage conformance suite has a timeout of 2 min, not 10 s | No assertion on a result changed, and a saturated store may answer `unavailable`. The default is still asserted by `TestErrorsAreClassifiedAndBoundedInTime`, and used against Garage by `TestGarageNodeFaultsCauseNoError`. The change also dropped the metrics decorator | The decorator is back |
 | 3f31de3: after a recovery one S3 endpoint must be in use, not all three | Weaker | All three again |
