@@ -1,19 +1,23 @@
 package inject
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"os"
 	"path/filepath"
 	"slices"
 	"strings"
+	"sync"
+	"time"
 
 	"github.com/moby/sys/mountinfo"
 	"golang.org/x/sys/unix"
 )
 
 const (
-	diskBytes = 6 << 30
+	diskBytes      = 6 << 30
+	refillInterval = 2 * time.Millisecond
 	// These are FIFREEZE, FITHAW, EXT4_IOC_SHUTDOWN and EXT4_GOING_FLAGS_NOLOGFLUSH, which package unix lacks.
 	ioctlFreeze   = 0xc0045877
 	ioctlThaw     = 0xc0045878
@@ -87,7 +91,7 @@ func (d *disk) saveCopy() error {
 
 func (d *disk) restoreCopy() error { return os.Rename(d.getCopyPath(), d.image) }
 
-// fill takes every free block at once, and returns the function that gives them back.
+// fill takes every free block at once, and each that becomes free later. It returns the function that gives them back.
 func (d *disk) fill() (release func() error, err error) {
 	var filler int
 	err = d.useRoot(func(root int) (err error) {
@@ -97,10 +101,21 @@ func (d *disk) fill() (release func() error, err error) {
 	if err != nil {
 		return nil, err
 	}
-	release = func() error { return errors.Join(unix.Ftruncate(filler, 0), unix.Close(filler)) }
+	ctx, stop := context.WithCancel(context.Background())
+	var refills sync.WaitGroup
+	release = func() error {
+		stop()
+		refills.Wait()
+		return errors.Join(unix.Ftruncate(filler, 0), unix.Close(filler))
+	}
 	// ext4 keeps the blocks that it allocated before it ran out.
 	if err := unix.Fallocate(filler, 0, 0, diskBytes); !errors.Is(err, unix.ENOSPC) {
 		return nil, errors.Join(fmt.Errorf("fill %s: expected ENOSPC: %w", d.path, err), release())
 	}
+	refills.Go(func() {
+		for ; ctx.Err() == nil; time.Sleep(refillInterval) {
+			_ = unix.Fallocate(filler, 0, 0, diskBytes) // It always ends in ENOSPC.
+		}
+	})
 	return release, nil
 }

@@ -2,6 +2,7 @@ package inject
 
 import (
 	"errors"
+	"fmt"
 	"strings"
 	"time"
 
@@ -9,25 +10,24 @@ import (
 	"github.com/nuvola-labs/tine/client"
 )
 
-// recoverFailedLayers does what a mount's status tells an operator to do if a full disk has stopped its volume:
-// it stops the jobs and restarts the daemon. That is counted under its own name, since unsynced writes may then be lost.
-func (i *injection) recoverFailedLayers() error {
-	host := client.New(client.Config{Socket: i.node.Socket, Timeout: time.Second})
+// layerCheckDelay is the time within which a host notices a stopped volume.
+const layerCheckDelay = time.Second
+
+// checkLayersRun fails if a mount's status reports a stopped volume. Nothing is repaired, so the validator
+// also sees every write that such a volume lost. A later crash of the host could hide both, so this runs first.
+func (i *injection) checkLayersRun() error {
+	time.Sleep(layerCheckDelay)
+	host := client.New(client.Config{Socket: i.node.Socket, Timeout: recoveryTimeout})
 	defer host.Close()
-	// If the daemon does not answer, the check after its next fault finds the layer.
-	listing, _ := host.ListWorkspaces(i.ctx, &tinev1.ListWorkspacesRequest{Local: true})
+	listing, err := host.ListWorkspaces(i.ctx, &tinev1.ListWorkspacesRequest{Local: true})
 	for _, workspace := range listing.GetWorkspaces() {
 		if workspace.GetState() == "writable" {
 			continue
 		}
 		status, err := host.GetStatus(i.ctx, &tinev1.GetStatusRequest{Mount: workspace.GetPath()})
 		if errors.Is(err, client.Corrupt) || strings.Contains(status.GetReason(), "restart the host daemon") {
-			i.name = "host-restart-for-failed-layer"
-			return i.recordStop(func() error {
-				i.config.Recorders.Kill(i.node.Index)
-				return errors.Join(i.killNodes(i.node), i.startNodes(i.node), i.config.Recorders.Start(i.node.Index, ""))
-			}, i.node)
+			return errors.Join(fmt.Errorf("a full disk stopped the layer of %s: %s", workspace.GetName(), status.GetReason()), err)
 		}
 	}
-	return nil
+	return err
 }

@@ -50,8 +50,6 @@ func (c *Cluster) Inject(fault Fault, node *Node, random *rand.Rand) error {
 	if err == nil && node.Role == devcluster.RoleServer {
 		// The next fault may replace a disk, which is tolerated only once every server has rejoined.
 		err = c.WaitForServers()
-	} else if err == nil && node.Role == devcluster.RoleHost {
-		err = i.recoverFailedLayers()
 	}
 	if err != nil {
 		return fmt.Errorf("fault %s on %s: %w", fault.Name, node.Name, err)
@@ -189,8 +187,7 @@ func (i *injection) fillDisk() error {
 		}
 		time.Sleep(i.drawShortDuration())
 		if err := release(); err != nil || i.node.Role == devcluster.RoleHost {
-			time.Sleep(time.Second) // The host checks its layers within this time.
-			return err
+			return errors.Join(err, i.checkLayersRun())
 		}
 		return errors.Join(i.killNodes(i.node), i.startNodes(i.node))
 	}, i.node)
