@@ -88,7 +88,7 @@ groups:
           summary: "The worker on {{ $labels.instance }} is replaced repeatedly."
           runbook_url: https://github.com/nuvola-labs/tine/blob/main/docs/operations.md#a-host-is-down
       - alert: TineHostDiskLow
-        expr: tine_layer_allowance_bytes < 5e9
+        expr: tine_layer_free_bytes < 5e9
         for: 5m
         labels: { severity: warning }
         annotations:

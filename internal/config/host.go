@@ -22,6 +22,7 @@ func addHostFlags(flags *pflag.FlagSet, settings *host.Config) {
 	flags.StringVar(&settings.PeerAddress, "advertise", "", "`address` at which other hosts reach this one (default: that of the route to the first server)")
 	flags.Var((*ByteSize)(&settings.CacheBytes), "cache-size", "limit of the disk cache")
 	flags.Var((*ByteSize)(&settings.MaxLayerBytes), "max-layer-size", "limit of a mount's local changes, unless it has --max-bytes")
+	flags.Var((*ByteSize)(&settings.MaxLayerHeadroomBytes), "max-layer-headroom", "limit of the disk space that is allocated ahead of the mounts' writes; 0 scales it with the disk")
 	flags.IntVar(&settings.MaxMountCount, "max-mounts", host.DefaultMaxMountCount, "limit on the `count` of mounts")
 }
 

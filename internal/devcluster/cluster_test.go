@@ -18,6 +18,7 @@ import (
 	"github.com/nuvola-labs/tine/internal/devcluster"
 	"github.com/nuvola-labs/tine/internal/devcluster/devclustertest"
 	"github.com/nuvola-labs/tine/internal/errcode"
+	"github.com/nuvola-labs/tine/internal/layer/backing"
 	"github.com/nuvola-labs/tine/internal/layer/volume"
 )
 
@@ -71,7 +72,10 @@ func findLeftovers(directory string) (leftovers []string) {
 
 // freezeLayers leaves a killed host's layers as a kill in the middle of a checkpoint would.
 func freezeLayers(t *testing.T, host devcluster.Node) {
-	images, err := filepath.Glob(filepath.Join(host.DataDirectory, "layers", "used", "*.img"))
+	filesystem, err := backing.Open(t.Context(), filepath.Join(host.DataDirectory, "layers"))
+	require.NoError(t, err)
+	defer filesystem.Close()
+	images, err := filepath.Glob(filesystem.GetPath("used", "*.img"))
 	require.NoError(t, err)
 	require.NotEmpty(t, images)
 	for _, image := range images {

@@ -14,6 +14,13 @@ import (
 	"github.com/nuvola-labs/tine/internal/store/backend"
 )
 
+// Each host allocates space ahead of its mounts' writes. More than maxDefaultHostCount hosts on one disk share a total.
+const (
+	maxDefaultHostCount = 4
+	totalHeadroomBytes  = 8 << 30
+	minHeadroomBytes    = 128 << 20
+)
+
 // createCluster writes a cluster with no nodes.
 func createCluster(directory string) (*Cluster, error) {
 	provisioned, err := provision.Init(directory, map[pki.Role]config.Values{pki.RoleServer: {}, pki.RoleHost: {}})
@@ -116,6 +123,9 @@ func (c *Cluster) writeConfigurations() error {
 			values["socket"], values["advertise"] = node.Socket, node.Address
 			values["runtime-dir"], values["mount-dir"] = "run", "mounts"
 			values.SetNonzero("cache-size", options.CacheSize)
+			if hostCount := len(c.selectNodes(RoleHost)); hostCount > maxDefaultHostCount {
+				values["max-layer-headroom"] = max(totalHeadroomBytes/hostCount, minHeadroomBytes)
+			}
 		}
 		content, err := values.Encode()
 		if err != nil {

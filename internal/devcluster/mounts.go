@@ -46,7 +46,8 @@ func detachMounts(ctx context.Context, node *Node) error {
 	}
 	isOwnSource := map[string]bool{}
 	for _, device := range findLoopDevices(node) {
-		isOwnSource["tine:"+device.layerID] = true // Package layer names an overlay after its image.
+		layerID, _, _ := strings.Cut(filepath.Base(device.imagePath), ".")
+		isOwnSource["tine:"+layerID] = true // Package layer names an overlay after its image.
 	}
 	var unmountErr error
 	err := waitUntil(ctx, func() (bool, error) {
@@ -80,41 +81,65 @@ func releaseBlockedThreads(node *Node) error {
 		}
 	}
 	for _, device := range findLoopDevices(node) {
-		device.thaw(node)
+		device.thaw()
 	}
 	return err
 }
 
 type loopDevice struct {
-	name, layerID string
+	name, imagePath string
 }
 
+// findLoopDevices returns the devices whose image is below the node's directory, or on such a device.
 func findLoopDevices(node *Node) []loopDevice {
-	var devices []loopDevice
-	paths, _ := filepath.Glob("/sys/block/loop*") // The pattern is valid.
+	var devices, detached []loopDevice
+	isOwnNumber := map[uint64]bool{}
+	paths, _ := filepath.Glob("/sys/block/loop*/loop/backing_file") // The pattern is valid.
 	for _, path := range paths {
-		if device, isOwn := readLoopDevice(node, filepath.Base(path)); isOwn {
+		device := readLoopDevice(strings.Split(path, "/")[3])
+		var stat unix.Stat_t
+		if strings.HasPrefix(device.imagePath, node.Directory+"/") && unix.Stat("/dev/"+device.name, &stat) == nil {
+			devices, isOwnNumber[stat.Rdev] = append(devices, device), true
+		} else if strings.HasPrefix(device.imagePath, "/used/") { // The backing filesystem has no mount point.
+			detached = append(detached, device)
+		}
+	}
+	for _, device := range detached {
+		if len(devices) > 0 && isOwnNumber[device.readImageDevice()] {
 			devices = append(devices, device)
 		}
 	}
 	return devices
 }
 
-func readLoopDevice(node *Node, name string) (device loopDevice, isOwn bool) {
-	image, _ := os.ReadFile("/sys/block/" + name + "/loop/backing_file") // A free device has none.
-	layerID, _, _ := strings.Cut(filepath.Base(string(image)), ".")
-	return loopDevice{name: name, layerID: layerID}, strings.HasPrefix(string(image), node.Directory+"/")
+func readLoopDevice(name string) loopDevice {
+	path, _ := os.ReadFile("/sys/block/" + name + "/loop/backing_file") // A free device has none.
+	return loopDevice{name: name, imagePath: string(path)}
+}
+
+// readImageDevice returns the number of the device that holds the image, or 0.
+func (d loopDevice) readImageDevice() uint64 {
+	device, err := unix.Open("/dev/"+d.name, unix.O_RDONLY|unix.O_CLOEXEC, 0)
+	if err != nil {
+		return 0
+	}
+	defer fd.Close(device)
+	status, err := unix.IoctlLoopGetStatus64(device)
+	if err != nil {
+		return 0
+	}
+	return status.Device
 }
 
 // thaw ends a freeze that a kill interrupted. Each step fails only if there is none: the device is gone or not frozen.
-func (d loopDevice) thaw(node *Node) {
+func (d loopDevice) thaw() {
 	device, err := unix.Open("/dev/"+d.name, unix.O_RDONLY|unix.O_CLOEXEC, 0)
 	if err != nil {
 		return
 	}
 	defer fd.Close(device)
 	// While it is open, the device cannot pass to another image.
-	if _, isOwn := readLoopDevice(node, d.name); !isOwn {
+	if readLoopDevice(d.name) != d {
 		return
 	}
 	mount, err := fd.CreateMount("ext4", 0, "source=/dev/"+d.name, "noinit_itable")

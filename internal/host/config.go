@@ -45,6 +45,8 @@ type Config struct {
 	// 0 selects the default.
 	CacheBytes, MaxLayerBytes int64
 	MaxMountCount             int
+	// MaxLayerHeadroomBytes is layer.Config.MaxHeadroomBytes.
+	MaxLayerHeadroomBytes int64
 
 	// WorkerCommand is the argv with which the supervisor starts a process that calls RunWorker.
 	WorkerCommand []string

@@ -79,7 +79,8 @@ func (d *daemon) saveRestoreIntent(m *mount, intent *record.Restore) error {
 // finishRestore carries out the mount's intent. The intent stays only after a failure that time may remove.
 func (d *daemon) finishRestore(ctx context.Context, m *mount) (outcome, error) {
 	result, err := d.applyRestore(ctx, m, m.record.Restore)
-	if code := errcode.Classify(err); code == errcode.Unavailable || code == errcode.OutcomeUnknown {
+	code := errcode.Classify(err)
+	if code == errcode.Unavailable || code == errcode.OutcomeUnknown || code == errcode.NoSpace && !m.layer.IsLimitedByQuota() {
 		return outcome{}, err
 	}
 	return result, errors.Join(err, d.saveRestoreIntent(m, nil))

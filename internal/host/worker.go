@@ -118,7 +118,7 @@ func (d *daemon) openState(ctx context.Context, credentials *pki.Credentials, re
 	})
 	d.metrics = newMetrics(d, registerer)
 	d.layers, err = layer.NewManager(ctx, layer.Config{
-		Directory: d.config.getLayerDirectory(), CapacityBytes: d.config.MaxLayerBytes,
+		Directory: d.config.getLayerDirectory(), CapacityBytes: d.config.MaxLayerBytes, MaxHeadroomBytes: d.config.MaxLayerHeadroomBytes,
 		ReclaimSpace: func(byteCount int64) { d.disk.Free(byteCount) }, ReportFreeze: d.worker.ReportFrozen, Logger: d.logger, Registerer: registerer,
 	})
 	if err != nil {

@@ -31,7 +31,7 @@ func (f *fixture) createFiles(directory string, count int) {
 }
 
 func TestCheckpointHasEachKindOfChange(t *testing.T) {
-	f := startFixture(t, map[string]string{"d/sub/file": "1", "d/other": "2", "e/file": "3", "g/file": "4", "plain": "5", "h": "6"})
+	f := startMemoryFixture(t, map[string]string{"d/sub/file": "1", "d/other": "2", "e/file": "3", "g/file": "4", "plain": "5", "h": "6"})
 	f.requireNoChange()
 	for _, script := range []string{
 		`mv d moved; echo x > moved/other; mv moved/sub moved/sub2`,
@@ -53,7 +53,7 @@ func TestCheckpointHasEachKindOfChange(t *testing.T) {
 }
 
 func TestRenamedDirectoryCostsNoContent(t *testing.T) {
-	f := startFixture(t, map[string]string{"base/file": "data"})
+	f := startMemoryFixture(t, map[string]string{"base/file": "data"})
 	f.createFiles("new", 500)
 	f.writeFile("base/edited", "data")
 	f.saveCheckpoint()
@@ -65,7 +65,7 @@ func TestRenamedDirectoryCostsNoContent(t *testing.T) {
 }
 
 func TestScanCostFollowsChanges(t *testing.T) {
-	f := startFixture(t, nil)
+	f := startMemoryFixture(t, nil)
 	f.createFiles("a/b", 3000)
 	f.saveCheckpoint()
 	examinedCount := f.getExaminedCount()
@@ -78,7 +78,7 @@ func TestScanCostFollowsChanges(t *testing.T) {
 }
 
 func TestWriteThroughHardLinkChangesEveryName(t *testing.T) {
-	f := startFixture(t, map[string]string{"x/first": "base"})
+	f := startMemoryFixture(t, map[string]string{"x/first": "base"})
 	f.runShell(`mkdir y; ln x/first y/second`)
 	f.saveCheckpoint()
 	for index, script := range []string{
@@ -94,7 +94,7 @@ func TestWriteThroughHardLinkChangesEveryName(t *testing.T) {
 
 func TestStoresThroughMappingAreSaved(t *testing.T) {
 	for _, size := range []int{1, 8 << 20} {
-		f := startFixture(t, nil)
+		f := startMemoryFixture(t, nil)
 		f.writeFile("mapped", strings.Repeat("0", size))
 		f.saveCheckpoint()
 		memory := f.mapFile("mapped", size)
@@ -113,7 +113,7 @@ func TestStoresThroughMappingAreSaved(t *testing.T) {
 }
 
 func TestLargeChangeIsReadInPlaceAndValidated(t *testing.T) {
-	f := startFixture(t, nil)
+	f := startMemoryFixture(t, nil)
 	f.writeFile("large", strings.Repeat("a", 20<<20))
 	overwrite := func() { f.runShell(`touch -r large time; echo b | dd of=large conv=notrunc 2>&1; touch -r time large`) }
 	captured := f.takeCapture(CaptureOptions{})
@@ -129,7 +129,7 @@ func TestLargeChangeIsReadInPlaceAndValidated(t *testing.T) {
 }
 
 func TestSymlinkSwappedInIsNotFollowed(t *testing.T) {
-	f := startFixture(t, nil)
+	f := startMemoryFixture(t, nil)
 	f.writeFile("directory/large", strings.Repeat("a", 20<<20))
 	captured := f.takeCapture(CaptureOptions{})
 	// The link leads to the very file that was captured, so only a refusal to follow it gives ErrChanged.
@@ -139,7 +139,7 @@ func TestSymlinkSwappedInIsNotFollowed(t *testing.T) {
 }
 
 func TestSparseFileKeepsItsHoles(t *testing.T) {
-	f := startFixture(t, nil)
+	f := startMemoryFixture(t, nil)
 	const size, dataOffset = 10 << 30, 5 << 30
 	file := f.openFile("sparse", os.O_RDWR|os.O_CREATE)
 	require.NoError(t, file.Truncate(size))
@@ -177,7 +177,7 @@ func (f *fixture) createNestedDirectories(name string, depth int) int {
 }
 
 func TestPathOverPathMaxIsSaved(t *testing.T) {
-	f := startFixture(t, nil)
+	f := startMemoryFixture(t, nil)
 	name := strings.Repeat("n", 255)
 	path := fd.GetPath(f.createNestedDirectories(name, 40)) + "/file"
 	for _, data := range []string{"first", "second"} {
@@ -188,7 +188,7 @@ func TestPathOverPathMaxIsSaved(t *testing.T) {
 }
 
 func TestExcessiveDepthIsRefused(t *testing.T) {
-	f := startFixture(t, nil)
+	f := startMemoryFixture(t, nil)
 	f.createNestedDirectories("d", tree.MaxDepth+1)
 	_, err := f.layer.Capture(context.Background(), CaptureOptions{})
 	require.ErrorIs(t, err, errcode.LimitExceeded)
@@ -198,7 +198,7 @@ func TestExcessiveDepthIsRefused(t *testing.T) {
 
 func TestRenameOfDeepBaseDirectoryFollowsRedirectLimit(t *testing.T) {
 	parent := strings.Repeat("p", 200) + "/" + strings.Repeat("q", 200)
-	f := startFixture(t, map[string]string{parent + "/directory/file": "data"})
+	f := startMemoryFixture(t, map[string]string{parent + "/directory/file": "data"})
 	require.NoError(t, unix.Rename(f.getPath(parent+"/directory"), f.getPath(parent+"/renamed")))
 	f.verifyCheckpoint()
 
@@ -218,7 +218,7 @@ func TestRenameOfDeepBaseDirectoryFollowsRedirectLimit(t *testing.T) {
 }
 
 func TestExcludedPathsAreLeftOutAndReported(t *testing.T) {
-	f := startFixture(t, map[string]string{"out/tracked": "base"})
+	f := startMemoryFixture(t, map[string]string{"out/tracked": "base"})
 	f.layer.SetExclude(func(path string, isDirectory bool) bool {
 		return path == "out" && isDirectory || path == "src/secret"
 	})
@@ -241,7 +241,7 @@ func TestExcludedPathsAreLeftOutAndReported(t *testing.T) {
 }
 
 func TestLostEventsCauseFullScan(t *testing.T) {
-	f := startFixture(t, nil)
+	f := startMemoryFixture(t, nil)
 	f.writeFile("directory/saved", "old")
 	f.saveCheckpoint()
 	_, token, _, err := f.layer.ChangedSince(context.Background(), "")
@@ -262,7 +262,7 @@ func TestLostEventsCauseFullScan(t *testing.T) {
 }
 
 func TestCanceledScanLosesNoHint(t *testing.T) {
-	f := startFixture(t, nil)
+	f := startMemoryFixture(t, nil)
 	f.createFiles("directory", 40)
 	ctx, cancel := context.WithCancel(context.Background())
 	defer cancel()
@@ -283,7 +283,7 @@ func (f *fixture) requireChangedSince(token string, expected ...string) string {
 }
 
 func TestChangedSinceReportsExactPaths(t *testing.T) {
-	f := startFixture(t, map[string]string{"a/b/edited": "1", "a/b/other": "2", "a/moved/file": "3", "deleted/file": "4"})
+	f := startMemoryFixture(t, map[string]string{"a/b/edited": "1", "a/b/other": "2", "a/moved/file": "3", "deleted/file": "4"})
 	token := f.requireChangedSince("")
 	f.runShell(`echo x > a/b/edited; touch a/b/temporary; rm a/b/temporary`)
 	token = f.requireChangedSince(token, "a/b/edited", "a/b/temporary")

@@ -16,7 +16,7 @@ import (
 
 // ext4 with 128-byte inodes keeps whole seconds, so on any kernel it has the coarse ctimes of those before 6.13.
 func TestEditWithinOneClockTickIsSaved(t *testing.T) {
-	f := newFixture(t, nil)
+	f := newMemoryFixture(t, nil)
 	require.NoError(t, os.Chtimes(f.lower, time.Time{}, time.Unix(1e9, 0)))
 	f.startManager()
 	f.manager.features.clock.Resolution = time.Second

@@ -67,7 +67,7 @@ func TestCheckpointIsPointInTimeUnderRenames(t *testing.T) {
 
 func checkRenamesAreAtomic(t *testing.T, create func(data, path string) error) {
 	const fileCount = 40
-	f := startFixture(t, nil)
+	f := startMemoryFixture(t, nil)
 	getName := func(index int) string { return fmt.Sprintf("%02d/file", index) }
 	for index := range fileCount {
 		f.writeFile(getName(index), "0")
@@ -96,7 +96,7 @@ func checkRenamesAreAtomic(t *testing.T, create func(data, path string) error) {
 
 func TestCheckpointIsPointInTimeUnderMappedStores(t *testing.T) {
 	const size = 2 << 20
-	f := startFixture(t, map[string]string{"first": strings.Repeat("\x00", size), "second": strings.Repeat("\x00", size)})
+	f := startMemoryFixture(t, map[string]string{"first": strings.Repeat("\x00", size), "second": strings.Repeat("\x00", size)})
 	// A page fault that waits for the thaw would stop this process's garbage collector, so a child does the stores.
 	writer := startProcess(t, newChildCommand("store-counters", f.getPath("first"), f.getPath("second")))
 	for range concurrentCheckpointCount {
@@ -148,7 +148,7 @@ func newChildCommand(name string, arguments ...string) *exec.Cmd {
 }
 
 func TestSQLiteIsConsistentInEveryCheckpoint(t *testing.T) {
-	f := startFixture(t, nil)
+	f := startMemoryFixture(t, nil)
 	database := startProcess(t, exec.Command("sqlite3", "-bail", f.getPath("db")))
 	runQuery := func(query string) error {
 		if _, err := io.WriteString(database.input, query+"\n"); err != nil || !database.output.Scan() {
@@ -194,7 +194,7 @@ func (c stallingContext) Err() error {
 }
 
 func TestWritesBetweenTwoNamesOfOneScanAreSavedTogether(t *testing.T) {
-	f := startFixture(t, nil)
+	f := startMemoryFixture(t, nil)
 	f.runShell(`ln -s old first; ln -s old second`)
 	// The scan checks its context after each name, so this runs when it has seen first and not second.
 	writeBoth := sync.OnceFunc(func() { f.runShell(`ln -sfn new first; ln -sfn new second`) })
@@ -205,7 +205,7 @@ func TestWritesBetweenTwoNamesOfOneScanAreSavedTogether(t *testing.T) {
 }
 
 func TestCaptureFailsIfAnotherProcessThaws(t *testing.T) {
-	f := newFixture(t, nil)
+	f := newMemoryFixture(t, nil)
 	var frozenPath atomic.Pointer[string]
 	var reports []bool
 	f.config.ReportFreeze = func(path string, frozen bool) error {
@@ -226,7 +226,7 @@ func TestCaptureFailsIfAnotherProcessThaws(t *testing.T) {
 }
 
 func TestNoFreezeHappensUnannounced(t *testing.T) {
-	f := newFixture(t, nil)
+	f := newMemoryFixture(t, nil)
 	f.config.ReportFreeze = func(string, bool) error { return io.ErrClosedPipe }
 	f.start(CreateOptions{})
 	f.openLargeFile()

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	iofs "io/fs"
 	"math/rand/v2"
 	"os"
 	"os/exec"
@@ -18,7 +19,9 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/nuvola-labs/tine/internal/errcode"
+	"github.com/nuvola-labs/tine/internal/layer/backing"
 	"github.com/nuvola-labs/tine/internal/layer/overlay"
+	"github.com/nuvola-labs/tine/internal/layer/volume"
 )
 
 func init() {
@@ -54,8 +57,7 @@ func TestOpenAdoptsAndThawsAfterWorkerKill(t *testing.T) {
 	file := f.openFile("log", os.O_WRONLY|os.O_CREATE)
 	f.verifyCheckpoint()
 	require.NoError(t, f.layer.Sync(7))
-	imagePath := f.manager.getImagePath(f.id)
-	t.Cleanup(func() { require.NoError(t, Thaw(context.Background(), imagePath)) })
+	t.Cleanup(func() { require.NoError(t, Thaw(context.Background(), filepath.Join(f.config.Directory, f.id))) })
 	f.stopManager()
 	worker := startProcess(t, newChildCommand("freeze-layer", f.config.Directory, f.id))
 	require.Equal(t, "<nil>", worker.readLine())
@@ -146,13 +148,35 @@ func (f *fixture) cutPower(disk *hostDisk) {
 	require.NoError(f, f.mount(false))
 }
 
-// requireConsistentImage stops the manager and checks the layer's filesystem.
+// openBacking opens the backing filesystem, with or without a manager. The caller closes it.
+func (f *fixture) openBacking() *backing.Filesystem {
+	filesystem, err := backing.Open(context.Background(), f.config.Directory)
+	require.NoError(f, err)
+	return filesystem
+}
+
+// listImages returns the paths of all images, relative to the backing filesystem.
+func (f *fixture) listImages() []string {
+	filesystem := f.openBacking()
+	defer filesystem.Close()
+	paths, err := iofs.Glob(os.DirFS(filesystem.GetPath()), "*/*")
+	require.NoError(f, err)
+	return paths
+}
+
+// requireConsistentImage stops the manager, and checks the layer's filesystem and the backing one.
 func (f *fixture) requireConsistentImage() {
-	path := f.manager.getImagePath(f.id)
 	require.NoError(f, f.layer.Unmount(context.Background()))
 	f.stopManager()
-	require.Eventually(f, func() bool { return len(listLoopImages(f, path)) == 0 }, conditionTimeout, time.Millisecond)
-	runCommand(f, "e2fsck", "-fn", path)
+	checkImage := func(path string) {
+		require.Eventually(f, func() bool { return !volume.IsAttached(path) }, conditionTimeout, time.Millisecond)
+		runCommand(f, "e2fsck", "-fn", path)
+	}
+	filesystem := f.openBacking()
+	checkImage(getImagePath(filesystem, f.id))
+	if filesystem.Close(); filesystem.IsNested() {
+		checkImage(filepath.Join(f.config.Directory, backing.ImageName))
+	}
 }
 
 // Saving the mount's record commits the host's journal, and with it the image's rename, while the volume has committed nothing.
@@ -176,10 +200,17 @@ func TestLayerWithNoDurableRecordIsAbsentUnlessItHasFiles(t *testing.T) {
 }
 
 func TestSyncedLayerSurvivesPowerLoss(t *testing.T) {
+	for name, subdirectory := range map[string]string{"own filesystem": "", "shared filesystem": "layers"} {
+		t.Run(name, func(t *testing.T) { checkPowerLoss(t, subdirectory) })
+	}
+}
+
+func checkPowerLoss(t *testing.T, subdirectory string) {
 	disk := createHostDisk(t, "512M")
 	f := newFixture(t, createModelFiles())
-	f.config.Directory = disk.path
+	f.config.Directory = filepath.Join(disk.path, subdirectory)
 	f.start(CreateOptions{})
+	require.Equal(t, subdirectory != "", f.manager.backing.IsNested())
 	mutator := &mutator{root: f.root, random: rand.New(rand.NewPCG(1, 0))}
 	for attempt := range uint64(4) {
 		for range 100 {
@@ -213,17 +244,17 @@ func TestUsedVolumeInPoolDirectoryIsKept(t *testing.T) {
 	require.NoError(t, f.layer.Unmount(context.Background()))
 	f.stopManager()
 	// This is the state after a power loss that undid the rename in Create, with two unused volumes beside it.
-	require.NoError(t, os.Rename(manager.getImagePath(f.id), manager.getPath(poolDirectory, "taken.img")))
+	filesystem := f.openBacking()
+	defer filesystem.Close()
+	require.NoError(t, os.Rename(getImagePath(filesystem, f.id), filesystem.GetPath(poolDirectory, "taken.img")))
 	for _, path := range []string{"pool/first.img", "pool/second.img", "scratch/destroyed.img"} {
-		require.NoError(t, manager.template.WriteImage(manager.getPath(path)))
+		require.NoError(t, manager.template.WriteImage(filesystem.GetPath(path)))
 	}
 	f.reopenLayer()
 	require.NoError(t, f.mount(false))
 	require.Equal(t, "unsaved", f.readFile("file"))
 	f.stopManager()
-	images, err := filepath.Glob(manager.getPath("*", "*"))
-	require.NoError(t, err)
-	require.Equal(t, []string{manager.getImagePath(f.id)}, images)
+	require.Equal(t, []string{"used/" + f.id + ".img"}, f.listImages())
 }
 
 func TestNewerRecordVersionIsRefused(t *testing.T) {

@@ -64,6 +64,20 @@ func newFixture(t testing.TB, files map[string]string) *fixture {
 	return f
 }
 
+// newMemoryFixture is newFixture with the images on a tmpfs of their own, which saves creating a backing filesystem.
+func newMemoryFixture(t testing.TB, files map[string]string) *fixture {
+	f := newFixture(t, files)
+	require.NoError(t, errors.Join(os.Mkdir(f.config.Directory, 0o700), unix.Mount("layers", f.config.Directory, "tmpfs", 0, "size=16g")))
+	t.Cleanup(func() { require.NoError(t, unix.Unmount(f.config.Directory, unix.MNT_DETACH)) })
+	return f
+}
+
+func startMemoryFixture(t testing.TB, files map[string]string) *fixture {
+	f := newMemoryFixture(t, files)
+	f.start(CreateOptions{})
+	return f
+}
+
 func startFixture(t testing.TB, files map[string]string) *fixture {
 	f := newFixture(t, files)
 	f.start(CreateOptions{})

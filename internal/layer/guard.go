@@ -2,54 +2,49 @@ package layer
 
 import (
 	"context"
-	"errors"
-	"os"
 	"sync"
 	"sync/atomic"
 	"time"
-
-	"golang.org/x/sys/unix"
 )
 
 const (
-	guardInterval  = 50 * time.Millisecond
+	guardInterval  = 20 * time.Millisecond
 	reliefInterval = 250 * time.Millisecond
-	// Layers never get the margin. It is a sixteenth of a small filesystem, and the ballast half of that.
-	maxMarginBytes  = 1 << 30
-	maxBallastBytes = 32 << 20
-	ballastName     = "ballast"
-	// Space is reclaimed while less than this many margins are free, because a write cannot wait for it.
-	headroomMarginCount = 4
+	// shrinkDelay is for how long free space must exceed the headroom before it is returned to the host.
+	shrinkDelay = time.Second
 )
 
-// spaceGuard keeps sparse images from outgrowing the host's filesystem. See journal/full-host-disk.md.
+// spaceGuard keeps the volumes from accepting more than the backing filesystem can hold, and resizes that.
+// See journal/full-host-disk.md.
 //
 // A volume accepts a write long before its image needs a block, and a failure then would lose the data. So each
-// volume is limited to its usage plus the host's free space, less a margin and less the data that all volumes have
-// accepted but not written. One writer cannot overrun that, however fast; the margin covers several for one tick.
-// Against another program that takes the margin, images are preallocated, and a ballast file is released.
+// volume is limited to its usage plus an allowance, which is its share of the blocks that are free, allocated on the
+// host, and not owed to accepted data. The kernel enforces the limit; a guard that is late or dead only causes ENOSPC.
 type spaceGuard struct {
 	manager *Manager
+	loops   sync.WaitGroup
 	// allowanceBytes is by how much each layer may grow.
 	allowanceBytes atomic.Int64
-	pendingBytes   atomic.Int64
-	isExhausted    atomic.Bool
+	budget         atomic.Pointer[budget]
+	// isAllocated is true once backing.Filesystem.AllocateUnmasked has succeeded.
+	isAllocated atomic.Bool
+	// imageCount includes layers that are not open, whose overlays may have survived an earlier Manager.
+	imageCount atomic.Int64
+	// isShrinking keeps the allowance from rising into blocks that are about to be masked.
+	isShrinking atomic.Bool
 	// wasExhausted asks for a check of the volumes, after any time without space.
 	wasExhausted atomic.Bool
-	tickCount    int
 
-	// mutex serializes reclamation, and guards ballastBytes.
-	mutex        sync.Mutex
-	ballastBytes int64
+	// limitMutex serializes updateLimits, and guards tickCount.
+	limitMutex sync.Mutex
+	tickCount  int
+
+	// resizeMutex serializes resizeBacking, and guards the fields below.
+	resizeMutex sync.Mutex
+	// neededAt is the last time at which there was no excess.
+	neededAt   time.Time
+	hasWarning bool
 }
-
-// hostSpace describes the filesystem of Config.Directory.
-type hostSpace struct {
-	// freeBytes excludes what layers have accepted but not written, and so can be negative.
-	freeBytes, marginBytes, ballastBytes int64
-}
-
-func (s hostSpace) getMissingBytes() int64 { return headroomMarginCount*s.marginBytes - s.freeBytes }
 
 func runPeriodically(ctx context.Context, interval time.Duration, run func()) {
 	ticker := time.NewTicker(interval)
@@ -64,9 +59,9 @@ func runPeriodically(ctx context.Context, interval time.Duration, run func()) {
 	}
 }
 
-// useLayers calls use for each open layer, except one that is being closed.
-func (g *spaceGuard) useLayers(use func(*Layer) error) {
-	for _, layer := range g.manager.listOpenLayers() {
+// useLayers calls use for each of the layers, except one that is closed or being closed.
+func (g *spaceGuard) useLayers(layers []*Layer, use func(*Layer) error) {
+	for _, layer := range layers {
 		if !layer.lifetime.TryRLock() {
 			continue
 		}
@@ -79,105 +74,109 @@ func (g *spaceGuard) useLayers(use func(*Layer) error) {
 	}
 }
 
+// updateLimits waits for no I/O, so that a fast writer's limit keeps ahead of it.
 func (g *spaceGuard) updateLimits() {
+	g.limitMutex.Lock()
+	defer g.limitMutex.Unlock()
 	g.tickCount++
+	layers := g.manager.listOpenLayers()
 	var pendingBytes int64
-	g.useLayers(func(layer *Layer) error {
-		layerBytes, err := layer.updateSpace(g.tickCount)
+	// The layers come first: data that is written back in between is then counted twice, and not missed.
+	g.useLayers(layers, func(layer *Layer) error {
+		layerBytes, err := layer.updateSpace(g.tickCount, len(layers))
 		pendingBytes += layerBytes
 		return err
 	})
-	g.pendingBytes.Store(pendingBytes)
-	g.mutex.Lock()
-	space := g.reclaimSpace(0)
-	if space.freeBytes > space.marginBytes+space.ballastBytes {
-		g.resizeBallast(space.ballastBytes)
+	layerCount := max(int64(len(layers)), g.imageCount.Load())
+	current := computeBudget(g.manager.backing.GetSpace(), pendingBytes, layerCount, g.manager.config.MaxHeadroomBytes)
+	if !g.isAllocated.Load() {
+		current.allowanceBytes = 0
+	} else if g.isShrinking.Load() {
+		current.allowanceBytes = min(current.allowanceBytes, g.allowanceBytes.Load())
 	}
-	g.mutex.Unlock()
-	g.useLayers((*Layer).updateLimit)
-}
-
-func (g *spaceGuard) readHostSpace() hostSpace {
-	var stat unix.Statfs_t
-	if unix.Statfs(g.manager.config.Directory, &stat) != nil {
-		return hostSpace{marginBytes: maxMarginBytes}
-	}
-	marginBytes := min(int64(stat.Blocks)*stat.Bsize/16, maxMarginBytes)
-	return hostSpace{int64(stat.Bavail)*stat.Bsize - g.pendingBytes.Load(), marginBytes, min(marginBytes/2, maxBallastBytes)}
-}
-
-// reclaimSpace tries to free byteCount bytes beyond the headroom, and sets the allowance. The caller holds mutex.
-func (g *spaceGuard) reclaimSpace(byteCount int64) hostSpace {
-	config := &g.manager.config
-	space := g.readHostSpace()
-	if missingBytes := byteCount + space.getMissingBytes(); missingBytes > 0 && config.ReclaimSpace != nil {
-		config.ReclaimSpace(missingBytes)
-		space = g.readHostSpace()
-	}
-	allowanceBytes := max(space.freeBytes-space.marginBytes, 0)
-	g.allowanceBytes.Store(allowanceBytes)
-	g.manager.metrics.allowanceBytes.Set(float64(allowanceBytes))
-	if allowanceBytes == 0 || g.isExhausted.Load() {
+	previousBytes := g.allowanceBytes.Swap(current.allowanceBytes)
+	g.useLayers(layers, (*Layer).updateLimit)
+	g.budget.Store(&current)
+	g.manager.metrics.freeBytes.Set(float64(current.freeBytes))
+	g.manager.metrics.headroomBytes.Set(float64(current.spareBytes))
+	if current.allowanceBytes == 0 || previousBytes == 0 {
 		g.wasExhausted.Store(true)
 	}
-	if isExhausted := allowanceBytes == 0; g.isExhausted.Swap(isExhausted) != isExhausted && isExhausted {
-		config.Logger.Warn("the host's disk is full; writers get ENOSPC", "directory", config.Directory)
-	}
-	return space
-}
-
-// reserveSpace prepares for writing back a volume, or for spooling byteCount bytes.
-// The ballast goes only now and in steps, because a program that is still filling the disk takes whatever is free.
-func (g *spaceGuard) reserveSpace(byteCount int64) {
-	if byteCount == 0 && g.readHostSpace().freeBytes > maxBallastBytes {
-		return // A checkpoint does not wait for a routine reclamation.
-	}
-	g.mutex.Lock()
-	defer g.mutex.Unlock()
-	if space := g.reclaimSpace(byteCount); space.freeBytes < 0 {
-		g.resizeBallast(max(g.ballastBytes+space.freeBytes-space.ballastBytes/2, 0))
-	} else if space.freeBytes < space.ballastBytes/4 {
-		g.resizeBallast(min(g.ballastBytes, space.ballastBytes/2))
+	if current.allowanceBytes == 0 && previousBytes > 0 {
+		g.manager.config.Logger.Warn("the host's disk is full; writers get ENOSPC", "directory", g.manager.config.Directory)
 	}
 }
 
-func (g *spaceGuard) resizeBallast(size int64) {
-	if size == g.ballastBytes {
+// resizeBacking evicts the cache if space is short, and moves the spare space to the headroom.
+func (g *spaceGuard) resizeBacking() {
+	g.resizeMutex.Lock()
+	defer g.resizeMutex.Unlock()
+	config, filesystem, current := &g.manager.config, g.manager.backing, g.budget.Load()
+	if current.missingBytes > 0 && config.ReclaimSpace != nil {
+		config.ReclaimSpace(current.missingBytes)
+	}
+	if current.resizeBytes >= 0 {
+		g.neededAt = time.Now()
+	}
+	var err error
+	switch {
+	case !g.isAllocated.Load():
+		err = filesystem.AllocateUnmasked()
+		g.isAllocated.Store(err == nil)
+	case current.resizeBytes > 0:
+		err = filesystem.Grow(current.resizeBytes)
+	case time.Since(g.neededAt) > shrinkDelay:
+		err = g.shrinkBacking()
+	default:
 		return
 	}
-	file, err := os.OpenFile(g.manager.getPath(ballastName), os.O_RDWR|os.O_CREATE, 0o600)
-	if err == nil {
-		if err = file.Truncate(size); err == nil && size > g.ballastBytes {
-			err = unix.Fallocate(int(file.Fd()), 0, 0, size)
-		} else if err == nil {
-			err = file.Sync() // ext4 reuses freed blocks only after a commit.
-		}
-		err = errors.Join(err, file.Close())
+	if err != nil && !g.hasWarning {
+		config.Logger.Warn("cannot resize the layers' backing filesystem", "directory", config.Directory, "error", err)
 	}
-	if g.ballastBytes = size; err != nil {
-		g.manager.config.Logger.Warn("cannot resize the ballast file", "size", size, "error", err)
-	}
+	g.hasWarning = err != nil
+	g.updateLimits()
 }
 
-// relievePressure writes back accepted data while there is still space for it,
-// and returns the blocks of deleted files to the host.
-func (g *spaceGuard) relievePressure() {
-	if g.isExhausted.Load() {
-		g.useLayers(func(layer *Layer) error {
-			if delayedBytes, err := layer.volume.GetDelayedBytes(); err != nil || delayedBytes == 0 {
-				return err
-			}
-			g.reserveSpace(0)
-			return layer.volume.Sync()
-		})
+// shrinkBacking returns the space beyond the headroom. The limits never include it, once they are up to date: the first
+// update lowers them, and the second counts what was accepted until then.
+func (g *spaceGuard) shrinkBacking() error {
+	g.neededAt = time.Now()
+	if g.manager.hasUnguardedVolume() {
+		return nil
 	}
+	g.isShrinking.Store(true)
+	defer g.isShrinking.Store(false)
+	g.updateLimits()
+	g.updateLimits()
+	if excessBytes := -g.budget.Load().resizeBytes; excessBytes > 0 {
+		return g.manager.backing.Shrink(excessBytes)
+	}
+	return nil
+}
+
+// prepareSpace does at once what the periodic calls would do, for a start-up or a fork that finds no space.
+func (g *spaceGuard) prepareSpace() {
+	g.countImages()
+	g.updateLimits()
+	g.resizeBacking()
+}
+
+func (g *spaceGuard) countImages() {
+	ids, _ := g.manager.List() // The open layers are counted anyway.
+	g.imageCount.Store(int64(len(ids)))
+}
+
+// relievePressure looks for failed volumes, and frees the blocks of deleted files without waiting for a commit.
+func (g *spaceGuard) relievePressure() {
+	g.countImages()
+	layers := g.manager.listOpenLayers()
 	if g.wasExhausted.Swap(false) {
-		g.useLayers(func(layer *Layer) error {
+		g.useLayers(layers, func(layer *Layer) error {
 			layer.probeVolume()
 			return nil
 		})
 	}
-	if g.readHostSpace().getMissingBytes() > 0 {
-		g.useLayers((*Layer).trimImage)
+	if g.budget.Load().missingBytes > 0 {
+		g.useLayers(layers, (*Layer).trimImage)
 	}
 }

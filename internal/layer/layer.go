@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"path/filepath"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -101,14 +102,14 @@ func (l *Layer) newTrackerConfig() capture.Config {
 		m.config.Logger.Warn("cannot watch the layer; each checkpoint scans all of it", "layer", l.id, "error", err)
 	}
 	return capture.Config{
-		Volume: l.volume, Subscription: l.subscription, Clock: m.features.clock, SpoolDirectory: m.getPath(scratchDirectory),
-		ReserveSpace: m.guard.reserveSpace, ObserveScan: m.metrics.observeScan,
+		Volume: l.volume, Subscription: l.subscription, Clock: m.features.clock, SpoolDirectory: m.getSpoolDirectory(),
+		ReserveSpace: m.reserveSpoolSpace, ObserveScan: m.metrics.observeScan,
 		ObserveFreeze: func(duration time.Duration) { m.metrics.freezeSeconds.Observe(duration.Seconds()) },
 		ReportFreeze: func(frozen bool) error {
 			if m.config.ReportFreeze == nil {
 				return nil
 			}
-			return m.config.ReportFreeze(m.getImagePath(l.id), frozen)
+			return m.config.ReportFreeze(filepath.Join(m.config.Directory, l.id), frozen)
 		},
 	}
 }
@@ -155,7 +156,6 @@ func (l *Layer) ListPaths(ctx context.Context) (paths, mergedDirectories []strin
 // Sync makes every completed write durable, together with attempt. Once a write to the image has failed, Sync fails
 // until the layer is unmounted, closed and opened again, which is then as after a power loss.
 func (l *Layer) Sync(attempt uint64) error {
-	l.manager.guard.reserveSpace(0)
 	return l.useVolume(func() error {
 		if err := l.updateRecord(func(stored *record) { stored.Attempt = max(stored.Attempt, attempt) }); err != nil {
 			return err
@@ -220,7 +220,7 @@ func (l *Layer) Destroy() error {
 		err = l.mount.Detach()
 	}
 	failpoint.Reach("layer-destroy")
-	scratchPath := m.getPath(scratchDirectory, rand.Text()+imageSuffix)
+	scratchPath := m.backing.GetPath(scratchDirectory, rand.Text()+imageSuffix)
 	if err == nil {
 		err = os.Rename(m.getImagePath(l.id), scratchPath)
 	}
@@ -230,5 +230,5 @@ func (l *Layer) Destroy() error {
 		return fmt.Errorf("destroy layer %s: %w", l.id, err)
 	}
 	m.background.Go(func() { m.deleteVolume(l.volume, scratchPath) })
-	return fd.SyncDirectory(m.getPath(usedDirectory))
+	return fd.SyncDirectory(m.backing.GetPath(usedDirectory))
 }

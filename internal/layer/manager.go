@@ -9,6 +9,7 @@ import (
 	"fmt"
 	"io/fs"
 	"log/slog"
+	"math"
 	"os"
 	"path/filepath"
 	"regexp"
@@ -21,6 +22,7 @@ import (
 
 	"github.com/nuvola-labs/tine/internal/errcode"
 	"github.com/nuvola-labs/tine/internal/failpoint"
+	"github.com/nuvola-labs/tine/internal/layer/backing"
 	"github.com/nuvola-labs/tine/internal/layer/overlay"
 	"github.com/nuvola-labs/tine/internal/layer/volume"
 	"github.com/nuvola-labs/tine/internal/layer/watch"
@@ -34,11 +36,14 @@ const (
 
 const (
 	minCapacityBytes = 1 << 30
+	minHeadroomBytes = 64 << 20
 	imageSuffix      = ".img"
-	// The subdirectories of Config.Directory. Only scratchDirectory is emptied without a look at its content.
+	// The directories of the backing filesystem. Only scratchDirectory is emptied without a look at its content.
 	usedDirectory    = "used"
 	poolDirectory    = "pool"
 	scratchDirectory = "scratch"
+	// stagingDirectory is in Config.Directory, and holds temporary mount points.
+	stagingDirectory = "staging"
 )
 
 var idPattern = regexp.MustCompile(`^[A-Za-z0-9_-]{1,64}$`)
@@ -51,6 +56,9 @@ type Config struct {
 	PoolSize int
 	// CapacityBytes is the size of each sparse image, and so the most that a layer can hold.
 	CapacityBytes int64
+	// MaxHeadroomBytes bounds the space that is allocated ahead of the layers' use, and also their reserve for journals.
+	// With 0, only the size and the free space of the disk bound them.
+	MaxHeadroomBytes int64
 	// ReclaimSpace asks other users of Directory's filesystem to free byteCount bytes, before writers get ENOSPC.
 	ReclaimSpace func(byteCount int64)
 	// ReportFreeze is called before each freeze and after its thaw, with the argument for Thaw.
@@ -66,6 +74,7 @@ type Manager struct {
 	metrics  *metrics
 	features features
 	template *volume.Template
+	backing  *backing.Filesystem
 	// avoidsLower is true if a request to the lower filesystem might never be answered.
 	avoidsLower bool
 	// group is nil if the kernel does not report changes through an overlay.
@@ -86,10 +95,14 @@ type Manager struct {
 func NewManager(ctx context.Context, config Config) (*Manager, error) {
 	config.PoolSize = cmp.Or(config.PoolSize, DefaultPoolSize)
 	config.CapacityBytes = cmp.Or(config.CapacityBytes, DefaultCapacityBytes)
+	config.MaxHeadroomBytes = cmp.Or(config.MaxHeadroomBytes, math.MaxInt64)
 	config.Logger = cmp.Or(config.Logger, slog.New(slog.DiscardHandler))
 	if config.Directory == "" || config.PoolSize < 0 || config.CapacityBytes < minCapacityBytes {
 		return nil, errcode.InvalidArgument.Errorf("layer directory %q, pool size %d, capacity %d: expected a directory, a positive size and at least %d bytes",
 			config.Directory, config.PoolSize, config.CapacityBytes, minCapacityBytes)
+	}
+	if config.MaxHeadroomBytes < minHeadroomBytes {
+		return nil, errcode.InvalidArgument.Errorf("layer headroom %d: expected 0 or at least %d bytes", config.MaxHeadroomBytes, minHeadroomBytes)
 	}
 	if os.Geteuid() != 0 {
 		return nil, errcode.PermissionDenied.Errorf("layers need loop devices and overlay mounts, and user %d is not root; run the host daemon as root", os.Geteuid())
@@ -106,24 +119,28 @@ func NewManager(ctx context.Context, config Config) (*Manager, error) {
 	if m.startupMounts, err = overlay.ReadTable(); err != nil {
 		return nil, err
 	}
-	if err := m.recoverDirectory(ctx); err != nil {
+	if err := m.recoverStaging(); err != nil {
 		return nil, err
 	}
 	if err := m.probeKernel(ctx); err != nil {
 		return nil, err
 	}
-	m.guard.updateLimits()
+	if err := m.openBacking(ctx); err != nil {
+		return nil, errors.Join(err, m.closeGroup())
+	}
 	backgroundContext, cancel := context.WithCancel(context.WithoutCancel(ctx))
 	m.cancel = cancel
 	m.background.Go(func() { m.fillPool(backgroundContext) })
-	m.background.Go(func() { runPeriodically(backgroundContext, guardInterval, m.guard.updateLimits) })
-	m.background.Go(func() { runPeriodically(backgroundContext, reliefInterval, m.guard.relievePressure) })
+	m.guard.loops.Go(func() { runPeriodically(backgroundContext, guardInterval, m.guard.updateLimits) })
+	m.guard.loops.Go(func() { runPeriodically(backgroundContext, guardInterval, m.guard.resizeBacking) })
+	m.guard.loops.Go(func() { runPeriodically(backgroundContext, reliefInterval, m.guard.relievePressure) })
 	return m, nil
 }
 
 // Close closes every open layer and deletes the pool. Overlays stay mounted, for the next Manager to adopt.
 func (m *Manager) Close() error {
 	m.cancel()
+	m.guard.loops.Wait()
 	var closers sync.WaitGroup
 	for _, layer := range m.listOpenLayers() {
 		closers.Go(layer.Close)
@@ -135,21 +152,27 @@ func (m *Manager) Close() error {
 		closers.Go(func() { m.deleteVolume(ready.volume, ready.path) })
 	}
 	closers.Wait()
+	m.releaseHeadroom()
+	m.backing.Close()
+	return m.closeGroup()
+}
+
+func (m *Manager) closeGroup() error {
 	if m.group == nil {
 		return nil
 	}
 	return m.group.Close()
 }
 
-func (m *Manager) getPath(elements ...string) string {
-	return filepath.Join(m.config.Directory, filepath.Join(elements...))
-}
+func (m *Manager) getImagePath(id string) string { return getImagePath(m.backing, id) }
 
-func (m *Manager) getImagePath(id string) string { return m.getPath(usedDirectory, id+imageSuffix) }
+func getImagePath(filesystem *backing.Filesystem, id string) string {
+	return filesystem.GetPath(usedDirectory, id+imageSuffix)
+}
 
 // List returns the IDs of all layers that were created and not destroyed, open or not.
 func (m *Manager) List() ([]string, error) {
-	entries, err := os.ReadDir(m.getPath(usedDirectory))
+	entries, err := os.ReadDir(m.backing.GetPath(usedDirectory))
 	var ids []string
 	for _, entry := range entries {
 		if id, isImage := strings.CutSuffix(entry.Name(), imageSuffix); isImage {
@@ -271,22 +294,4 @@ func (m *Manager) listOpenLayers() []*Layer {
 		}
 	}
 	return layers
-}
-
-// Thaw ends the freeze that Config.ReportFreeze announced for path. Any process may call it, at any time.
-// A capture that it interrupts fails with errcode.Unavailable.
-func Thaw(ctx context.Context, path string) error {
-	opened, err := volume.Open(ctx, path)
-	if err != nil {
-		return err
-	}
-	defer opened.Close()
-	return thawIfFrozen(opened)
-}
-
-func thawIfFrozen(opened *volume.Volume) error {
-	if err := opened.Thaw(); !errors.Is(err, volume.ErrNotFrozen) {
-		return err
-	}
-	return nil
 }

@@ -6,7 +6,7 @@ import (
 )
 
 type metrics struct {
-	openLayers, allowanceBytes                         prometheus.Gauge
+	openLayers, freeBytes, headroomBytes               prometheus.Gauge
 	poolMisses, flagSwitches, fullScans, examinedNames prometheus.Counter
 	freezeSeconds                                      prometheus.Histogram
 }
@@ -20,12 +20,13 @@ func newMetrics(registerer prometheus.Registerer) *metrics {
 		return factory.NewCounter(prometheus.CounterOpts{Name: name, Help: help})
 	}
 	return &metrics{
-		openLayers:     newGauge("tine_layers", "Open layers."),
-		allowanceBytes: newGauge("tine_layer_allowance_bytes", "Bytes that layers may still take from the host's disk."),
-		poolMisses:     newCounter("tine_layer_pool_misses_total", "Layers whose volume had to be made during the fork."),
-		flagSwitches:   newCounter("tine_layer_flag_switches_total", "Read-only switches that needed the immutable flag."),
-		fullScans:      newCounter("tine_layer_full_scans_total", "Scans of a whole layer."),
-		examinedNames:  newCounter("tine_layer_examined_names_total", "Names examined by scans."),
+		openLayers:    newGauge("tine_layers", "Open layers."),
+		freeBytes:     newGauge("tine_layer_free_bytes", "Bytes that layers may still take from the host's disk, the headroom included."),
+		headroomBytes: newGauge("tine_layer_headroom_bytes", "Bytes that are allocated for layers, and neither used nor reserved."),
+		poolMisses:    newCounter("tine_layer_pool_misses_total", "Layers whose volume had to be made during the fork."),
+		flagSwitches:  newCounter("tine_layer_flag_switches_total", "Read-only switches that needed the immutable flag."),
+		fullScans:     newCounter("tine_layer_full_scans_total", "Scans of a whole layer."),
+		examinedNames: newCounter("tine_layer_examined_names_total", "Names examined by scans."),
 		freezeSeconds: factory.NewHistogram(prometheus.HistogramOpts{
 			Name: "tine_layer_freeze_seconds", Help: "Time for which a capture paused writers.",
 			Buckets: prometheus.ExponentialBuckets(0.001, 2, 15),

@@ -125,7 +125,7 @@ func (m *mutator) closeFiles() {
 
 // startModel runs each seed on one of the kernel variants: current, with no notification, and with coarse ctimes.
 func startModel(t *testing.T, seed uint64) (*fixture, *mutator) {
-	f := newFixture(t, createModelFiles())
+	f := newMemoryFixture(t, createModelFiles())
 	f.startManager()
 	switch seed % 6 {
 	case 4:

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"path/filepath"
 	"time"
 
 	"github.com/nuvola-labs/tine/internal/errcode"
@@ -77,7 +78,7 @@ func (l *Layer) Mount(ctx context.Context, lowerPath string, target *os.File, re
 
 func (m *Manager) getUpper(opened *volume.Volume) overlay.Upper {
 	if m.features.needsStaging {
-		return overlay.Upper{Volume: opened, StagingDirectory: m.getPath(scratchDirectory)}
+		return overlay.Upper{Volume: opened, StagingDirectory: filepath.Join(m.config.Directory, stagingDirectory)}
 	}
 	return overlay.Upper{Volume: opened}
 }

@@ -21,7 +21,7 @@ import (
 const otherUser = 4242
 
 func TestMountBelongsToItsOwner(t *testing.T) {
-	f := newFixture(t, nil)
+	f := newMemoryFixture(t, nil)
 	f.start(CreateOptions{UID: otherUser, GID: otherUser})
 	command := exec.Command("sh", "-ec", "mkdir directory; echo data > directory/file")
 	command.Dir, command.SysProcAttr = f.root, &syscall.SysProcAttr{Credential: &syscall.Credential{Uid: otherUser, Gid: otherUser}}
@@ -33,12 +33,12 @@ func TestMountBelongsToItsOwner(t *testing.T) {
 }
 
 func TestAllFilesHaveOneDevice(t *testing.T) {
-	f := startFixture(t, map[string]string{"directory/base": "data"})
+	f := startMemoryFixture(t, map[string]string{"directory/base": "data"})
 	require.Equal(t, "1\n", f.runShell(`touch new; find . -printf '%D\n' | sort -u | wc -l`))
 }
 
 func TestMountUsesTargetDescriptor(t *testing.T) {
-	f := startFixture(t, map[string]string{"file": "data"})
+	f := startMemoryFixture(t, map[string]string{"file": "data"})
 	require.NoError(t, f.layer.Unmount(context.Background()))
 	target, err := os.Open(f.root)
 	require.NoError(t, err)
@@ -53,7 +53,7 @@ func TestMountUsesTargetDescriptor(t *testing.T) {
 }
 
 func TestUnmountIsBusyWhileFileIsOpen(t *testing.T) {
-	f := startFixture(t, map[string]string{"file": "data"})
+	f := startMemoryFixture(t, map[string]string{"file": "data"})
 	file := f.openFile("file", os.O_RDONLY)
 	require.ErrorIs(t, f.layer.Unmount(context.Background()), errcode.Busy)
 	f.writeFile("new", "data")
@@ -64,7 +64,7 @@ func TestUnmountIsBusyWhileFileIsOpen(t *testing.T) {
 }
 
 func TestUnmountIsBusyWhileContainerHasSubdirectory(t *testing.T) {
-	f := startFixture(t, map[string]string{"directory/file": "data"})
+	f := startMemoryFixture(t, map[string]string{"directory/file": "data"})
 	container := f.startContainer("directory")
 	err := f.layer.Unmount(context.Background())
 	require.ErrorIs(t, err, errcode.Busy)
@@ -77,7 +77,7 @@ func TestUnmountIsBusyWhileContainerHasSubdirectory(t *testing.T) {
 }
 
 func TestUnmountIgnoresPropagatedCopies(t *testing.T) {
-	f := newFixture(t, map[string]string{"file": "data"})
+	f := newMemoryFixture(t, map[string]string{"file": "data"})
 	parent := filepath.Dir(f.root)
 	require.NoError(t, errors.Join(unix.Mount(parent, parent, "", unix.MS_BIND, ""), unix.Mount("", parent, "", unix.MS_SHARED, "")))
 	t.Cleanup(func() { require.NoError(t, unix.Unmount(parent, unix.MNT_DETACH)) })
@@ -88,7 +88,7 @@ func TestUnmountIgnoresPropagatedCopies(t *testing.T) {
 }
 
 func TestDetachedOverlayBlocksUnmountAndMount(t *testing.T) {
-	f := startFixture(t, nil)
+	f := startMemoryFixture(t, nil)
 	file := f.openFile("file", os.O_WRONLY|os.O_CREATE)
 	require.NoError(t, f.layer.Detach())
 	require.ErrorIs(t, f.layer.Unmount(context.Background()), errcode.Busy)
@@ -100,7 +100,7 @@ func TestDetachedOverlayBlocksUnmountAndMount(t *testing.T) {
 }
 
 func TestOpenRootHidesSubmounts(t *testing.T) {
-	f := startFixture(t, map[string]string{"directory/file": "data"})
+	f := startMemoryFixture(t, map[string]string{"directory/file": "data"})
 	require.NoError(t, unix.Mount("tmpfs", f.getPath("directory"), "tmpfs", 0, ""))
 	root, err := f.layer.OpenRoot()
 	require.NoError(t, err)
@@ -111,7 +111,7 @@ func TestOpenRootHidesSubmounts(t *testing.T) {
 }
 
 func TestAttachedRootKeepsMountInPlace(t *testing.T) {
-	f := startFixture(t, map[string]string{"file": "data"})
+	f := startMemoryFixture(t, map[string]string{"file": "data"})
 	root, err := f.layer.OpenAttachedRoot()
 	require.NoError(t, err)
 	require.NoError(t, unix.Faccessat(int(root.Fd()), "file", unix.F_OK, 0))
@@ -146,14 +146,12 @@ func TestDestroyLeavesNothing(t *testing.T) {
 	_, err = f.manager.Open(context.Background(), f.id)
 	require.ErrorIs(t, err, errcode.NotFound)
 	f.stopManager()
-	images, err := filepath.Glob(filepath.Join(f.config.Directory, "*", "*"))
-	require.NoError(t, err)
-	require.Empty(t, images)
+	require.Empty(t, f.listImages())
 	require.Eventually(t, func() bool { return len(listLoopImages(t, f.config.Directory)) == 0 }, conditionTimeout, 10*time.Millisecond)
 }
 
 func TestCreateRefusesBadInput(t *testing.T) {
-	f := startFixture(t, nil)
+	f := startMemoryFixture(t, nil)
 	f.writeFile("file", "kept")
 	createLayer := func(id string, options CreateOptions) error {
 		_, err := f.manager.Create(context.Background(), id, options)

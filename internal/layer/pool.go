@@ -28,12 +28,15 @@ type readyVolume struct {
 }
 
 func (m *Manager) createVolume(ctx context.Context) (*readyVolume, error) {
-	if m.guard.isExhausted.Load() {
+	if m.guard.allowanceBytes.Load() == 0 {
+		m.guard.prepareSpace()
+	}
+	if m.guard.allowanceBytes.Load() == 0 {
 		return nil, errcode.NoSpace.Errorf("the filesystem of %s is full; free space or discard mounts", m.config.Directory)
 	}
 	// An image that is cut short by a crash stays in scratchDirectory, so every image in poolDirectory was complete.
 	name := rand.Text() + imageSuffix
-	scratchPath, path := m.getPath(scratchDirectory, name), m.getPath(poolDirectory, name)
+	scratchPath, path := m.backing.GetPath(scratchDirectory, name), m.backing.GetPath(poolDirectory, name)
 	if err := m.template.WriteImage(scratchPath); err != nil {
 		return nil, err
 	}
@@ -99,26 +102,26 @@ func (m *Manager) deleteVolume(opened *volume.Volume, path string) {
 	}
 }
 
-// recoverDirectory deletes what an earlier Manager left, except the layers that it handed out.
-func (m *Manager) recoverDirectory(ctx context.Context) error {
+// recoverImages deletes what an earlier Manager left, except the layers that it handed out.
+func (m *Manager) recoverImages(ctx context.Context) error {
 	for _, name := range []string{usedDirectory, poolDirectory, scratchDirectory} {
-		if err := os.MkdirAll(m.getPath(name), 0o700); err != nil {
+		if err := os.MkdirAll(m.backing.GetPath(name), 0o700); err != nil {
 			return err
 		}
 	}
 	var group errgroup.Group
 	group.SetLimit(recoveryParallelism)
 	for name, recoverPath := range map[string]func(string) error{
-		scratchDirectory: overlay.RemoveMountPoint,
+		scratchDirectory: os.Remove,
 		poolDirectory:    func(path string) error { return m.recoverPoolImage(ctx, path) },
 	} {
-		entries, err := os.ReadDir(m.getPath(name))
+		entries, err := os.ReadDir(m.backing.GetPath(name))
 		if err != nil {
 			return errors.Join(err, group.Wait())
 		}
 		for _, entry := range entries {
 			group.Go(func() error {
-				path := m.getPath(name, entry.Name())
+				path := m.backing.GetPath(name, entry.Name())
 				if err := recoverPath(path); err != nil {
 					m.config.Logger.Warn("cannot recover a file of an earlier run; it is kept", "path", path, "error", err)
 				}

@@ -19,7 +19,7 @@ var writeScripts = []string{
 }
 
 func startReadOnlyFixture(t *testing.T) *fixture {
-	f := startFixture(t, map[string]string{"base/file": "data", "base/other": "data"})
+	f := startMemoryFixture(t, map[string]string{"base/file": "data", "base/other": "data"})
 	f.writeFile("upper/file", "data")
 	return f
 }
@@ -79,7 +79,7 @@ func TestFlagsDoNotMakeFilesUnsaved(t *testing.T) {
 }
 
 func TestMappedFileStaysWritable(t *testing.T) {
-	f := startFixture(t, map[string]string{"copied-up": "0"})
+	f := startMemoryFixture(t, map[string]string{"copied-up": "0"})
 	f.writeFile("created", "0")
 	mappings := [][]byte{f.mapFile("copied-up", 1), f.mapFile("created", 1)}
 	unmapped := f.openFile("unmapped", os.O_WRONLY|os.O_CREATE)

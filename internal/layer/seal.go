@@ -7,6 +7,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/nuvola-labs/tine/internal/layer/backing"
 	"github.com/nuvola-labs/tine/internal/layer/overlay"
 )
 
@@ -18,6 +19,10 @@ func SealMounted(ctx context.Context, directory string) (err error) {
 		metrics: newMetrics(nil), layers: map[string]*Layer{}, avoidsLower: true,
 	}
 	m.guard.manager = m
+	if m.backing, err = backing.Open(ctx, directory); err != nil {
+		return err
+	}
+	defer m.backing.Close()
 	ids, listErr := m.List()
 	if m.startupMounts, err = overlay.ReadTable(); err != nil || listErr != nil {
 		return errors.Join(err, listErr)

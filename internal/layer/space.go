@@ -5,6 +5,7 @@ import (
 	"errors"
 	"math"
 	"sync"
+	"sync/atomic"
 
 	"github.com/nuvola-labs/tine/internal/layer/volume"
 )
@@ -12,10 +13,13 @@ import (
 const (
 	// emptyVolumeBytes is the usage of a mounted volume with no files, which MaxBytes does not count.
 	emptyVolumeBytes = 32 << 10
-	// Stores through a mapping cause no event, so a layer with no events is still measured once in this many ticks.
-	idleTickCount       = 20
-	minTrimBytes        = 8 << 20
-	maxReserveStepBytes = 8 << 20
+	// A long write causes its event only when it ends, and a store through a mapping none. So a layer is measured for
+	// activeTickCount ticks after an event, and about idleLayersPerTick others are too.
+	activeTickCount   = 50
+	idleLayersPerTick = 8
+	// writebackTickCount is the period at which the pending bytes of a layer that is not growing are updated.
+	writebackTickCount = 10
+	minTrimBytes       = 8 << 20
 )
 
 // layerSpace is the spaceGuard's state for one layer.
@@ -24,80 +28,78 @@ type layerSpace struct {
 	maxBytes int64
 	usage    volume.Usage
 	// limitBytes is the volume's limit, or 0 if it is not set.
-	limitBytes   int64
-	pendingBytes int64
+	limitBytes int64
+	// pendingBytes is written under mutex.
+	pendingBytes atomic.Int64
 	writtenBytes int64
-	reserve      volume.Reserve
-	// reservedAtBytes is writtenBytes at the last preallocation.
-	reservedAtBytes  int64
-	isReserveGrowing bool
+	// activeAtTick is the tick of the last event or change in usage, and measuredAtTick that of the last look at usage.
+	activeAtTick, measuredAtTick int
 
 	// untrimmableBytes belongs to trimImage, which has one caller.
 	untrimmableBytes int64
 }
 
-// updateSpace measures the layer and preallocates its image. It returns the bytes that the image has yet to take.
-func (l *Layer) updateSpace(tickCount int) (pendingBytes int64, err error) {
+// updateSpace measures the layer, which is one of layerCount. It returns the bytes that the image has yet to take.
+func (l *Layer) updateSpace(tick, layerCount int) (pendingBytes int64, err error) {
 	space := &l.space
-	space.mutex.Lock()
+	if !space.mutex.TryLock() { // Mount holds it, and may wait for the lower filesystem.
+		return space.pendingBytes.Load(), nil
+	}
 	defer space.mutex.Unlock()
-	isIdle := !l.subscription.TakeActivity() && space.pendingBytes == 0 && !space.isReserveGrowing
-	if isIdle && space.usage.TotalBytes != 0 && tickCount%idleTickCount != 0 {
-		return 0, nil
+	if l.subscription.TakeActivity() || space.usage.TotalBytes == 0 {
+		space.activeAtTick = tick
+	}
+	if tick-space.activeAtTick > activeTickCount && tick-space.measuredAtTick < layerCount/idleLayersPerTick {
+		return space.pendingBytes.Load(), nil
 	}
 	usage, err := l.volume.GetUsage()
-	if err != nil || isIdle && usage == space.usage {
-		return space.pendingBytes, err
+	isWritebackDue := space.pendingBytes.Load() > 0 && tick/writebackTickCount != space.measuredAtTick/writebackTickCount
+	if space.measuredAtTick = tick; err != nil || usage == space.usage && !isWritebackDue {
+		return space.pendingBytes.Load(), err
+	}
+	if usage != space.usage {
+		space.activeAtTick = tick
 	}
 	path := l.manager.getImagePath(l.id)
 	delayedBytes, delayedErr := l.volume.GetDelayedBytes()
 	writtenBytes, writtenErr := l.volume.GetWrittenBytes()
 	allocatedBytes, err := volume.GetAllocatedBytes(path)
 	if err = errors.Join(err, delayedErr, writtenErr); err != nil {
-		return space.pendingBytes, err
+		return space.pendingBytes.Load(), err
 	}
 	// Data under writeback is no longer delayed, but has been neither written nor allocated.
 	// Nor have the blocks that fallocate takes in the volume.
-	unwrittenBytes := space.pendingBytes + usage.UsedBytes - space.usage.UsedBytes - (writtenBytes - space.writtenBytes)
+	unwrittenBytes := space.pendingBytes.Load() + usage.UsedBytes - space.usage.UsedBytes - (writtenBytes - space.writtenBytes)
 	if space.usage.TotalBytes == 0 {
 		unwrittenBytes = 0
 	}
-	space.pendingBytes = max(delayedBytes, unwrittenBytes, usage.UsedBytes-allocatedBytes)
+	space.pendingBytes.Store(max(delayedBytes, unwrittenBytes, usage.UsedBytes+usage.InodeCount*volume.InodeSize-allocatedBytes))
 	space.usage, space.writtenBytes = usage, writtenBytes
-	// Writers hold the allowance already, so the reserve takes only a small part of it in each tick.
-	stepBytes := min(l.manager.guard.allowanceBytes.Load()/64, maxReserveStepBytes)
-	reserve := space.reserve.Grow(usage, writtenBytes, stepBytes)
-	space.isReserveGrowing = reserve != space.reserve
-	if space.isReserveGrowing || stepBytes > 0 && writtenBytes-space.reservedAtBytes > reserve.FrontierBytes/4 {
-		space.reserve, space.reservedAtBytes = reserve, writtenBytes
-		err = volume.Preallocate(path, reserve)
-	}
-	return space.pendingBytes, err
+	return space.pendingBytes.Load(), nil
 }
 
-// trimImage returns the volume's free blocks to the host, if there are many.
+// trimImage punches the volume's free blocks out of its image, if there are many.
 func (l *Layer) trimImage() error {
-	l.space.mutex.Lock()
-	reserve := l.space.reserve
-	l.space.mutex.Unlock()
 	path := l.manager.getImagePath(l.id)
 	getExcessBytes := func() (int64, error) {
 		usage, usageErr := l.volume.GetUsage()
 		allocatedBytes, err := volume.GetAllocatedBytes(path)
-		return max(allocatedBytes-usage.UsedBytes-reserve.GetTotalBytes(), 0), errors.Join(usageErr, err)
+		return max(allocatedBytes-usage.UsedBytes-volume.JournalBytes, 0), errors.Join(usageErr, err)
 	}
 	excessBytes, err := getExcessBytes()
 	if err != nil || excessBytes < l.space.untrimmableBytes+minTrimBytes {
 		return err
 	}
 	// A block can be trimmed only once the transaction that freed it has committed.
-	err = errors.Join(l.volume.Sync(), l.volume.Trim(path, reserve), volume.Preallocate(path, reserve))
+	err = errors.Join(l.volume.Sync(), l.volume.Trim())
 	l.space.untrimmableBytes, _ = getExcessBytes() // With 0, the trim is repeated.
 	return err
 }
 
 func (l *Layer) updateLimit() error {
-	l.space.mutex.Lock()
+	if !l.space.mutex.TryLock() { // Mount holds it, and applies the limit itself.
+		return nil
+	}
 	defer l.space.mutex.Unlock()
 	return l.applyLimit()
 }
@@ -124,6 +126,13 @@ func (l *Layer) applyLimit() error {
 		space.limitBytes = 0
 	}
 	return err
+}
+
+// IsLimitedByQuota is true if the layer's MaxBytes sets its limit. Otherwise an ENOSPC ends once the host has space.
+func (l *Layer) IsLimitedByQuota() bool {
+	l.space.mutex.Lock()
+	defer l.space.mutex.Unlock()
+	return l.space.maxBytes != 0 && l.space.limitBytes >= l.space.maxBytes
 }
 
 // withoutLimit lifts the volume's limit during use, and then applies it. No job may be writing.

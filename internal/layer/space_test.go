@@ -91,13 +91,18 @@ func TestFullHostDiskGivesENOSPCAfterCacheIsReclaimed(t *testing.T) {
 	f.requireConsistentImage()
 }
 
-// startBusyFixture returns a layer on a small disk, whose job edits and fsyncs files all the time.
-// The job fails the test with any error but ENOSPC.
-func startBusyFixture(t *testing.T) (*fixture, *hostDisk, *atomic.Int64) {
-	disk := createHostDisk(t, "256M")
+func startSmallDiskFixture(t *testing.T, size string) (*fixture, *hostDisk) {
+	disk := createHostDisk(t, size)
 	f := newFixture(t, nil)
 	f.config.Directory = filepath.Join(disk.path, "layers")
 	f.start(CreateOptions{})
+	return f, disk
+}
+
+// startBusyFixture returns a layer on a small disk, whose job edits and fsyncs files all the time.
+// The job fails the test with any error but ENOSPC.
+func startBusyFixture(t *testing.T) (*fixture, *hostDisk, *atomic.Int64) {
+	f, disk := startSmallDiskFixture(t, "256M")
 	return f, disk, startWriter(t, func(value int64) error {
 		file, err := os.Create(f.getPath(fmt.Sprint("file", value%64)))
 		if err == nil {
@@ -106,14 +111,6 @@ func startBusyFixture(t *testing.T) (*fixture, *hostDisk, *atomic.Int64) {
 		}
 		return ignoreENOSPC(err)
 	})
-}
-
-// allocateFreeSpace fills the filesystem of path at once, which leaves the manager no time to react.
-func allocateFreeSpace(t testing.TB, path string) {
-	file, err := os.Create(path)
-	require.NoError(t, err)
-	require.ErrorIs(t, unix.Fallocate(int(file.Fd()), 0, 0, 1<<30), unix.ENOSPC)
-	require.NoError(t, file.Close())
 }
 
 func ignoreENOSPC(err error) error {
@@ -133,38 +130,26 @@ func (f *fixture) waitUntilFull() {
 func TestBusyLayerSurvivesDiskFilledByAnotherProgram(t *testing.T) {
 	f, disk, lastValue := startBusyFixture(t)
 	require.Eventually(t, func() bool { return lastValue.Load() > 200 }, conditionTimeout, time.Millisecond)
-	require.Eventually(t, func() bool {
-		f.layer.space.mutex.Lock()
-		defer f.layer.space.mutex.Unlock()
-		return f.layer.space.reserve.JournalBytes >= 16<<20
-	}, conditionTimeout, time.Millisecond)
-	filler := filepath.Join(disk.path, "filler")
-	for attempt := range uint64(3) {
-		if attempt != 1 {
-			allocateFreeSpace(t, filler)
-		}
-		fillFile(t, filler)
+	for attempt := range uint64(2) {
+		release := disk.keepFull()
 		f.waitUntilFull()
 		for range 3 {
 			waitForProgress(t, lastValue)
 			f.saveCheckpoint()
 			require.NoError(t, f.layer.Sync(attempt))
-			fillFile(t, filler) // It takes the ballast too.
 		}
-		require.NoError(t, os.Remove(filler))
+		release()
+		require.NoError(t, os.Remove(filepath.Join(disk.path, "filler")))
 		f.waitUntilWritable(64 << 20)
 		waitForProgress(t, lastValue)
 	}
 }
 
 func TestWorkerRestartsOnFullDisk(t *testing.T) {
-	disk := createHostDisk(t, "256M")
-	f := newFixture(t, nil)
-	f.config.Directory = filepath.Join(disk.path, "layers")
-	f.start(CreateOptions{})
+	f, disk := startSmallDiskFixture(t, "256M")
 	f.createFiles("dirty", 20)
 	filler := filepath.Join(disk.path, "filler")
-	fillFile(t, filler)
+	release := disk.keepFull()
 	f.waitUntilFull()
 	require.ErrorIs(t, os.WriteFile(f.getPath("refused"), fillBlock, 0o644), unix.ENOSPC)
 	f.reopenLayer()
@@ -173,6 +158,7 @@ func TestWorkerRestartsOnFullDisk(t *testing.T) {
 	_, err := f.manager.Create(context.Background(), "second", CreateOptions{})
 	require.ErrorIs(t, err, errcode.NoSpace)
 
+	release()
 	require.NoError(t, os.Remove(filler))
 	f.waitUntilWritable(64 << 20)
 	f.writeFile("accepted", "data")
@@ -180,11 +166,11 @@ func TestWorkerRestartsOnFullDisk(t *testing.T) {
 	f.requireConsistentImage()
 }
 
-// With no manager running, nothing protects the volume. The result must be that of a power loss.
+// Nothing protects a volume from a program that writes to the layers' own filesystem. The result must be that of a power loss.
 func TestFailedWritebackStopsAtLastCommit(t *testing.T) {
 	disk := createHostDisk(t, "256M")
 	f := newFixture(t, nil)
-	f.config.Directory = filepath.Join(disk.path, "layers")
+	f.config.Directory = disk.path
 	f.start(CreateOptions{})
 	f.writeFile("synced", "data")
 	require.NoError(t, f.layer.Sync(1))

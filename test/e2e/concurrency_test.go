@@ -66,7 +66,8 @@ func TestRacingCommandsFailClearlyAndLeakNothing(t *testing.T) {
 		h.runTine("gc")
 		return h.runScript(storeDirectory, "find . -type f -path '*/packs/*'") == ""
 	})
-	require.Empty(t, h.runScript(h.node.DataDirectory, "find mounts layers/used "+sockets+" -mindepth 1"))
+	require.Empty(t, h.runScript(h.node.DataDirectory, "find mounts "+sockets+" -mindepth 1"))
+	require.Empty(t, h.runAmongImages("ls $IMAGES"))
 }
 
 func TestBulkImportsShareAMemoryBudgetAndDelayNoSmallCheckpoint(t *testing.T) {

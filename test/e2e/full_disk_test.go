@@ -11,23 +11,33 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/nuvola-labs/tine/internal/devcluster"
+	"github.com/nuvola-labs/tine/internal/layer/backing"
 )
 
 const smallDiskBytes = 384 << 20
 
 // startHostsWithSmallDisk starts a cluster whose first host has its data directory on an ext4 filesystem of its own.
-func startHostsWithSmallDisk(t *testing.T) (first, second host, diskPath string) {
+func startHostsWithSmallDisk(t *testing.T, hostArguments ...string) (first, second host, diskPath string) {
 	t.Helper()
 	directory := t.TempDir()
 	diskPath = filepath.Join(directory, "disk")
 	host{T: t}.runScript(directory, fmt.Sprintf("mkdir disk; mkfs.ext4 -q -b 4096 -m 0 image %dk; mount -o loop,noinit_itable image disk", smallDiskBytes>>10))
 	t.Cleanup(func() { require.NoError(t, syscall.Unmount(diskPath, syscall.MNT_DETACH)) })
-	first, second = startHosts(t, devcluster.Options{ServerCount: 1, CustomizeNode: func(node *devcluster.Node) {
+	first, second = startHosts(t, devcluster.Options{ServerCount: 1, HostArguments: hostArguments, CustomizeNode: func(node *devcluster.Node) {
 		if node.Name == "host0" {
 			node.DataDirectory = filepath.Join(diskPath, "data")
 		}
 	}})
 	return first, second, diskPath
+}
+
+// runAmongImages runs script with $IMAGES set to the directory of the layers' images, which is in no mount namespace.
+func (h host) runAmongImages(script string) string {
+	h.Helper()
+	filesystem, err := backing.Open(h.Context(), filepath.Join(h.node.DataDirectory, "layers"))
+	require.NoError(h, err)
+	defer filesystem.Close()
+	return h.runScript("", "IMAGES="+filesystem.GetPath("used")+"; "+script)
 }
 
 func (h host) getCacheBytes() (byteCount int64) {
@@ -85,7 +95,8 @@ func (h host) waitUntilWritable(path string, byteCount int) {
 func TestJobFillsTheHostDisk(t *testing.T) {
 	t.Parallel()
 	const snapshotBytes = 120 << 20
-	first, second, _ := startHostsWithSmallDisk(t)
+	// The default headroom would take the room that the cache needs at first.
+	first, second, _ := startHostsWithSmallDisk(t, "--max-layer-headroom=64MiB")
 	source := second.importScript("main", fmt.Sprint("head -c ", snapshotBytes, " /dev/urandom > cached"))
 	filler, bystander := first.runTine("fork", "main", "--name", "filler"), first.runTine("fork", "main", "--name", "bystander")
 	first.runScript(bystander.Path, "cat cached > /dev/null; echo saved > saved; tine checkpoint; echo unsaved > unsaved")

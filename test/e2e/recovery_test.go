@@ -138,7 +138,7 @@ func TestMountThatCannotBeRecoveredIsListedAndCanBeDiscarded(t *testing.T) {
 
 	require.NoError(t, first.cluster.Kill(t.Context(), first.node.Name))
 	require.NoError(t, first.cluster.DetachMounts(t.Context(), first.node.Name))
-	first.runScript(first.node.DataDirectory, "dd if=/dev/zero of=layers/used/"+layerID+".img bs=1M count=1 conv=notrunc status=none")
+	first.runAmongImages("dd if=/dev/zero of=$IMAGES/" + layerID + ".img bs=1M count=1 conv=notrunc status=none")
 	require.NoError(t, first.cluster.Start(t.Context(), first.node.Name))
 	states := map[string]string{}
 	first.waitForState("intact", "writable")
@@ -155,5 +155,5 @@ func TestMountThatCannotBeRecoveredIsListedAndCanBeDiscarded(t *testing.T) {
 		second.runTine("mount", name)
 	}
 	require.Len(t, first.runTine("list", "--local").Workspaces, 1)
-	require.Equal(t, "1\n", first.runScript(first.node.DataDirectory, "ls layers/used | wc -l"))
+	require.Equal(t, "1\n", first.runAmongImages("ls $IMAGES | wc -l"))
 }

@@ -177,7 +177,6 @@ func (c *Capture) takeOptimistically(ctx context.Context) (isComplete bool, err 
 func (c *Capture) takeFrozen(ctx context.Context) (err error) {
 	config := &c.tracker.config
 	// The freeze then has to write back and examine only what changes from here on.
-	config.ReserveSpace(0)
 	if err := config.Volume.Sync(); err != nil {
 		return err
 	}

@@ -14,10 +14,11 @@ import (
 )
 
 const (
-	maxMemoryBytes     = 8 << 20
-	maxMemoryFileBytes = 1 << 20
-	spoolAlignment     = 4096
-	copyBufferBytes    = 1 << 20
+	maxMemoryBytes = 8 << 20
+	// maxFallbackBytes bounds the copies in memory when the disk is full.
+	maxFallbackBytes = 64 << 20
+	spoolAlignment   = 4096
+	copyBufferBytes  = 1 << 20
 )
 
 var copyBuffers = sync.Pool{New: func() any { return new([copyBufferBytes]byte) }}
@@ -41,7 +42,10 @@ func (s *spool) findCopy(version signature) func() (snapshot.Content, error) {
 
 // addCopy reads and closes source, and keeps the copy if source did not change.
 func (s *spool) addCopy(ctx context.Context, version signature, source *fileContent) error {
-	open, err := s.copyContent(ctx, source)
+	open, err := s.copyContent(ctx, source, maxMemoryBytes)
+	if errors.Is(err, unix.ENOSPC) {
+		open, err = s.copyContent(ctx, source, maxFallbackBytes)
+	}
 	if closeErr := source.Close(); closeErr != nil {
 		return closeErr // ErrChanged also explains a short read.
 	} else if err != nil {
@@ -53,8 +57,8 @@ func (s *spool) addCopy(ctx context.Context, version signature, source *fileCont
 	return nil
 }
 
-func (s *spool) copyContent(ctx context.Context, source *fileContent) (func() (snapshot.Content, error), error) {
-	target, err := s.allocateRange(source.size)
+func (s *spool) copyContent(ctx context.Context, source *fileContent, memoryLimit int64) (func() (snapshot.Content, error), error) {
+	target, err := s.allocateRange(source.size, memoryLimit)
 	if err != nil {
 		return nil, fmt.Errorf("allocate a spool of %d bytes in %s: %w", source.size, s.directory, err)
 	}
@@ -80,11 +84,11 @@ func (s *spool) copyContent(ctx context.Context, source *fileContent) (func() (s
 	return func() (snapshot.Content, error) { return target, nil }, nil
 }
 
-// allocateRange returns an empty range of the spool file, or nil if the copy belongs in memory.
-func (s *spool) allocateRange(size int64) (*fileContent, error) {
+// allocateRange returns an empty range of the spool file, or nil if the copy fits within memoryLimit.
+func (s *spool) allocateRange(size, memoryLimit int64) (*fileContent, error) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	if size <= maxMemoryFileBytes && s.memoryBytes+size <= maxMemoryBytes {
+	if s.memoryBytes+size <= memoryLimit {
 		s.memoryBytes += size
 		return nil, nil
 	}

@@ -23,7 +23,7 @@ type Config struct {
 	Clock        Clock
 	// SpoolDirectory is outside the volume.
 	SpoolDirectory string
-	// ReserveSpace is called before byteCount bytes are spooled, and before a freeze writes back the volume.
+	// ReserveSpace is called before byteCount bytes are spooled.
 	ReserveSpace func(byteCount int64)
 	// ReportFreeze is called with true before a freeze, and with false after its thaw.
 	ReportFreeze func(frozen bool) error

@@ -85,7 +85,7 @@ func attachLoop(name string, image *os.File) (*os.File, error) {
 		return nil, err
 	}
 	defer device.Close() //nolint:errcheck // Nothing is written to it.
-	config := unix.LoopConfig{Fd: uint32(image.Fd()), Size: blockSize}
+	config := unix.LoopConfig{Fd: uint32(image.Fd()), Size: BlockSize}
 	config.Info.Flags = unix.LO_FLAGS_AUTOCLEAR | unix.LO_FLAGS_DIRECT_IO
 	if err := unix.IoctlLoopConfigure(int(device.Fd()), &config); err != nil {
 		return nil, err
@@ -148,4 +148,14 @@ func openDevice(name string, flags int) (*os.File, error) {
 		return nil, fmt.Errorf("create %s: %w", path, err)
 	}
 	return os.OpenFile(path, flags, 0)
+}
+
+// IsAttached reports whether a loop device may have the image at path.
+func IsAttached(path string) bool {
+	image, err := os.Open(path)
+	if err != nil {
+		return true
+	}
+	defer image.Close() //nolint:errcheck // Nothing is written to it.
+	return unix.Flock(int(image.Fd()), unix.LOCK_SH|unix.LOCK_NB) != nil
 }

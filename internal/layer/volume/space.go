@@ -11,8 +11,8 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-// minReservedBlocks is the reserve that ext4 itself keeps for extent trees at writeback.
-const minReservedBlocks = 4096
+// minReservedBytes is the reserve of a volume with no limit.
+const minReservedBytes = 16 << 20
 
 // Usage is a volume's space, apart from its fixed metadata.
 type Usage struct {
@@ -29,7 +29,7 @@ func (v *Volume) GetUsage() (Usage, error) {
 		return Usage{}, os.NewSyscallError("fstatfs", err)
 	}
 	return Usage{
-		UsedBytes: int64(stat.Blocks-stat.Bfree) * blockSize, TotalBytes: int64(stat.Blocks) * blockSize,
+		UsedBytes: int64(stat.Blocks-stat.Bfree) * BlockSize, TotalBytes: int64(stat.Blocks) * BlockSize,
 		InodeCount: int64(stat.Files - stat.Ffree),
 	}, nil
 }
@@ -37,13 +37,18 @@ func (v *Volume) GetUsage() (Usage, error) {
 // SetLimit makes every allocation that would take the used bytes over limitBytes fail with ENOSPC, for root too.
 // Data that was accepted earlier is still written back. The limit lasts until the filesystem is unmounted.
 func (v *Volume) SetLimit(usage Usage, limitBytes int64) error {
-	return v.writeSetting("reserved_clusters", max((usage.TotalBytes-limitBytes)/blockSize, minReservedBlocks))
+	return v.SetReserve(max(usage.TotalBytes-limitBytes, minReservedBytes))
+}
+
+// SetReserve keeps byteCount free bytes for extent trees at writeback, until the filesystem is unmounted.
+func (v *Volume) SetReserve(byteCount int64) error {
+	return v.writeSetting("reserved_clusters", byteCount/BlockSize)
 }
 
 // GetDelayedBytes returns the size of the accepted data that has no blocks yet.
 func (v *Volume) GetDelayedBytes() (int64, error) {
 	blockCount, err := v.readSetting("delayed_allocation_blocks")
-	return blockCount * blockSize, err
+	return blockCount * BlockSize, err
 }
 
 // GetWrittenBytes returns the size of the completed writes to the image since the volume was mounted.
@@ -67,13 +72,9 @@ func (v *Volume) writeSetting(name string, value int64) error {
 	return nil
 }
 
-// Trim returns the volume's free blocks beyond the reserve to the host's filesystem.
-func (v *Volume) Trim(path string, reserve Reserve) error {
-	regions, err := readRegions(path)
-	if err != nil {
-		return err
-	}
-	trimRange := struct{ start, length, minLength uint64 }{start: uint64(regions.data + reserve.DataBytes), length: math.MaxInt64}
+// Trim punches the volume's free blocks out of its image. It finds those that a power loss kept from being discarded.
+func (v *Volume) Trim() error {
+	trimRange := struct{ start, length, minLength uint64 }{length: math.MaxInt64}
 	if _, _, errno := unix.Syscall(unix.SYS_IOCTL, uintptr(v.root), ioctlTrim, uintptr(unsafe.Pointer(&trimRange))); errno != 0 {
 		return os.NewSyscallError("FITRIM", errno)
 	}

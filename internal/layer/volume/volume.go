@@ -31,26 +31,35 @@ var ErrNotFrozen = errors.New("volume is not frozen")
 // Volume is a mounted image. It holds two descriptors.
 type Volume struct {
 	deviceName string
+	options    []string
 	// mount stays open because, once it is closed, every path lookup in the volume takes the kernel's global mount lock.
 	mount, root int
 	// WasAttached is true if the filesystem was already mounted at Open, so that an overlay may be using it.
 	WasAttached bool
 }
 
-// Open mounts the image at path, or shares its filesystem if that is already mounted.
+// Open mounts the image of a layer at path, or shares its filesystem if that is already mounted.
 func Open(ctx context.Context, path string) (*Volume, error) {
+	// The first option keeps the image from outgrowing the volume's usage, and the second keeps it compact.
+	return OpenWithOptions(ctx, path, "discard", "mb_optimize_scan=0")
+}
+
+// OpenWithOptions is Open for any image, with further mount options of ext4.
+func OpenWithOptions(ctx context.Context, path string, options ...string) (*Volume, error) {
 	device, isNew, err := openLoop(ctx, path)
 	if err != nil {
 		return nil, err
 	}
 	defer device.Close() //nolint:errcheck // The filesystem holds the device from here on.
-	volume := &Volume{deviceName: filepath.Base(device.Name()), WasAttached: !isNew}
+	volume := &Volume{deviceName: filepath.Base(device.Name()), options: options, WasAttached: !isNew}
 	if volume.mount, err = volume.CreateMount(); err != nil {
 		return nil, fmt.Errorf("mount %s: %w", path, err)
 	}
-	// With mb_optimize_scan=0, the first makes allocation first-fit, which Preallocate relies on.
-	// Without the second, the first allocation would initialize the bitmaps of a whole flex group.
-	if err = errors.Join(volume.writeSetting("mb_group_prealloc", 0), volume.writeSetting("mb_prefetch", 1)); err == nil {
+	if err = errors.Join(
+		volume.writeSetting("mb_group_prealloc", 0),     // Small files are then not spread over one range per CPU.
+		volume.writeSetting("mb_prefetch", 1),           // The first allocation would initialize the bitmaps of a whole flex group.
+		volume.writeSetting("extent_max_zeroout_kb", 0), // A loop device writes zeros by punching a hole in its image.
+	); err == nil {
 		volume.root, err = fd.OpenDirectory(volume.mount, ".")
 	}
 	if err != nil {
@@ -64,8 +73,9 @@ func Open(ctx context.Context, path string) (*Volume, error) {
 func (v *Volume) CreateMount() (int, error) {
 	// Holes read as zeros, so inode tables need no initialization. Prefetched bitmaps would cost 8 KiB per group.
 	// After a failed write the volume stops at its last commit, instead of going on with zeros in place of the data.
-	return fd.CreateMount("ext4", unix.MOUNT_ATTR_NOATIME, "source=/dev/"+v.deviceName,
-		"errors=remount-ro", "data_err=abort", "mb_optimize_scan=0", "noinit_itable", "no_prefetch_block_bitmaps")
+	return fd.CreateMount("ext4", unix.MOUNT_ATTR_NOATIME, append([]string{
+		"source=/dev/" + v.deviceName, "errors=remount-ro", "data_err=abort", "noinit_itable", "no_prefetch_block_bitmaps",
+	}, v.options...)...)
 }
 
 // Root returns the descriptor of the root directory, which is valid until Close.

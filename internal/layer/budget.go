@@ -1,0 +1,92 @@
+package layer
+
+import (
+	"github.com/nuvola-labs/tine/internal/layer/backing"
+	"github.com/nuvola-labs/tine/internal/layer/volume"
+)
+
+const (
+	// The margin is what layers leave free on the host's filesystem: a sixteenth of it, up to maxMarginBytes.
+	maxMarginBytes = 1 << 30
+	// The cache is evicted while less than this many margins are free, because a write cannot wait for that.
+	evictionMarginCount = 4
+
+	// layerReserveBytes are for what a volume writes even at its limit: its journal, bitmaps and extent trees.
+	layerReserveBytes = volume.JournalBytes + 2<<20
+	// baseReserveBytes are for the ready volumes.
+	baseReserveBytes = 8 << 20
+
+	smallShareBytes = 256 << 20
+	// One step of growth takes at most this fraction of a large disk's free space, which other daemons may be taking too.
+	growthDivisor = 128
+
+	idleHeadroomBytes  = 256 << 20
+	baseHeadroomBytes  = 2 << 30
+	layerHeadroomBytes = 256 << 20
+	// While the host has space, each of many layers may take 1/burstCount of the headroom, up to maxBurstBytes.
+	// An equal share would refuse a fast writer before the next tick.
+	burstCount    = 8
+	maxBurstBytes = 1 << 30
+	// A smaller allowance or resize is not worth its cost.
+	minAllowanceBytes = 64 << 10
+	minResizeBytes    = 256 << 10
+)
+
+// budget divides the space at one tick.
+type budget struct {
+	// spareBytes are free in the backing filesystem, and neither reserved nor owed to accepted data. They can be negative.
+	spareBytes int64
+	// freeBytes is by how much all layers together may grow in the end.
+	freeBytes int64
+	// allowanceBytes is by how much each layer may grow.
+	allowanceBytes int64
+	// resizeBytes is by how much the backing filesystem should grow, or shrink if it is negative.
+	resizeBytes int64
+	// missingBytes is how much the cache should free.
+	missingBytes int64
+}
+
+func getMarginBytes(totalBytes int64) int64 { return min(totalBytes/16, maxMarginBytes) }
+
+// getShare returns the part of byteCount that one purpose may take: most of a small amount, a sixteenth of a large one.
+func getShare(byteCount int64) int64 {
+	return max(byteCount/16, min(byteCount*3/4, smallShareBytes))
+}
+
+// computeBudget plans for layerCount layers that have accepted pendingBytes which their images do not hold yet.
+func computeBudget(space backing.Space, pendingBytes, layerCount, maxHeadroomBytes int64) budget {
+	marginBytes := getMarginBytes(space.HostTotalBytes)
+	reserveBytes := baseReserveBytes + min(layerCount*layerReserveBytes, getShare(space.HostTotalBytes/2), maxHeadroomBytes)
+	result := budget{spareBytes: space.FreeBytes - pendingBytes - reserveBytes}
+	totalFreeBytes := result.spareBytes + space.HostFreeBytes
+	result.freeBytes = max(totalFreeBytes-marginBytes, 0)
+	result.missingBytes = evictionMarginCount*marginBytes - totalFreeBytes
+	sharedBytes := result.spareBytes - marginBytes
+	if space.IsResizable {
+		result.missingBytes = max(result.missingBytes, marginBytes-space.HostFreeBytes)
+		headroomBytes := int64(idleHeadroomBytes)
+		if layerCount > 0 {
+			headroomBytes = baseHeadroomBytes + layerCount*layerHeadroomBytes
+		}
+		headroomBytes = min(headroomBytes, maxHeadroomBytes, getShare(result.freeBytes))
+		sharedBytes = min(result.spareBytes, headroomBytes)
+		switch {
+		case result.spareBytes > headroomBytes*5/4+minResizeBytes:
+			result.resizeBytes = headroomBytes - result.spareBytes
+		case result.spareBytes < headroomBytes*7/8: // Accepted data and the reserve come before the margin.
+			stepBytes := min(max(space.HostFreeBytes/growthDivisor, smallShareBytes), space.HostFreeBytes)
+			result.resizeBytes = min(headroomBytes-result.spareBytes, stepBytes)
+		}
+		if result.resizeBytes > 0 && result.resizeBytes < minResizeBytes {
+			result.resizeBytes = 0
+		}
+	}
+	result.allowanceBytes = sharedBytes / max(layerCount, 1)
+	if result.missingBytes <= 0 {
+		result.allowanceBytes = max(result.allowanceBytes, min(sharedBytes/burstCount, maxBurstBytes))
+	}
+	if result.allowanceBytes < minAllowanceBytes {
+		result.allowanceBytes = 0
+	}
+	return result
+}
