@@ -93,6 +93,9 @@ func (m *mountModel) apply(o *history.Operation) {
 	if o.Kind == history.Status && o.HasFailedWith(client.NotFound) && !m.mayBeGone {
 		m.fail(LocalChanges, "the mount of %v vanished before %v: %s", m.opening, o, o.Result.Message)
 	}
+	if o.HasFailedWith(client.Corrupt) {
+		m.fail(LocalChanges, "%v found its layer or its snapshot damaged: %s", o, o.Result.Message)
+	}
 	if m.isBehindItsHead && o.IsAcknowledged() && (o.Kind == history.Save || o.Kind == history.Restore) {
 		m.fail(LocalChanges, "%v succeeded on an old disk that lacks an acknowledged checkpoint", o)
 	}

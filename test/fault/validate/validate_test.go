@@ -168,6 +168,7 @@ func TestCheck(t *testing.T) {
 		"lost synced write":              {func(s script) { delete(s["rescan"].Result.Files, "b") }, []Rule{LocalChanges}},
 		"layer older than its head":      {func(s script) { s["rescan"].Result.Files["a"] = "old" }, []Rule{LocalChanges}},
 		"old disk is fenced":             {func(s script) { s["rescan"].Result.Files["a"], s["restart"].Disk = "old", history.OldDisk }, nil},
+		"stopped layer":                  {func(s script) { s.fail("late", client.Corrupt) }, []Rule{LocalChanges}},
 		"vanished mount":                 {func(s script) { s["rescan"].Kind = history.Status; s.fail("rescan", client.NotFound) }, []Rule{LocalChanges}},
 		"write past the host deadline":   {func(s script) { s["probe"].Result.Code, s["isolation"].Fault.IsolatedShards = "", nil }, []Rule{GraceDeadline}},
 		"write late in an isolation":     {func(s script) { s.fail("probe", "") }, []Rule{GraceDeadline}},
