@@ -100,7 +100,7 @@ func (d *daemon) saveLayer(ctx context.Context, m *mount, options saveOptions) (
 			lease: m.lease, attempt: attempt, requestID: options.requestID, message: options.message,
 			changes: *capture.Change, contentBytes: capture.ContentBytes, git: m.git, base: m.record.Base.Checkpoint,
 			// A layer that a power loss left older than its head would make the next checkpoint revert this one.
-			syncLocalState: func() error { return m.layer.Sync(attempt.Number) },
+			syncLocalState: func() error { return m.layer.SyncCapture(capture, attempt.Number) },
 		}
 		switch {
 		case errors.Is(earlierErrors, errcode.SourceGone):

@@ -179,8 +179,14 @@ func BenchmarkCapture(b *testing.B) {
 				for index := range 3 {
 					f.writeFile(fmt.Sprint("0/0/", index), rand.Text())
 				}
-				takeCapture("edit", CaptureOptions{})
-				require.NoError(b, timings.measure("sync", func() error { return f.layer.Sync(attempt) }))
+				var captured *Capture
+				require.NoError(b, timings.measure("edit", func() (err error) {
+					captured, err = f.layer.Capture(context.Background(), CaptureOptions{})
+					return err
+				}))
+				require.NoError(b, timings.measure("sync", func() error { return f.layer.SyncCapture(captured, attempt) }))
+				captured.Commit()
+				captured.Close()
 				takeCapture("unchanged", CaptureOptions{})
 			}
 			b.ReportMetric(heapBytes/float64(fileCount), "heap-B/file")

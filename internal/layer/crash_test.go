@@ -217,8 +217,7 @@ func checkPowerLoss(t *testing.T, subdirectory string) {
 			mutator.mutate()
 		}
 		f.writeFile("synced", fmt.Sprint(attempt))
-		f.saveCheckpoint()
-		require.NoError(t, f.layer.Sync(attempt+1))
+		require.NoError(t, f.layer.SyncCapture(f.saveCheckpoint(), attempt+1))
 		mutator.closeFiles()
 		f.cutPower(disk)
 		require.Equal(t, attempt+1, f.layer.SyncedAttempt())
@@ -235,6 +234,17 @@ func checkPowerLoss(t *testing.T, subdirectory string) {
 	data, _ := os.ReadFile(f.getPath("unsynced")) // It may or may not exist.
 	require.Empty(t, data)
 	f.requireConsistentImage()
+}
+
+func TestCapturedFileSurvivesPowerLossAfterRename(t *testing.T) {
+	f, disk := startSmallDiskFixture(t, "256M")
+	f.writeFile("file", "captured")
+	captured := f.saveCheckpoint()
+	require.NoError(t, os.Rename(f.getPath("file"), f.getPath("renamed")))
+	f.writeFile("file", "later")
+	require.NoError(t, f.layer.SyncCapture(captured, 1))
+	f.cutPower(disk)
+	require.Equal(t, "captured", f.readFile("renamed"))
 }
 
 func TestUsedVolumeInPoolDirectoryIsKept(t *testing.T) {

@@ -155,15 +155,24 @@ func (l *Layer) ListPaths(ctx context.Context) (paths, mergedDirectories []strin
 
 // Sync makes every completed write durable, together with attempt. Once a write to the image has failed, Sync fails
 // until the layer is unmounted, closed and opened again, which is then as after a power loss.
-func (l *Layer) Sync(attempt uint64) error {
+func (l *Layer) Sync(attempt uint64) error { return l.SyncCapture(nil, attempt) }
+
+// SyncCapture is Sync for only the writes that captured holds. It takes one journal commit instead of two, and does
+// not wait for excluded files. Every committed capture must have been synced.
+func (l *Layer) SyncCapture(captured *Capture, attempt uint64) error {
 	return l.useVolume(func() error {
+		flush := l.volume.Sync
+		// The new attempt starts a transaction after the writeback, whose commit flushes the data too.
+		if captured != nil && attempt > l.SyncedAttempt() && captured.WriteBack() {
+			flush = l.volume.Commit
+		}
 		if err := l.updateRecord(func(stored *record) { stored.Attempt = max(stored.Attempt, attempt) }); err != nil {
 			return err
 		}
 		if failpoint.Enabled("skip-layer-sync") {
 			return nil
 		}
-		if err := l.volume.Sync(); err != nil {
+		if err := flush(); err != nil {
 			return l.noteFailure(fmt.Errorf("sync layer %s: %w", l.id, err))
 		}
 		return nil

@@ -22,7 +22,6 @@ func (c *Capture) copyOpenFiles(files []changedFile) (isCopied bool, err error) 
 	if len(files) == 0 || totalBytes > smallChangeBytes || len(files) > smallChangeFileCount {
 		return len(files) == 0, nil
 	}
-	c.tracker.config.ReserveSpace(0)
 	for _, file := range files {
 		if c.openCopies[file.path], err = c.tracker.readOpenFile(file); errors.Is(err, snapshot.ErrChanged) {
 			return false, nil

@@ -90,6 +90,9 @@ func (v *Volume) Close() {
 // Sync makes every completed write durable.
 func (v *Volume) Sync() error { return os.NewSyscallError("syncfs", unix.Syncfs(v.root)) }
 
+// Commit makes the metadata durable, and the data that was written back before the last change to it.
+func (v *Volume) Commit() error { return os.NewSyscallError("fsync", unix.Fsync(v.root)) }
+
 // Freeze blocks all writers, waits for those in progress, and write-protects every mapped page.
 // The freeze outlives this process.
 func (v *Volume) Freeze() error {

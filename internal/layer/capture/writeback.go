@@ -1,0 +1,38 @@
+package capture
+
+import (
+	"golang.org/x/sys/unix"
+
+	"github.com/nuvola-labs/tine/internal/layer/fd"
+	"github.com/nuvola-labs/tine/internal/layer/overlay"
+	"github.com/nuvola-labs/tine/internal/layer/watch"
+)
+
+// WriteBack writes the data of the changed files to the volume, so that its next journal commit makes the capture durable.
+// It reports false if they are many, or if one has moved or cannot be written. The whole volume must then be synced.
+func (c *Capture) WriteBack() (isWritten bool) {
+	if len(c.files) > smallChangeFileCount {
+		return false
+	}
+	var descriptors []int
+	for _, file := range c.files {
+		descriptor, err := fd.OpenBeneath(c.tracker.config.Volume.Root(), overlay.UpperDirectory+"/"+file.path)
+		if err != nil {
+			return false
+		}
+		defer fd.Close(descriptor)
+		var stat unix.Stat_t
+		if unix.Fstat(descriptor, &stat) != nil || watch.Inode(stat.Ino) != file.node.inode {
+			return false
+		}
+		descriptors = append(descriptors, descriptor)
+	}
+	for _, flags := range []int{unix.SYNC_FILE_RANGE_WRITE, unix.SYNC_FILE_RANGE_WRITE_AND_WAIT} {
+		for _, descriptor := range descriptors {
+			if unix.SyncFileRange(descriptor, 0, 0, flags) != nil {
+				return false
+			}
+		}
+	}
+	return true
+}
