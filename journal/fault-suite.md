@@ -29,7 +29,8 @@ The first run, of 30 s and 27 faults, found three bugs in the system.
 
 The third is only partly fixed: such a layer still loses its unsynced writes. Reopening it automatically would hide that from the job,
 whose next checkpoint would then succeed without them, so it takes a restart. The suite does that restart when a status asks for it,
-allows what a power loss allows, and counts it as `host-restart-for-failed-layer`. This is weaker than the check that found the bug.
+allows what a power loss allows, and counts it as `host-restart-for-failed-layer`. This is weaker than the check that found the bug;
+both the limit and that allowance have since been [removed](#changes-to-tests-and-whether-they-are-as-strict).
 
 A fourth came from the short seeded run, after the long ones had passed. A forced mount was repeated after a power loss, during an outage,
 and its answer had epoch 2, that of its head, while its lease had epoch 4. The validator saw a mount fenced by an older one. The mount's
@@ -64,7 +65,9 @@ A second model, which wrote none of the product and none of the suite so far, co
 
 Seeds 704 and 705 then failed `content`: a rescue lacked `.tine-swap-` files that a scan had seen. Both mounts were fenced in the middle of a restore, which
 cannot remove its temporary files from a read-only layer, and those names had just become excluded from checkpoints. The model was out of date. It now requires
-their absence from the rescue of such a mount, and of no other.
+their absence from the rescue of such a mount, and of no other. Seed 720 showed that both new rules had left out lost disks: an old disk from the middle of an
+acknowledged restore has such files too, and a fork that is repeated on an empty disk gets `lease_held` from the host's former identity. Those two cases are now
+allowed, and the saved histories pass.
 
 [Validating histories from separate machines](fault-validation.md) describes the changes to the search.
 
@@ -74,8 +77,8 @@ The verdicts are model-labelled, by that second model, from the commits.
 
 | Change | Verdict | Action |
 |---|---|---|
-| 12b0c60: a fork that fails with `lease_held` must have created its workspace | The old check was wrong, as only `unavailable` promises no change. The new one was weaker than needed: it accepted that error with no rival at all | Another mount of that workspace must have begun before the answer |
-| d69e58f: `host-restart-for-failed-layer` | **A weakening.** It turned a loss of accepted writes into an expected power loss | See below |
+| 12b0c60: a fork that fails with `lease_held` must have created its workspace | The old check was wrong, as only `unavailable` promises no change. The new one was weaker than needed: it accepted that error with no rival at all | Another mount of that workspace must have begun before the answer, unless the host lost its disk in the call |
+| d69e58f: `host-restart-for-failed-layer` | **A weakening.** It turned a loss of accepted writes into an expected power loss | Removed in 3002f75, after dcf052c fixed the product. The filler now takes whatever is freed, and a stopped layer fails the run. `TestFullHostDiskLosesNoAcceptedWrite` has up to 48 MiB in flight in each of three mounts; before the fix it failed in its first round |
 | d73cda9: a Garage node's whole disk is synced after each start | The need is real: Garage's source writes the marker file with no fsync. But it also made durable every object from before a kill, which could hide a store that does not sync | Only the marker, the layouts and the node's key are synced |
 | daf12e6: the Garage conformance suite has a timeout of 2 min, not 10 s | No assertion on a result changed, and a saturated store may answer `unavailable`. The default is still asserted by `TestErrorsAreClassifiedAndBoundedInTime`, and used against Garage by `TestGarageNodeFaultsCauseNoError`. The change also dropped the metrics decorator | The decorator is back |
 | 3f31de3: after a recovery one S3 endpoint must be in use, not all three | Weaker | All three again |

@@ -26,14 +26,16 @@ func (m *mountModel) applyFailedRestore(o *history.Operation) {
 		m.failedRestore = &failedRestore{claim: claim{files: m.files, source: o}, head: m.head}
 	}
 	m.files, m.savedFiles, m.equalRefs, m.hasPartialRestore = nil, nil, nil, true
-	m.wasFencedInRestore = o.HasFailedWith(client.Fenced)
+	m.mayHaveRestoreFiles = m.mayHaveRestoreFiles || o.HasFailedWith(client.Fenced)
 }
 
-// getSavedFiles returns what a checkpoint of the mount must hold. A restore that is fenced midway cannot remove its
-// temporary files from the read-only layer, and a rescue leaves them out. In any other mount they are an error.
-func (m *mountModel) getSavedFiles() history.Files {
+// getSavedFiles returns what the checkpoint of o must hold. The temporary files of an interrupted restore stay in a
+// fenced mount, whose layer is read-only, and a rescue leaves them out. In any other case they are an error.
+func (m *mountModel) getSavedFiles(o *history.Operation) history.Files {
 	files := maps.Clone(m.files)
-	maps.DeleteFunc(files, func(path, _ string) bool { return m.wasFencedInRestore && restoreTemporaryPattern.MatchString(path) })
+	if o.Kind == history.Rescue && m.mayHaveRestoreFiles {
+		maps.DeleteFunc(files, func(path, _ string) bool { return restoreTemporaryPattern.MatchString(path) })
+	}
 	return files
 }
 

@@ -58,9 +58,10 @@ func (c *checker) checkOutages() {
 }
 
 // checkRefusedForks allows lease_held for a fork only if another mount may have taken its new workspace before that answer.
+// A host that lost its disk during the call is such a rival itself: its former identity holds the lease.
 func (c *checker) checkRefusedForks() {
 	for _, fork := range c.operations {
-		if fork.Kind != history.Fork || !fork.HasFailedWith(client.LeaseHeld) {
+		if fork.Kind != history.Fork || !fork.HasFailedWith(client.LeaseHeld) || c.hasLostDisk(fork.Shard, fork.Time, fork.Result.Time) {
 			continue
 		}
 		clock := c.getTimeline(fork.Result.Time.Boot)

@@ -22,8 +22,10 @@ type mountModel struct {
 	// head is valid while headRef is set.
 	head history.Checkpoint
 	// failedRestore is set until the next scan.
-	failedRestore      *failedRestore
-	wasFencedInRestore bool
+	failedRestore  *failedRestore
+	hasSentRestore bool
+	// mayHaveRestoreFiles is true if a restore was fenced midway, or an old disk may date from the middle of one.
+	mayHaveRestoreFiles bool
 	// startIndex is the last start of the recorder that has been applied.
 	startIndex int
 	// mayBeGone is true after a discard was sent, or the host lost its disk.
@@ -50,11 +52,12 @@ func (c *checker) checkMounts(published map[string]history.Checkpoint) {
 			}
 		} else if m := mounts[o.MountID]; m != nil {
 			m.applyStarts(o.Time.StartIndex)
+			m.hasSentRestore = m.hasSentRestore || o.Kind == history.Restore
 			if o.Result != nil {
 				m.applyStarts(o.Result.Time.StartIndex)
 			}
 			if own, isPublished := published[o.ID]; isPublished && o.Kind != history.Restore {
-				m.addClaim(own.GetRef(), m.getSavedFiles(), o)
+				m.addClaim(own.GetRef(), m.getSavedFiles(o), o)
 			}
 			m.apply(o)
 		}
@@ -77,6 +80,7 @@ func (m *mountModel) applyStarts(startIndex int) {
 			m.savedFiles = m.files
 		}
 		m.files, m.equalRefs, m.headRef, m.mayBeGone, m.isFenced, m.failedRestore = nil, nil, "", true, false, nil
+		m.mayHaveRestoreFiles = m.hasSentRestore
 	}
 }
 
