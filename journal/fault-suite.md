@@ -27,9 +27,9 @@ The first run, of 30 s and 27 faults, found three bugs in the system.
 | A restore answered `outcome_unknown` forever | The mount was fenced in the middle. The retry checked the lease before the intent, so the intent was never dropped | 808cf19 |
 | After a full disk one mount stayed `writable` and failed every call with `internal` | Another program took the last block during a write of 1.1 MB, more than the image's reserve, and ext4 aborted the volume. That was a known limit; that nothing reported it was not. The read-only switch, on which a restart depends, failed on the same error | 1389596: the mount turns read-only with the cause, and a restart of the daemon reopens the volume |
 
-The third is only partly fixed: such a layer still loses its unsynced writes. Reopening it automatically would hide that from the job,
-whose next checkpoint would then succeed without them, so it takes a restart. The suite does that restart when a status asks for it,
-allows what a power loss allows, and counts it as `host-restart-for-failed-layer`. This is weaker than the check that found the bug;
+The third was at first only partly fixed: such a layer still lost its unsynced writes. Reopening it automatically would hide that from the job,
+whose next checkpoint would then succeed without them, so it takes a restart. The suite did that restart when a status asked for it,
+allowed what a power loss allows, and counted it as `host-restart-for-failed-layer`. This was weaker than the check that found the bug;
 both the limit and that allowance have since been [removed](#changes-to-tests-and-whether-they-are-as-strict).
 
 A fourth came from the short seeded run, after the long ones had passed. A forced mount was repeated after a power loss, during an outage,
@@ -67,7 +67,10 @@ Seeds 704 and 705 then failed `content`: a rescue lacked `.tine-swap-` files tha
 cannot remove its temporary files from a read-only layer, and those names had just become excluded from checkpoints. The model was out of date. It now requires
 their absence from the rescue of such a mount, and of no other. Seed 720 showed that both new rules had left out lost disks: an old disk from the middle of an
 acknowledged restore has such files too, and a fork that is repeated on an empty disk gets `lease_held` from the host's former identity. Those two cases are now
-allowed, and the saved histories pass.
+allowed, and the saved histories no longer break those rules.
+
+A trial with no injector to notice a stopped layer had 128 checkpoints fail with `corrupt`, and no violation: clients discard mounts at random, and the page cache
+hid the loss. That answer now breaks `local-changes`, as it does in the saved history of seed 705, from before the full-disk fix.
 
 [Validating histories from separate machines](fault-validation.md) describes the changes to the search.
 
