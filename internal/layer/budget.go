@@ -64,22 +64,13 @@ func computeBudget(space backing.Space, pendingBytes, layerCount, maxHeadroomByt
 	sharedBytes := result.spareBytes - marginBytes
 	if space.IsResizable {
 		result.missingBytes = max(result.missingBytes, marginBytes-space.HostFreeBytes)
-		headroomBytes := int64(idleHeadroomBytes)
-		if layerCount > 0 {
-			headroomBytes = baseHeadroomBytes + layerCount*layerHeadroomBytes
+		headroomBytes := min(getTargetHeadroom(layerCount), maxHeadroomBytes, getShare(result.freeBytes))
+		result.resizeBytes = planResize(result.spareBytes, headroomBytes, space.HostFreeBytes)
+		sharedBytes = result.spareBytes
+		if result.missingBytes <= 0 { // The reserve of a burst of new layers can wait for the growth.
+			sharedBytes = max(sharedBytes, (space.FreeBytes-pendingBytes)/2)
 		}
-		headroomBytes = min(headroomBytes, maxHeadroomBytes, getShare(result.freeBytes))
-		sharedBytes = min(result.spareBytes, headroomBytes)
-		switch {
-		case result.spareBytes > headroomBytes*5/4+minResizeBytes:
-			result.resizeBytes = headroomBytes - result.spareBytes
-		case result.spareBytes < headroomBytes*7/8: // Accepted data and the reserve come before the margin.
-			stepBytes := min(max(space.HostFreeBytes/growthDivisor, smallShareBytes), space.HostFreeBytes)
-			result.resizeBytes = min(headroomBytes-result.spareBytes, stepBytes)
-		}
-		if result.resizeBytes > 0 && result.resizeBytes < minResizeBytes {
-			result.resizeBytes = 0
-		}
+		sharedBytes = min(sharedBytes, headroomBytes)
 	}
 	result.allowanceBytes = sharedBytes / max(layerCount, 1)
 	if result.missingBytes <= 0 {
@@ -89,4 +80,24 @@ func computeBudget(space backing.Space, pendingBytes, layerCount, maxHeadroomByt
 		result.allowanceBytes = 0
 	}
 	return result
+}
+
+func getTargetHeadroom(layerCount int64) int64 {
+	if layerCount == 0 {
+		return idleHeadroomBytes
+	}
+	return baseHeadroomBytes + layerCount*layerHeadroomBytes
+}
+
+// planResize returns the step from spareBytes toward headroomBytes, or 0 if they are close.
+// Negative spareBytes are made up even from the margin, since accepted data and the reserve come first.
+func planResize(spareBytes, headroomBytes, hostFreeBytes int64) int64 {
+	if spareBytes > headroomBytes*5/4+minResizeBytes {
+		return headroomBytes - spareBytes
+	}
+	stepBytes := min(headroomBytes-spareBytes, max(hostFreeBytes/growthDivisor, smallShareBytes), hostFreeBytes)
+	if spareBytes >= headroomBytes*7/8 || stepBytes < minResizeBytes {
+		return 0
+	}
+	return stepBytes
 }

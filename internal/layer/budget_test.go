@@ -29,3 +29,8 @@ func TestBudgetPromisesOnlyAllocatedBlocks(t *testing.T) {
 		require.LessOrEqual(t, planned.resizeBytes, space.HostFreeBytes)
 	})
 }
+
+func TestBurstOfForksLeavesAnAllowance(t *testing.T) {
+	idle := backing.Space{FreeBytes: idleHeadroomBytes, HostFreeBytes: 100 << 30, HostTotalBytes: 200 << 30, IsResizable: true}
+	require.Greater(t, computeBudget(idle, 0, 100, math.MaxInt64).allowanceBytes, int64(8<<20))
+}
