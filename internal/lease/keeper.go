@@ -176,7 +176,7 @@ func (k *Keeper) enterSession(ctx context.Context) (uint64, error) {
 		select {
 		case <-connected:
 		case <-ctx.Done():
-			return 0, errcode.Unavailable.Errorf("the control service is unavailable, and nothing was changed; retry later: %s", err.Error())
+			return 0, errcode.Unavailable.Errorf("this host has no connection, so nothing was changed: %s", err.Error())
 		}
 	}
 }

@@ -28,7 +28,9 @@ func (p *Prefetcher) ObserveMount(root tree.Entry) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	jobs := getState(p.snapshots, root.Ref)
-	if jobs.mountCount++; jobs.mountCount > 1 {
+	jobs.mountCount++
+	p.warmSample(root, jobs)
+	if jobs.mountCount > 1 {
 		return
 	}
 	size := pack.SumLengths(root.Layout.Trees)

@@ -43,13 +43,20 @@ func (p *Prefetcher) widen(root tree.Ref, jobs *snapshotState) {
 
 // prefetchSubtree fetches all of a large directory if that fits byteBudget, and otherwise nothing. It reports which.
 func (p *Prefetcher) prefetchSubtree(ctx context.Context, directory tree.Ref, byteBudget int64, includesData bool) bool {
-	var extents []pack.Extent
+	extents, isComplete := p.listSubtree(ctx, directory, byteBudget, includesData)
+	if isComplete {
+		p.reader.Prefetch(extents...)
+	}
+	return isComplete
+}
+
+// listSubtree returns the extents of all of a large directory, unless they exceed byteBudget.
+func (p *Prefetcher) listSubtree(ctx context.Context, directory tree.Ref, byteBudget int64, includesData bool) (extents []pack.Extent, isComplete bool) {
 	w := &walker{reader: p.reader, remainingBytes: byteBudget, includesData: includesData, isRecursive: true}
 	w.send = func(found ...pack.Extent) { extents = append(extents, found...) }
 	w.walkDirectory(ctx, directory)
 	if w.flush(); w.remainingBytes <= 0 {
-		return false
+		return nil, false
 	}
-	p.reader.Prefetch(pack.Coalesce(extents, 0)...)
-	return true
+	return pack.Coalesce(extents, 0), true
 }
