@@ -40,12 +40,37 @@ The switches for the last three comparisons are in 20147ce, and b49b94a removes 
 `import --warm` makes the owners load every new pack. With 25 ms added to the store, p99 was 437 ms against 1,060 ms, and the storm itself made 3 GETs. It reads 2.1 GB where 1.2 GB are needed, which is over
 the limit of 1.5x, and it is no longer a cold storm. On a fleet of two hosts, each would download half of every import. So it is off by default.
 
-Warming a whole snapshot when a storm starts was not built. It would cost the same bytes, and 2 GB cannot arrive within the first second, which decides the p99.
+Warming the whole snapshot at the storm's first job was tried in the simulation of [peer-cache.md](peer-cache.md), whose store has no limit on throughput.
+With 50 hosts and 2M files, p50 fell from 149 to 45 ms, but p99 only from 503 to 421 ms, for 1.96x the needed bytes instead of 1.24x. Two gigabytes do not arrive
+within the first second, which decides the p99. Not kept.
 
-## Learned prefetch was not built
+## Learned prefetch lost
 
-Later jobs could fetch the popular packages at fork time. But those are the ones that the fleet already has, so each saves a peer's 5 ms, not a GET: about 30 ms for the six or so
-in a working set. The misses that decide the p99 are the unpopular packages, which no earlier job predicts. The estimate is untested.
+I first only estimated that it would not help. Both forms were then measured.
+
+**From the same storm.** The simulation gave every job an oracle: it prefetches the truly most popular packages at its fork, which no learning can beat.
+50 hosts, 2M files, 5,000 jobs in 30 s:
+
+| Packages prefetched | p50 | p99 | From peers |
+|---|---|---|---|
+| None | 149 ms | 503 ms | 5,760 MB |
+| 32 | 149 ms | 498 ms | 5,764 MB |
+| 128 | 147 ms | 498 ms | 5,791 MB |
+| 1,024 | 135 ms | 750 ms | 7,662 MB |
+
+The popular packages are those that the fleet has after a few jobs anyway. The misses that decide the p99 are the unpopular ones, and a list long enough to hold
+them fills the links just when the first jobs need them. So no protocol for sharing popularity was built.
+
+**From the same trunk** (1a78a5f, removed by 22aac3b). A host remembers the paths of the first 128 packages that its jobs read, and prefetches them from each new snapshot.
+The kernel hides repeated reads, so the order of first reads has to stand in for popularity. The test was its best case: a storm on one import of the 2M files, and then
+other jobs of the same distribution on a second import that shares no pack. Eight separate 4-core hosts, four Garage nodes, about 190 jobs in 4 s, three seeds, alternating:
+
+| Second storm | p50, ms | p99, ms | From the store, MB | From peers, MB |
+|---|---|---|---|---|
+| Without | 337, 350, 450 | 892, 1,460, 2,930 | 302, 293, 356 | 310, 304, 385 |
+| With | 404, 347, 440 | 2,180, 1,280, 2,360 | 342, 332, 392 | 377, 370, 450 |
+
+No gain that exceeds the noise, for 12% more store bytes and 20% more peer bytes. On a real trunk most popular packages are unchanged and cached, so it could gain even less.
 
 ## The store was the first thing to break
 

@@ -121,7 +121,7 @@ func (k *Keeper) GetStatus() Status {
 	return Status{Deadline: k.deadline, Grace: k.grace, Err: k.checkConnected(), IsReachable: k.renewalError == nil}
 }
 
-var errNoSession = errors.New("the host has not reconciled its leases yet")
+var errNoSession = errors.New("the host has not reconciled its leases yet; retry later")
 
 func (k *Keeper) checkConnected() error {
 	if k.renewalError == nil && !k.isReconciled {
@@ -176,7 +176,7 @@ func (k *Keeper) enterSession(ctx context.Context) (uint64, error) {
 		select {
 		case <-connected:
 		case <-ctx.Done():
-			return 0, errcode.Unavailable.Errorf("this host has no connection, so nothing was changed: %s", err.Error())
+			return 0, errcode.Unavailable.Errorf("nothing was changed: %s", err.Error())
 		}
 	}
 }
