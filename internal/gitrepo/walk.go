@@ -2,7 +2,6 @@ package gitrepo
 
 import (
 	"bytes"
-	"cmp"
 	"context"
 	"encoding/hex"
 	"errors"
@@ -155,14 +154,8 @@ func (w *walker) readEntries(treeID []byte, depth int) ([]treeEntry, error) {
 func (w *walker) addSubtree(prefix string, entry treeEntry, old, parent *gitindex.Directory, parentDelta *directoryDelta, depth int) error {
 	child := old
 	if old != nil && old.ObjectID == string(entry.objectID) {
-		for range old.EntryCount {
-			if len(w.oldEntries.Entry.Path) == 0 {
-				return cmp.Or(w.oldEntries.Err(), gitindex.ErrUnsupported)
-			}
-			if err := w.newEntries.Add(w.oldEntries.Entry); err != nil {
-				return err
-			}
-			w.oldEntries.Scan()
+		if err := w.newEntries.Copy(w.oldEntries, old.EntryCount); err != nil {
+			return err
 		}
 	} else {
 		var delta *directoryDelta

@@ -10,7 +10,7 @@ import (
 const (
 	// maxEntrySize exceeds the entry of the longest path that a snapshot can hold.
 	maxEntrySize   = 1 << 20
-	scanBufferSize = 16 * maxEntrySize
+	scanBufferSize = 4 * maxEntrySize
 )
 
 // Scanner iterates over the entries of an index. The zero value has none.
@@ -18,8 +18,11 @@ type Scanner struct {
 	// Entry is valid until the next call of Scan.
 	Entry Entry
 	// input is nil once all of it is buffered. data is the part of buffer that is not parsed yet.
-	input          io.Reader
-	buffer, data   []byte
+	input        io.Reader
+	buffer, data []byte
+	// encoded is Entry as it is stored. sharedLength is how much of its path that takes from the previous entry.
+	encoded        []byte
+	sharedLength   int
 	hashSize       int
 	remainingCount uint32
 	err            error
@@ -27,7 +30,7 @@ type Scanner struct {
 
 // NewScanner returns a Scanner that is positioned before the first entry.
 func (f *File) NewScanner() *Scanner {
-	s := &Scanner{input: io.NewSectionReader(f.content, 0, f.entriesEnd), hashSize: f.Format.Size}
+	s := &Scanner{input: newReadAhead(f.content, f.entriesEnd), hashSize: f.Format.Size}
 	s.buffer = make([]byte, min(f.entriesEnd+1, scanBufferSize))
 	if _, err := f.findExtension(splitIndexExtension); err == nil {
 		s.err = ErrUnsupported // Most of its entries are in another file.
@@ -84,7 +87,8 @@ func (s *Scanner) parseEntry() error {
 	if varintLength == 0 || !found || removedLength > len(s.Entry.Path) || len(s.Entry.Path) > maxEntrySize {
 		return ErrUnsupported
 	}
-	s.Entry.Path = append(s.Entry.Path[:len(s.Entry.Path)-removedLength], suffix...)
+	s.encoded, s.sharedLength = s.data[:len(s.data)-len(rest)], len(s.Entry.Path)-removedLength
+	s.Entry.Path = append(s.Entry.Path[:s.sharedLength], suffix...)
 	s.Entry.Mode = binary.BigEndian.Uint32(s.data[modeOffset:])
 	s.Entry.ObjectID = s.data[statSize:flagsOffset]
 	s.data = rest

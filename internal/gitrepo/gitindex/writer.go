@@ -3,6 +3,7 @@ package gitindex
 import (
 	"bufio"
 	"bytes"
+	"cmp"
 	"encoding/binary"
 	"io"
 	"os"
@@ -53,12 +54,8 @@ func (w *Writer) write(data []byte) {
 
 // Add appends an entry. Entries must come in the byte order of their paths.
 func (w *Writer) Add(entry Entry) error {
-	if w.offset > maxIndexSize {
-		return errcode.LimitExceeded.Errorf("the commit has over %d files, which do not fit in a git index of 4 GiB", w.entryCount)
-	}
 	sharedLength := 0
-	// A block starts where the content says so. An added file then moves no boundary, and changes no distant chunk.
-	if len(w.blocks) == 0 || (entry.ObjectID[0]|entry.ObjectID[1] == 0 && w.blocks[len(w.blocks)-1].entryCount >= minBlockEntryCount) {
+	if w.isBlockStart(entry) {
 		w.blocks = append(w.blocks, block{offset: uint32(w.offset)})
 	} else {
 		sharedLength = getSharedLength(w.previousPath, entry.Path)
@@ -69,7 +66,35 @@ func (w *Writer) Add(entry Entry) error {
 	encoded = binary.BigEndian.AppendUint16(encoded, uint16(min(len(entry.Path), maxStoredPathLength)))
 	encoded = appendVarint(encoded, len(w.previousPath)-sharedLength)
 	w.encoded = append(append(encoded, entry.Path[sharedLength:]...), 0)
-	w.write(w.encoded)
+	return w.addEncoded(entry, w.encoded, sharedLength)
+}
+
+// Copy appends the next count entries of an index that a Writer wrote. It keeps the bytes of those that follow
+// the same path as before, and neither start a block nor did.
+func (w *Writer) Copy(entries *Scanner, count int) (err error) {
+	for index := 0; index < count && err == nil; index++ {
+		switch {
+		case len(entries.Entry.Path) == 0:
+			return cmp.Or(entries.Err(), ErrUnsupported)
+		case index == 0 || entries.sharedLength == 0 || w.isBlockStart(entries.Entry):
+			err = w.Add(entries.Entry)
+		default:
+			err = w.addEncoded(entries.Entry, entries.encoded, entries.sharedLength)
+		}
+		entries.Scan()
+	}
+	return err
+}
+
+// isBlockStart depends on the content. An added file then moves no boundary, and changes no distant chunk.
+func (w *Writer) isBlockStart(entry Entry) bool {
+	return len(w.blocks) == 0 || (entry.ObjectID[0]|entry.ObjectID[1] == 0 && w.blocks[len(w.blocks)-1].entryCount >= minBlockEntryCount)
+}
+
+func (w *Writer) addEncoded(entry Entry, encoded []byte, sharedLength int) error {
+	if w.write(encoded); w.offset > maxIndexSize {
+		return errcode.LimitExceeded.Errorf("the commit has over %d files, which do not fit in a git index of 4 GiB", w.entryCount)
+	}
 	w.previousPath = append(w.previousPath[:sharedLength], entry.Path[sharedLength:]...)
 	w.blocks[len(w.blocks)-1].entryCount++
 	w.entryCount++
