@@ -23,6 +23,19 @@ encoded, together took that part before the build from 0.8-1.1 s to 0.7 s, and t
 The index's thread blocks start where an object ID begins with two zero bytes. With equal blocks, as git writes them, one
 added file would move every boundary and change a chunk at each.
 
+A later profile showed the rest of that pass: entries of unchanged subtrees were decoded and encoded again, and parsing waited for each
+16 MiB of the old index. Twelve alternating imports of each build, at a load average of 50 to 80, so the minimum is the better guide:
+
+| | Minimum | Median | Maximum |
+|---|---|---|---|
+| Before | 1.22 s | 1.72 s | 2.73 s |
+| Copy the stored bytes of unchanged entries | 0.99 s | 1.17 s | 2.09 s |
+| Read the next 8 MiB while parsing | 1.04 s | 1.35 s | 2.18 s |
+| Both | 0.94 s | 1.10 s | 1.63 s |
+
+What remains is serial and belongs to the index: SHA-1 (0.13 s), which cannot start earlier because the header holds the entry count,
+and the chunker's scan (0.23 s). Removing that loop's bounds checks, or unrolling it by four, stayed within the noise at about 1.1 GB/s.
+
 ## Reading blobs
 
 git runs as the caller, so blobs come through `git cat-file`.

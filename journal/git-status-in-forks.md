@@ -80,6 +80,14 @@ Tine does nothing but answer the hook, took 1.1 to 1.8 s in the same runs. In on
 0.35 s and 0.15 s in two single-threaded passes over entries that it then skips, and 0.07 s in the untracked cache.
 `index.threads` of 4, 8 and 16, `core.preloadIndex=false` and tracing were all within the noise, over five alternating runs.
 
+A second look, at a load average of 95, found little that is Tine's. Of 1.67 s, the rewrite took at most 0.24 to 0.38 s and the hook about 0.1 s.
+
+| Idea | Verdict |
+|---|---|
+| Keep the SHA-1 state of the index's unchanged prefix | Not built. The rewrite's 0.13 to 0.16 s is the speed of SHA-1, but the 182 MB must still be written |
+| A split index, so that only a small file is rewritten | Not built. git sets the shared file's mtime when it reads it, which would copy that up |
+| Huge pages for git's heap. Its `fork` for the hook write-protects every page, and the refresh then writes to each entry | 1.49 to 1.30 s, medians of four alternating runs. Only the job's environment can ask for it, so docs/git.md mentions it |
+
 git's own index write takes about 2 s, so `add`, `commit` and the first status after an edit take 2 to 4 s,
 `stash` 17 to 19 s and `add -A` 9 to 19 s. `index.skipHash` is off: git 2.39's `fsck` rejects such an index, and `git status`
 relies on the checksum to notice that another command has replaced the index.

@@ -71,6 +71,16 @@ func TestStoppedRestoreLeavesNewDirectoriesToTheirOwner(t *testing.T) {
 	require.Equal(t, "./new\n", h.asUser(jobUser).runScript(mount.Path, "find . -mindepth 1"))
 }
 
+func TestRestoreWithNoSpaceForTheExchangeLeavesNoTemporaryFile(t *testing.T) {
+	t.Parallel()
+	h, _ := startHosts(t, devcluster.Options{ServerCount: 1})
+	h.importScript("main", "head -c 8M /dev/urandom > large")
+	h.importScript("target", "echo small > large")
+	mount := h.runTine("fork", "main", "--name", "job", "--max-bytes", "4MiB")
+	h.requireError("no_space", "rename", "restore", "job", "target")
+	require.Equal(t, "large\n", h.runScript(mount.Path, "ls -A"))
+}
+
 // startPausedRestore returns a restore of the workspace "job" that has added the file a, and holds b's old version under a temporary name.
 func (h host) startPausedRestore() (path string, step pausedStep, waitForReply func() reply) {
 	h.Helper()
