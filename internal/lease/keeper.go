@@ -121,7 +121,10 @@ func (k *Keeper) GetStatus() Status {
 	return Status{Deadline: k.deadline, Grace: k.grace, Err: k.checkConnected(), IsReachable: k.renewalError == nil}
 }
 
-var errNoSession = errors.New("the host has not reconciled its leases yet; retry later")
+var (
+	errNoSession      = errors.New("the host has not reconciled its leases yet; retry later")
+	errDeadlinePassed = errors.New("no renewal was acknowledged within the grace window")
+)
 
 func (k *Keeper) checkConnected() error {
 	if k.renewalError == nil && !k.isReconciled {
@@ -165,6 +168,10 @@ func (k *Keeper) enterSession(ctx context.Context) (uint64, error) {
 		}
 		k.mutex.Lock()
 		session, connected, err := k.session, k.connected, k.checkConnected()
+		// The session may have lapsed. Its calls would each take a commit to be refused, and reconciliation would wait for them.
+		if err == nil && Now() > k.deadline {
+			err = errDeadlinePassed
+		}
 		k.mutex.Unlock()
 		if err == nil {
 			return session, nil

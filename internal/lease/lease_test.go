@@ -25,6 +25,8 @@ const (
 type faultyService struct {
 	lease.Service
 	isRenewalLost, isReplyLost, isOverloaded atomic.Bool
+	// renewalGate pauses renewals while it is locked, with no error.
+	renewalGate sync.RWMutex
 }
 
 func (s *faultyService) Reconcile(ctx context.Context, request *controlv1.ReconcileRequest) (*controlv1.ReconcileResponse, error) {
@@ -35,6 +37,8 @@ func (s *faultyService) Reconcile(ctx context.Context, request *controlv1.Reconc
 }
 
 func (s *faultyService) Renew(ctx context.Context, request *controlv1.RenewRequest) (*controlv1.RenewResponse, error) {
+	s.renewalGate.RLock()
+	defer s.renewalGate.RUnlock()
 	if s.isRenewalLost.Load() {
 		return nil, errcode.Unavailable
 	}
@@ -202,4 +206,18 @@ func TestRenewalsContinueWhileAReconciliationIsRefused(t *testing.T) {
 	before := h.GetStatus()
 	require.Error(t, before.Err)
 	require.Eventually(t, func() bool { return h.GetStatus().Deadline > before.Deadline+lease.Instant(time.Second) }, waitTimeout, pollInterval)
+}
+
+func TestCallsWaitForARenewalOnceTheDeadlineHasPassed(t *testing.T) {
+	t.Parallel()
+	h := startHost(t, servertest.Start(t, servertest.Options{Size: 1, Grace: time.Second}), "a", nil)
+	h.service.renewalGate.Lock()
+	resumeRenewals := sync.OnceFunc(h.service.renewalGate.Unlock)
+	defer resumeRenewals()
+	require.Eventually(t, func() bool { return lease.Now() > h.GetStatus().Deadline }, waitTimeout, pollInterval)
+	ctx, cancel := context.WithTimeout(t.Context(), 10*pollInterval)
+	defer cancel()
+	require.ErrorIs(t, h.WaitForSession(ctx), errcode.Unavailable)
+	resumeRenewals()
+	require.NoError(t, h.WaitForSession(t.Context()))
 }

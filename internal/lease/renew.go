@@ -92,6 +92,9 @@ func (k *Keeper) wakeCalls() {
 
 // extendDeadline counts from the time of sending, which is before the service restarted its own clock. It needs k.mutex.
 func (k *Keeper) extendDeadline(sentAt Instant, graceNanoseconds int64) {
+	if Now() > k.deadline {
+		k.wakeCalls()
+	}
 	k.grace = time.Duration(graceNanoseconds)
 	k.deadline = sentAt + Instant(k.grace)
 	if k.config.OnRenewal != nil {
