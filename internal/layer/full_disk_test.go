@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io"
 	"os"
 	"path/filepath"
 	"testing"
@@ -13,6 +14,8 @@ import (
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sync/errgroup"
 	"golang.org/x/sys/unix"
+
+	"github.com/nuvola-labs/tine/internal/layer/volume"
 )
 
 // takeFreeSpace allocates every free block of the disk to the file "filler".
@@ -21,7 +24,12 @@ func (d *hostDisk) takeFreeSpace() error {
 	if err != nil {
 		return ignoreENOSPC(err)
 	}
-	return errors.Join(ignoreENOSPC(unix.Fallocate(int(file.Fd()), 0, 0, 4<<30)), file.Close())
+	// ext4 keeps what one call could allocate. XFS refuses all of it.
+	for byteCount := int64(4 << 30); byteCount >= volume.BlockSize && err == nil; byteCount /= 2 {
+		size, _ := file.Seek(0, io.SeekEnd)
+		err = ignoreENOSPC(unix.Fallocate(int(file.Fd()), 0, size, byteCount))
+	}
+	return errors.Join(err, file.Close())
 }
 
 // keepFull takes each block that becomes free, until release is called.
