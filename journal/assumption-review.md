@@ -37,6 +37,11 @@ between a resend and a client that is killed during it, which Tine cannot avoid.
 
 A 404 with no XML body, as from a proxy, counts as "no such key". A read then fails and the collector's trace fails closed, so it was left alone.
 
+## A discard during a fork
+
+`TestCrashAtEveryStep` once ended with a pin left. By the logs' timing, a fork had timed out at its client after taking its lease, the
+client's discard of that path got `not_found`, and the fork then finished. A path that is being mounted now answers `unavailable`.
+
 ## Files that users write
 
 Configuration files, certificates, a credentials file and exclude patterns were rewritten in 11 to 28 ways each: encodings, line ends,

@@ -43,6 +43,14 @@ func (t *mountTable) reserve(path string, maxCount int) error {
 	return nil
 }
 
+// isReserved reports whether selector is a path that is reserved, or whose mount has just been set.
+func (t *mountTable) isReserved(selector string) bool {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	_, isUsed := t.byPath[filepath.Clean(selector)]
+	return isUsed
+}
+
 func (t *mountTable) set(m *mount) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
@@ -80,6 +88,9 @@ func (d *daemon) findMount(ctx context.Context, selector string, preferredPhase 
 		}
 	}
 	switch {
+	case len(matches) == 0 && d.mounts.isReserved(selector):
+		// A fork whose caller has timed out still finishes, so "not found" would make that caller leave its mount behind.
+		return nil, errcode.Unavailable.Errorf("a mount is being made at %q: retry when that has ended", selector)
 	case len(matches) == 0:
 		if u := d.findUnrecovered(ctx, selector); u != nil {
 			return nil, errcode.FailedPrecondition.Errorf("%w", u)

@@ -3,6 +3,7 @@ package e2e
 import (
 	"testing"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/nuvola-labs/tine/internal/devcluster"
@@ -61,4 +62,17 @@ func TestRepeatedRunSavesAndUnmounts(t *testing.T) {
 		require.Equal(t, expected+1, saved.Sequence)
 		require.Empty(t, h.runTine("list", "--local").Workspaces)
 	}
+}
+
+func TestDiscardDoesNotReportAMountThatIsBeingMadeAsMissing(t *testing.T) {
+	t.Parallel()
+	h, _ := startHosts(t, devcluster.Options{ServerCount: 1})
+	h.importScript("main", "true")
+	path, step := h.newDirectory(), h.pauseAt("mount-after-record")
+	waitForReply := h.startTine("fork", "main", path)
+	step.waitUntilReached()
+	assert.Equal(t, "unavailable", h.tryTine("discard", path).Error.Code)
+	step.resume()
+	require.Zero(t, waitForReply().Error)
+	h.runTine("discard", path)
 }
