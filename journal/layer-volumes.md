@@ -34,7 +34,7 @@ an ID is moved back. This takes a directory fsync off the fork.
 | The guard called `fstatfs` on 500 idle layers 20 times a second | Only layers with events | 17% of a core | 2% |
 
 Wrong guess: that the record's own block allocation was the 19 ms. Putting the block in the template gained nothing once prefetch was
-off. It stays there because the record then needs no new host block on a full disk.
+off. It stays there because the record then needs no new block on a full disk.
 
 The shutdown ioctl and the test for a live overlay both print to the kernel's console, which is synchronous on a serial one. An
 ordinary unmount and destroy now use neither.

@@ -35,6 +35,10 @@ from the first on. The tight loop had hidden that. Most agents keep a log open.
 The last row misses the target. Its time does not depend on copying (1 MiB). `rcu_expedited` should shorten it, but is a machine-wide
 setting and was not tried.
 
+On a quiet machine the last row is 36 to 41 ms at p50, and 50 to 54 ms for the worst of 15, over three runs. Two grace periods are the floor of a freeze. Two ways around it were
+rejected on paper. Accepting a file that only grew between two reads is wrong for a writer that sets a flag, appends and clears the flag. One `O_DIRECT` read holds
+the inode lock and so is atomic against `write`, but not against stores through a mapping, and it serves only one busy file.
+
 A large open file is frozen once and then trusted: the freeze write-protects its pages, so an unchanged signature proves unchanged content.
 An idle database therefore costs a checkpoint nothing.
 

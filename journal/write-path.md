@@ -50,9 +50,17 @@ One import of 2M files with all changes peaked at 581 MB, against 360 MB before,
 
 ## Many new files
 
-`tine bench bulk`, 20,000 files and 300 MB, was measured on the loaded machine only, where runs are not comparable: 1.9 and 2.5 s before at a load
-average of 29, and a median of 2.6 s after at 74. An import of as many bytes takes about 1 s. The rest is
-probably the capture and the sync of 300 MB in the layer, and was not profiled. The bare upload of the 74 MB takes 0.1 to 0.2 s.
+`tine bench bulk`, 20,000 files and 300 MB, takes 1.2 s on a quiet machine, and 2.6 to 3.4 s at a load average above 110. There the capture took 0.14 to 0.7 s,
+the build 0.8 to 3 s, and the layer's sync beside it 2.3 to 3.1 s. The loop devices' queues were nearly empty: the limit is the kernel's one flusher thread,
+which allocates blocks file by file. The disk wrote as many bytes in 0.4 to 0.7 s. Nothing below was kept; each is a sync of 20,000 files on the loaded machine.
+
+| Tried | Seconds | Write requests |
+|---|---|---|
+| `syncfs` | 1.8 to 2.6 | 6,000 |
+| With ext4's per-CPU preallocation for small files | 2.2, 2.5 | 5,500 |
+| With no writeback throttling | 2.1, 2.7 | |
+| With `mq-deadline` on the loop device | 2.1, 2.5 | 3,600 |
+| `sync_file_range` on each file first, from 4 / 8 threads | 2.1 to 3.2 / 2.0 to 4.0 | 21,700: each call submits its own request |
 
 ## A small checkpoint
 
@@ -65,6 +73,30 @@ upload and cache; and 1.4 for the call, the capture and the syncs.
 
 Tried and dropped: zstd's fastest level for nodes, whose tables are a fifth of the size. Storing the nodes fell from 1.25 to 0.9 ms of CPU a checkpoint, and the upload
 grew by 3 to 7%. That is 2% of the latency, for a second pool of encoders.
+
+On a quiet machine the ratio is 1.6x to 1.7x at p50, and 2.5x to 3.4x at p99. With `--store-latency 25ms` it is 1.14x and 1.23x, so the miss is a fixed 4 ms that only
+a store of 2.5 ms shows. Timers in the daemon, at a load average of 13 and 100 checkpoints a second, in ms:
+
+| | Capture | Build and PUT | Sync, beside it | Publish | Whole call | Bare PUT | Bare commit |
+|---|---|---|---|---|---|---|---|
+| p50 | 0.5 | 6.1 | 7.1 | 3.5 | 13.8 | 3.9 | 3.6 |
+| p99 | 1.0 | 15.1 | 14.8 | 5.7 | 24.6 | 6.7 | 6.5 |
+
+The floor of this design is the capture, the sync's four flushes and the commit: 11.1 ms there, or 1.4x. Of the 24 slowest builds, 13 were a mount's first or
+second, and only one was large. The guess is that those read their directories from the store.
+
+## Syncing the layer
+
+`syncfs` writes metadata in place besides the journal, sometimes commits twice, and waits for excluded files. A checkpoint of up to 256 files now writes back
+only those, and commits once (4300ae3). If one of them has moved since the capture, it falls back to `syncfs`. Three edits, alternating, on the loaded machine:
+
+| | Mean of 100, four runs | Write requests | Flushes of the disk |
+|---|---|---|---|
+| `syncfs` | 9.1 to 13.0 ms | 14 | 4.6 to 5.0 |
+| Writeback and one commit | 7.0 to 8.1 ms | 9 | 4.0 |
+
+Four flushes are the floor for two journals. Not built: publishing while the sync runs. A power loss in between would fence the mount, and the sync
+outlasts the build by only about 2 ms.
 
 ## Memory
 
