@@ -70,6 +70,9 @@ Each flush of a volume is a commit of the outer journal, which flushes twice: 40
 of its own at `layers/`, and has no outer one. `journal_async_commit` would save one flush. It was not tried, because a power loss could then leave
 another volume's old blocks in a journal, and all volumes have the same checksum seed.
 
+One quiet run of `BenchmarkForks` had a mount p99 of 15 ms, against 2.5 ms earlier on a loaded machine; the cause was not found. The guard now runs every
+20 ms instead of 50, and 500 idle layers take 4.3% of a core instead of 2.5%.
+
 On a loaded machine: the mask of a 252 GB disk takes 0.3 s to make, once, and that of 2 TiB about 3.5 s. A cluster of 50 hosts held 13 GB while it ran,
 and 3.7 GB and no loop device after `tine dev down`. `dd` wrote 3 GB beside 30 other mounts with no `ENOSPC`, at a load average of 130.
 

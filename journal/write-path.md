@@ -74,7 +74,7 @@ upload and cache; and 1.4 for the call, the capture and the syncs.
 Tried and dropped: zstd's fastest level for nodes, whose tables are a fifth of the size. Storing the nodes fell from 1.25 to 0.9 ms of CPU a checkpoint, and the upload
 grew by 3 to 7%. That is 2% of the latency, for a second pool of encoders.
 
-On a quiet machine the ratio is 1.6x to 1.7x at p50, and 2.5x to 3.4x at p99. With `--store-latency 25ms` it is 1.14x and 1.23x, so the miss is a fixed 4 ms that only
+On a quiet machine the ratio is 1.6x to 1.7x at p50 and 2.5x to 3.4x at p99 with 100 checkpoints a second, and 2.2x and 2.7x with 250. With `--store-latency 25ms` it is 1.14x and 1.23x, so the miss is 4 to 6 ms that only
 a store of 2.5 ms shows. Timers in the daemon, at a load average of 13 and 100 checkpoints a second, in ms:
 
 | | Capture | Build and PUT | Sync, beside it | Publish | Whole call | Bare PUT | Bare commit |
