@@ -69,9 +69,10 @@ func (h host) fillFile(path string) int64 {
 }
 
 // forkUntilRefused uses up the volumes that were ready before the disk filled.
-func (h host) forkUntilRefused() (refusal reply) {
+func (h host) forkUntilRefused(refillDisk func()) (refusal reply) {
 	h.Helper()
 	h.waitUntil("a refused fork", func() bool {
+		refillDisk() // Each discard frees space.
 		if refusal = h.tryTine("fork", "main", "--name", "refused"); refusal.exitStatus == 0 {
 			h.runTine("discard", "refused")
 			h.runTine("delete", "refused")
@@ -145,7 +146,7 @@ func TestAnotherProgramFillsTheHostDisk(t *testing.T) {
 	refillDisk()
 	first.runTine("checkpoint", "saved")
 	requireEqualTrees(t, paths["saved"], second.runTine("fork", "saved").Path)
-	refusal := first.forkUntilRefused()
+	refusal := first.forkUntilRefused(refillDisk)
 	require.Equal(t, "no_space", refusal.Error.Code, refusal.Error.Message)
 	second.requireError("not_found", "refused", "log", "refused")
 
