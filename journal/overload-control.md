@@ -46,3 +46,4 @@ inserting in parallel with the next batch are the next steps; neither was tried,
 Through the log this takes 25 minutes even at saturation, and three copies on disk. `BenchmarkFill` applies the same commands on all cores, sorts the rows and ingests
 hard links into each replica: 169 s and 8.8 GB. The first 30 s of load on it had a p99 of 60 ms, and the next 30 s, with a restart and a snapshot
 transfer, 9.8 ms. Compactions after the ingestion and the 100,000 forks are my guess, which I have not checked.
+It was compaction: see [compaction-limit.md](compaction-limit.md).
