@@ -67,7 +67,10 @@ Seeds 704 and 705 then failed `content`: a rescue lacked `.tine-swap-` files tha
 cannot remove its temporary files from a read-only layer, and those names had just become excluded from checkpoints. The model was out of date. It now requires
 their absence from the rescue of such a mount, and of no other. Seed 720 showed that both new rules had left out lost disks: an old disk from the middle of an
 acknowledged restore has such files too, and a fork that is repeated on an empty disk gets `lease_held` from the host's former identity. Those two cases are now
-allowed, and the saved histories no longer break those rules.
+allowed, and the saved histories no longer break those rules. The model that maintains the host daemon checked both changes (1c2d909, 8f1fe1a), and found them as strict.
+
+The rule `collected` found one bug in `TestCrashAtEveryStep`: a `discard` answered `not_found` while a fork that had timed out was still finishing, so its mount
+and pin stayed. 9f7296d makes that answer `unavailable`.
 
 A trial with no injector to notice a stopped layer had 128 checkpoints fail with `corrupt`, and no violation: clients discard mounts at random, and the page cache
 hid the loss. That answer now breaks `local-changes`, as it does in the saved history of seed 705, from before the full-disk fix.

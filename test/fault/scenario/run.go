@@ -131,12 +131,11 @@ func readBackAndCheck(ctx context.Context, cluster *inject.Cluster, host *client
 		defer cancel()
 		err = errors.Join(validate.ReadBack(readCtx, host, operations, readBackPath, nil), search.record(ctx, search.findPacks))
 	}
-	if err = errors.Join(err, writer.Close()); err != nil {
-		return nil, err
+	// Whatever failed above, the other rules may still show why. The report then says that durability is not checked.
+	err = errors.Join(err, writer.Close())
+	for _, path := range []string{readBackPath, leftoversPath} {
+		findings, loadErr := history.Load(path)
+		operations, err = append(operations, findings...), errors.Join(err, loadErr)
 	}
-	findings, err := history.Load(readBackPath, leftoversPath)
-	if err != nil {
-		return nil, err
-	}
-	return validate.Check(append(operations, findings...), validate.Config{}), nil
+	return validate.Check(operations, validate.Config{}), err
 }
