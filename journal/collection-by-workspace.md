@@ -83,3 +83,21 @@ and 17 and 17 ms. That noise hides the target of 10%, which needs a quiet machin
 A small cycle took 184 ms among 10,000 retained checkpoints and 258 ms among 1M. The larger store also needs a commit of the listing cursor; the rest was not isolated.
 
 The first run of the small cycle among 1M checkpoints took 2.6 s. That was the test store sorting all its keys for each listing.
+
+## Checkpoint latency during collection
+
+The target is a rise in p99 of under 10%. **It is missed.** With 200 real mounts, 250 checkpoints a second, `--keep-last 3` and cycles without pause in every
+second sixth of 60 s, p99 rose by 59, 31 and 72%, and the median by 26, 21 and 14%. That VM ran nothing else. The default schedule was not measured.
+
+| Variant, three runs | Machine | Result |
+|---|---|---|
+| The store in memory | Its CPUs waited 101 to 1,921 s for their host | In the calmest run the median rose by 4.1 ms, of which a bare commit explains 0.4 and a bare PUT 0.1 |
+| `--collection-rate 2000` | The same, 134 to 981 s | The median rose by 62, 7 and 8%. The p99 was noise |
+| Rewrite hints on | Shared, load 20 to 79, 18 s, alternately | p99 while collecting over p99 otherwise: 1.80, 1.23, 1.29 |
+| Rewrite hints off | The same | 0.91, 0.39, 0.77 |
+
+I expected the applier or the shared disk. Both explain little: most of the rise is on the host, and it went away without hints. A hint makes the next checkpoint
+read and store live objects again before it publishes. The last two rows are noisy, so that is the likely cause and no proof. The floor is the 0.4 ms that
+the collector's commands add to a commit.
+
+Hints keep the store within 1.5 times the live data, so they stay. The next step is to prepare a rewrite between checkpoints, off their critical path.

@@ -19,7 +19,7 @@ Three real servers on a 32-core VM that ran nothing else, but whose CPUs waited 
 | The same with 16 reconciliations | failed, 7.3, 7.3 | failed, 11.4, 10.9 | 16%, 13% |
 
 No lease was lost in a run that finished. In the first round of the last two rows the VM was starved (981 and 1,921 s): three hosts passed their grace window before
-any fault in one run, and the other did not finish its setup. The last host's time in the 9.6 s run is one second recovery; its p99 was 6.3 s.
+any fault in one run, and the other did not finish its setup. In the 9.6 s run one host passed its deadline twice; the p99 was 6.3 s.
 
 The first two changes were guesses from reading, and gained nothing by themselves. The peer list stays because real hosts, unlike simulated ones, have addresses, so
 each version is 1,000 entries for each of 1,000 hosts.
