@@ -91,6 +91,8 @@ The verdicts are model-labelled, by that second model, from the commits.
 | e8259da: no Garage node is paused after another has returned on an empty disk | Weaker: that sequence was dropped | It is back. It passed 10 of 10, and takes about 45 s |
 | 19ffe4a, 520f8b7: no repeated `Put` of a key; one new key after a PUT in doubt; an aborted upload may stay listed for a while | They follow the store's contract, which changed because a repeated PUT lost data. The new tests of that are stricter | None |
 | 595f8b1: the removal of a server is refused with no wait for the leader to notice a death | Stricter | None |
+| dcf052c: `TestJobFillsTheHostDisk` sets a small `--max-layer-headroom` | The assertions are the same, but it no longer covers the default headroom. `TestFullHostDiskLosesNoAcceptedWrite` is unchanged since it was written | None |
+| c752357: the disk is filled again before each try of a fork that must be refused | As strict: the test's own discards had freed space, so its premise did not hold. It still requires `no_space` | None |
 | 1b92a92, 730333b, f8de5a3 in `internal/consensus` | A use after free in a fixture, a new test, and a further assertion. No limit, timing or seed changed | None |
 
 ## Long runs
@@ -103,6 +105,10 @@ The verdicts are model-labelled, by that second model, from the commits.
 | 400 to 405 | 12b0c60 | Garage | 347 | 17,003 | Four rounds ended early, as above |
 | 500 to 503 | d73cda9 | Garage, store faults only | 25 | 3,060 | |
 | 600 to 607 | 6a5ec73 | 3 servers, 3 hosts | 771 | 54,391 | |
+| 700 to 705, 710 to 717, 800 to 802 | a45acc0, 247806c | Both stores | 874 | 75,469 | The second check's rules, before the full-disk fix. Seeds 704 and 705 as above |
+| 720 to 727, 740 to 743 | 2784873 | 3 servers, 3 hosts | 529 | 35,883 | After that fix, as are the rest. Seed 720 as above. From 740, only kills and disk faults of hosts |
+| 750 to 759, 760 to 767, 770 to 778 | aad3491, c740209, 45ac779 | 3 or 4 hosts | 1,357 | 120,918 | |
+| 810 to 813, 820 to 823 | aad3491, c740209 | Garage, 5 or 3 servers | 339 | 18,480 | |
 
 A round that ends early is still drained, read back and validated.
 
