@@ -5,6 +5,8 @@ SHELL := bash
 .PHONY: build demo test tools lint check-generated run-tests generate release clean
 
 TOOLS_PATH := PATH="$(CURDIR)/.tools/bin:$$PATH"
+# The linter's cache holds absolute paths, so one shared between checkouts reports findings in files that are gone.
+export GOLANGCI_LINT_CACHE := $(CURDIR)/.tools/lint-cache
 
 build:
 	CGO_ENABLED=0 go build -o bin/tine ./cmd/tine
