@@ -4,6 +4,7 @@ import (
 	"context"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -74,7 +75,7 @@ type host struct {
 	prefetcher  *prefetch.Prefetcher
 	directories map[string]*lowerfs.Directory
 	isEntered   map[*lowerfs.Directory]bool
-	warmedBytes int64
+	warmedBytes atomic.Int64
 }
 
 // runOnColdHost mounts root on a host with empty caches, and calls job on the simulated clock.
@@ -86,7 +87,7 @@ func runOnColdHost(t *testing.T, packs *snapshottest.Packs, root tree.Entry, job
 	synctest.Test(t, func(t *testing.T) {
 		h := &host{t: t, source: &delayedSource{Packs: packs, arrivalTimes: map[blockKey]time.Time{}}}
 		h.reader = snapshot.NewReader(h.source, snapshot.ReaderConfig{})
-		h.prefetcher = prefetch.New(h.reader, cacheBytes, func(extents ...pack.Extent) { h.warmedBytes += pack.SumLengths(extents) })
+		h.prefetcher = prefetch.New(h.reader, cacheBytes, func(extents ...pack.Extent) { h.warmedBytes.Add(pack.SumLengths(extents)) })
 		ctx, cancel := context.WithCancel(t.Context())
 		var group sync.WaitGroup
 		defer group.Wait()

@@ -99,10 +99,29 @@ func TestNextCommitFetchesOnlyItsPack(t *testing.T) {
 	next := buildSnapshot(t, packs, snapshottest.Files{paths[3]: snapshottest.NewFile("edited")}.GetEdits(), &root)
 	runOnColdHost(t, packs, root, func(h *host) {
 		h.walkTree("", true)
-		fetchedBytes, warmedBytes := h.waitForFetchedBytes(), h.warmedBytes
+		fetchedBytes, warmedBytes := h.waitForFetchedBytes(), h.warmedBytes.Load()
 		h.mountSnapshot(next.Root)
-		require.Equal(t, warmedBytes, h.warmedBytes)
+		require.Equal(t, warmedBytes, h.warmedBytes.Load())
 		require.InDelta(t, 1, h.readFiles(append(listScatteredPackages(10), paths...)...), 0.01)
 		require.Equal(t, next.GetUploadedBytes(), h.waitForFetchedBytes()-fetchedBytes)
+	})
+}
+
+func TestFirstMountsOfSmallSnapshotWarmBoundedSamples(t *testing.T) {
+	const sampleBytes, sampledMountCount = 4 << 20, 8
+	packs, root := importTestTree(t)
+	runOnColdHost(t, packs, root, func(h *host) {
+		fetchedBytes := h.waitForFetchedBytes()
+		require.InDelta(t, sampleBytes, h.warmedBytes.Load(), sampleBytes/2)
+		require.Less(t, fetchedBytes, int64(sampleBytes/4), "the sample is loaded by its owners, not by this host")
+		for range sampledMountCount - 1 {
+			h.mountSnapshot(root)
+			h.waitForFetchedBytes()
+		}
+		warmedBytes := h.warmedBytes.Load()
+		require.Greater(t, warmedBytes, int64(3*sampleBytes))
+		h.mountSnapshot(root)
+		h.waitForFetchedBytes()
+		require.Equal(t, warmedBytes, h.warmedBytes.Load())
 	})
 }

@@ -3,7 +3,6 @@ package prefetch
 import (
 	"context"
 	"math/rand/v2"
-	"os"
 	"slices"
 
 	"github.com/nuvola-labs/tine/internal/cache"
@@ -19,13 +18,11 @@ const (
 	minBytesPerTreeByte = 32
 )
 
-var isSamplingDisabled = os.Getenv("EXPERIMENT_NO_SAMPLE") != ""
-
 // warmSample makes the owners load random stripes of a snapshot that is small enough to be widened. A storm needs nearly
 // all of such a snapshot, and its first few dozen jobs thus load it with no coordination, while a lone job wastes one
 // sample. It needs p.mutex. See journal/prefetch.md.
 func (p *Prefetcher) warmSample(root tree.Entry, jobs *snapshotState) {
-	if isSamplingDisabled || jobs.mountCount > sampledMountCount || root.Layout.Complete || minBytesPerTreeByte*pack.SumLengths(root.Layout.Trees) > p.widenLimitBytes {
+	if jobs.mountCount > sampledMountCount || root.Layout.Complete || minBytesPerTreeByte*pack.SumLengths(root.Layout.Trees) > p.widenLimitBytes {
 		return
 	}
 	p.submit(func(ctx context.Context) {
