@@ -43,6 +43,28 @@ the suite saw is unknown.
 | The names include the digests of both snapshots | Step 3 |
 | A swap file that does hold a job's write is renamed to `tine-conflict-…` | Without it the exclusion would keep that write out of every checkpoint |
 
+## A write in the swap file of a fenced mount
+
+Excluding the swap names lost data. A job writes between the check and the exchange, and the mount is fenced before the exchange back.
+The layer is then read-only, so nothing can rename the swap file; `rescue` omitted it, and `discard` deleted the only copy. A review of
+the exclusion found this, and it was first only written down as a limit. `TestRescueKeepsAWriteThatAFencedRestoreMovedAside` failed in all four cases.
+
+| Option | Verdict |
+|---|---|
+| Rename it in the upper directory | That changes a mounted overlay from below, and needs the immutable flags cleared on a fenced layer |
+| Save every swap file as a conflict | Nearly all hold the old or the new version, so most rescues of an interrupted restore would gain a false conflict |
+| Put hashes of both versions in the swap name | Needs no record, but cannot recognize the partial copy that a power loss leaves |
+| Read the swap file through the mount, and add it to the capture | `unmount` captures after the overlay is gone, and the read would not be part of the point-in-time image |
+| Capture it as any file, and filter the tree of changes (chosen) | One filter serves checkpoints, `status` and both paths of `rescue` |
+
+The filter compares a swap file with the two entries of the restore, which the mount's record now keeps after a failure. It omits an equal one
+and renames any other, also when the store has lost those snapshots. A filtered capture is not committed, since the head's names differ from
+the layer's; each checkpoint is a full scan while the file exists.
+
+Two wrong guesses. The loss is not confined to fenced mounts: a job that moves the file's directory while the daemon is down hides it from the
+resumed restore (`TestCheckpointKeepsASwapFileThatARestoreCouldNotFind`). And exempting the swap name from `--exclude '.*'` in the scanner was not
+enough: if the job had put a directory there, the pattern still matched its children through their parent.
+
 ## Export drops setuid
 
 Snapshots have no owners, so an exported file belongs to whoever exports it, often root. Keeping setuid would let a job plant a program that runs as root.

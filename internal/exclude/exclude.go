@@ -60,13 +60,14 @@ func Compile(patterns []string) (*Matcher, error) {
 
 // Match reports whether path, which is relative to the root and separated by "/", is excluded.
 // Everything below an excluded directory is excluded, whatever later patterns say. The root, "", never is.
+// Otherwise no pattern applies at or below a swap name.
 func (m *Matcher) Match(path string, isDirectory bool) bool {
 	if m == nil || path == "" {
 		return false
 	}
 	var storage [16]string
 	names := slices.AppendSeq(storage[:0], strings.SplitSeq(path, "/"))
-	for depth := 1; depth <= len(names); depth++ {
+	for depth := 1; depth <= len(names) && !IsSwapName(names[depth-1]); depth++ {
 		if m.matchLastRule(names[:depth], isDirectory || depth < len(names)) {
 			return true
 		}

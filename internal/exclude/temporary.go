@@ -9,11 +9,14 @@ const (
 	TemporarySuffixLength = 24
 )
 
-// IsTemporaryName reports whether name is that of a restore's temporary file, which is excluded whatever the patterns are.
-func IsTemporaryName(name string) bool {
-	suffix, hasPrefix := strings.CutPrefix(name, DraftPrefix)
-	if !hasPrefix {
-		suffix, hasPrefix = strings.CutPrefix(name, SwapPrefix)
-	}
+// IsDraftName reports whether name is that of a file which a restore is writing. It is excluded whatever the patterns are.
+func IsDraftName(name string) bool { return isTemporaryName(name, DraftPrefix) }
+
+// IsSwapName reports whether name is that of a file which a restore is exchanging. It may hold a job's write, so no
+// pattern excludes it from a mount's checkpoints.
+func IsSwapName(name string) bool { return isTemporaryName(name, SwapPrefix) }
+
+func isTemporaryName(name, prefix string) bool {
+	suffix, hasPrefix := strings.CutPrefix(name, prefix)
 	return hasPrefix && len(suffix) == TemporarySuffixLength && strings.Trim(suffix, "0123456789abcdef") == ""
 }

@@ -96,9 +96,13 @@ func (d *daemon) saveLayer(ctx context.Context, m *mount, options saveOptions) (
 		if capture.Change == nil {
 			return confirmHead(ctx, m.lease, options.requestID)
 		}
+		swapFilter, err := m.newSwapFilter(d.reader)
+		if err != nil {
+			return outcome{}, err
+		}
 		p := &publication{
 			lease: m.lease, attempt: attempt, requestID: options.requestID, message: options.message,
-			changes: *capture.Change, contentBytes: capture.ContentBytes, git: m.git, base: m.record.Base.Checkpoint,
+			changes: swapFilter.Apply(ctx, *capture.Change), contentBytes: capture.ContentBytes, git: m.git, base: m.record.Base.Checkpoint,
 			// A layer that a power loss left older than its head would make the next checkpoint revert this one.
 			syncLocalState: func() error { return m.layer.SyncCapture(capture, attempt.Number) },
 		}
@@ -112,7 +116,7 @@ func (d *daemon) saveLayer(ctx context.Context, m *mount, options saveOptions) (
 		}
 		result, err := d.publish(ctx, p)
 		if err == nil && !result.isReplayed {
-			m.commit(capture, result.checkpoint)
+			m.commit(capture, result.checkpoint, swapFilter.HasMatch())
 			d.recentUploads.add(m, result)
 		}
 		return result, err
@@ -133,9 +137,14 @@ func (m *mount) rebase(head *controlv1.Checkpoint) {
 	m.baseline = head
 }
 
-func (m *mount) commit(capture *layer.Capture, head *controlv1.Checkpoint) {
+// commit makes head the baseline. If isFiltered, head differs from capture, so the next capture is relative to the base.
+func (m *mount) commit(capture *layer.Capture, head *controlv1.Checkpoint, isFiltered bool) {
 	m.baselineMutex.Lock()
 	defer m.baselineMutex.Unlock()
-	capture.Commit()
+	if isFiltered {
+		m.layer.Reset()
+	} else {
+		capture.Commit()
+	}
 	m.baseline = head
 }

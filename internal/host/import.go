@@ -93,7 +93,8 @@ func (d *daemon) importDirectory(ctx context.Context, p *publication, path strin
 		return outcome{}, err
 	}
 	scan, err := localdir.NewScan(path, identity, func(path string, isDirectory bool) bool {
-		return exclude.IsTemporaryName(filepath.Base(path)) || excluded.Match(path, isDirectory)
+		name := filepath.Base(path)
+		return exclude.IsDraftName(name) || exclude.IsSwapName(name) || excluded.Match(path, isDirectory)
 	})
 	if err != nil {
 		return outcome{}, err

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"path/filepath"
 
 	"connectrpc.com/connect"
 
@@ -11,7 +12,9 @@ import (
 	"github.com/nuvola-labs/tine/api/tinev1"
 	"github.com/nuvola-labs/tine/internal/caller"
 	"github.com/nuvola-labs/tine/internal/errcode"
+	"github.com/nuvola-labs/tine/internal/exclude"
 	"github.com/nuvola-labs/tine/internal/failpoint"
+	"github.com/nuvola-labs/tine/internal/gitrepo/gitmount"
 	"github.com/nuvola-labs/tine/internal/layer"
 	"github.com/nuvola-labs/tine/internal/lease"
 	"github.com/nuvola-labs/tine/internal/localdir"
@@ -47,6 +50,10 @@ func (d *daemon) rescue(ctx context.Context, m *mount, request *tinev1.RescueReq
 	if m.getState() != stateFenced {
 		return outcome{}, errcode.FailedPrecondition.Errorf("workspace %q is not fenced: save it with `tine checkpoint`, then fork it", m.getName())
 	}
+	swapFilter, err := m.newSwapFilter(d.reader)
+	if err != nil {
+		return outcome{}, err
+	}
 	held, err := acquire(&controlv1.AcquireRequest{MustCreate: true, Options: &controlv1.WorkspaceOptions{ExcludePatterns: m.record.ExcludePatterns}})
 	if err != nil {
 		return outcome{}, err
@@ -64,14 +71,14 @@ func (d *daemon) rescue(ctx context.Context, m *mount, request *tinev1.RescueReq
 			base: base, references: references,
 		}
 		if base == nil {
-			return d.publishWholeMount(ctx, m, p)
+			return d.publishWholeMount(ctx, m, p, swapFilter)
 		}
 		capture, err := m.layer.Capture(ctx, layer.CaptureOptions{CopyAll: errors.Is(earlierErrors, snapshot.ErrChanged)})
 		if err != nil {
 			return outcome{}, err
 		}
 		defer capture.Close()
-		p.changes, p.contentBytes, p.git = *capture.Change, capture.ContentBytes, m.git
+		p.changes, p.contentBytes, p.git = swapFilter.Apply(ctx, *capture.Change), capture.ContentBytes, m.git
 		result, err := d.publish(ctx, p)
 		if errors.Is(err, errcode.SourceGone) {
 			if references == nil {
@@ -84,7 +91,7 @@ func (d *daemon) rescue(ctx context.Context, m *mount, request *tinev1.RescueReq
 }
 
 // publishWholeMount uploads every file that the mount shows, so the result depends on no other checkpoint.
-func (d *daemon) publishWholeMount(ctx context.Context, m *mount, p *publication) (outcome, error) {
+func (d *daemon) publishWholeMount(ctx context.Context, m *mount, p *publication, swapFilter *localdir.SwapFilter) (outcome, error) {
 	if err := d.enforce(m); err != nil {
 		return outcome{}, err
 	}
@@ -93,5 +100,13 @@ func (d *daemon) publishWholeMount(ctx context.Context, m *mount, p *publication
 		return outcome{}, err
 	}
 	defer func() { _ = root.Close() }()
-	return d.importDirectory(ctx, p, localdir.GetDescriptorPath(root), caller.Identity{})
+	scan, err := localdir.NewScan(localdir.GetDescriptorPath(root), caller.Identity{}, func(path string, isDirectory bool) bool {
+		return exclude.IsDraftName(filepath.Base(path)) || m.excluded.Match(path, isDirectory)
+	})
+	if err != nil {
+		return outcome{}, err
+	}
+	defer scan.Close()
+	p.changes = swapFilter.Apply(ctx, gitmount.RemoveRecord(scan.Root))
+	return d.publish(ctx, p)
 }

@@ -12,6 +12,7 @@ import (
 	"github.com/nuvola-labs/tine/internal/failpoint"
 	"github.com/nuvola-labs/tine/internal/host/record"
 	"github.com/nuvola-labs/tine/internal/localdir"
+	"github.com/nuvola-labs/tine/internal/snapshot"
 )
 
 // Restore implements the API.
@@ -58,7 +59,7 @@ func (d *daemon) restore(ctx context.Context, m *mount, request *tinev1.RestoreR
 	err = d.saveRestoreIntent(m, &record.Restore{
 		RequestID: request.GetRequestId(), Message: cmp.Or(request.GetMessage(), "restore to "+formatRef(target)),
 		From: record.Checkpoint{Checkpoint: before.checkpoint}, To: record.Checkpoint{Checkpoint: target},
-	})
+	}, m.record.FailedRestore)
 	if err != nil {
 		return outcome{}, err
 	}
@@ -66,14 +67,26 @@ func (d *daemon) restore(ctx context.Context, m *mount, request *tinev1.RestoreR
 	return d.finishRestore(ctx, m)
 }
 
-func (d *daemon) saveRestoreIntent(m *mount, intent *record.Restore) error {
+func (d *daemon) saveRestoreIntent(m *mount, intent, failed *record.Restore) error {
 	updated := *m.record
-	updated.Restore = intent
+	updated.Restore, updated.FailedRestore = intent, failed
 	if err := d.records.SaveMount(&updated); err != nil {
 		return err
 	}
-	m.record.Restore = intent
+	m.record.Restore, m.record.FailedRestore = intent, failed
+	m.lastRestore.Store(cmp.Or(intent, failed))
 	return nil
+}
+
+// newSwapFilter returns the filter that every snapshot of the mount's contents must pass.
+func (m *mount) newSwapFilter(reader *snapshot.Reader) (*localdir.SwapFilter, error) {
+	intent := m.lastRestore.Load()
+	if intent == nil {
+		return &localdir.SwapFilter{}, nil
+	}
+	from, fromErr := decodeRoot(intent.From.Checkpoint)
+	to, toErr := decodeRoot(intent.To.Checkpoint)
+	return &localdir.SwapFilter{Reader: reader, From: from, To: to, IsAfterCrash: intent.IsRecovered}, errors.Join(fromErr, toErr)
 }
 
 // finishRestore carries out the mount's intent. The intent stays only after a failure that time may remove.
@@ -83,7 +96,11 @@ func (d *daemon) finishRestore(ctx context.Context, m *mount) (outcome, error) {
 	if code == errcode.Unavailable || code == errcode.OutcomeUnknown || code == errcode.NoSpace && !m.layer.IsLimitedByQuota() {
 		return outcome{}, err
 	}
-	return result, errors.Join(err, d.saveRestoreIntent(m, nil))
+	failed := m.record.FailedRestore
+	if err != nil {
+		failed = m.record.Restore
+	}
+	return result, errors.Join(err, d.saveRestoreIntent(m, nil, failed))
 }
 
 func (d *daemon) applyRestore(ctx context.Context, m *mount, intent *record.Restore) (outcome, error) {

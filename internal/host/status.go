@@ -112,9 +112,13 @@ func (d *daemon) findUnsaved(ctx context.Context, m *mount, limit int, isFullSca
 	}
 	reader := d.reader.WithRetryTimeout(0)
 	if capture.Change != nil {
+		swapFilter, err := m.newSwapFilter(reader)
+		if err != nil {
+			return unsaved, err
+		}
 		config := snapshot.BuildConfig{Head: current, Base: m.base}
 		err = d.previews.run(ctx, capture.ContentBytes, &config, func() (err error) {
-			*current, reader, err = snapshot.Preview(ctx, reader, gitmount.PrepareComparison(ctx, reader, *capture.Change, config), config)
+			*current, reader, err = snapshot.Preview(ctx, reader, gitmount.PrepareComparison(ctx, reader, swapFilter.Apply(ctx, *capture.Change), config), config)
 			return err
 		})
 		if err != nil {

@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"context"
 	"errors"
-	"fmt"
 	"os"
 
 	"golang.org/x/sys/unix"
@@ -36,13 +35,13 @@ type RestoreConfig struct {
 // Restore changes directory from one snapshot to another in place, while jobs may use it.
 // It fails with errcode.UnsavedChanges rather than remove anything that From does not hold.
 // After a crash or a failure, a call with the same snapshots continues the work.
-// Only after errcode.Unavailable, or if the directory cannot be changed, does it leave temporary files.
+// Only after errcode.Unavailable, or if the directory cannot be changed, does it leave temporary files: see SwapFilter.
 func Restore(ctx context.Context, reader *snapshot.Reader, directory *os.File, config RestoreConfig) error {
 	r := &restorer{isExcluded: config.IsExcluded, hasWriter: config.HasWriter, isAfterCrash: config.IsAfterCrash, writer: writer{
 		reader: reader, owner: &config.Owner, fileModeMask: tree.ModeMask,
 		reportProgress: config.ReportProgress, slots: make(chan struct{}, maxConcurrentDirectories),
 	}}
-	r.id = fmt.Sprint(tree.HashRoot(config.From), tree.HashRoot(config.To))
+	r.id = getRestoreID(config.From, config.To)
 	root := snapshot.Difference{Old: &config.From, New: &config.To}
 	err := r.restoreChildren(ctx, directory, root)
 	if err == nil || errcode.Classify(err) == errcode.Unavailable {

@@ -2,7 +2,6 @@ package localdir
 
 import (
 	"context"
-	"encoding/hex"
 	"errors"
 	"os"
 	"strings"
@@ -13,7 +12,6 @@ import (
 	"github.com/nuvola-labs/tine/internal/errcode"
 	"github.com/nuvola-labs/tine/internal/exclude"
 	"github.com/nuvola-labs/tine/internal/failpoint"
-	"github.com/nuvola-labs/tine/internal/object"
 	"github.com/nuvola-labs/tine/internal/snapshot"
 	"github.com/nuvola-labs/tine/internal/tree"
 )
@@ -36,11 +34,10 @@ type leafReplacement struct {
 }
 
 func newLeafReplacement(r *restorer, directory *os.File, name string, d snapshot.Difference) *leafReplacement {
-	digest := object.Hash([]byte(r.id + name))
-	suffix := hex.EncodeToString(digest[:])[:exclude.TemporarySuffixLength]
+	suffix := getTemporarySuffix(r.id, name)
 	l := &leafReplacement{
 		restorer: r, directory: directory, pathPrefix: strings.TrimSuffix(d.Path, name), name: name,
-		draftName: exclude.DraftPrefix + suffix, swapName: exclude.SwapPrefix + suffix, conflictName: "tine-conflict-" + suffix,
+		draftName: exclude.DraftPrefix + suffix, swapName: exclude.SwapPrefix + suffix, conflictName: conflictPrefix + suffix,
 	}
 	if !isDirectory(d.Old) {
 		l.oldEntry = d.Old
@@ -76,7 +73,7 @@ func (l *leafReplacement) isEqual(ctx context.Context, name string, entry *tree.
 		return false, os.NewSyscallError("stat", err)
 	}
 	local, err := describeEntry(caller.Identity{}, int(l.directory.Fd()), name, &status)
-	if err != nil || local.Type != entry.Type || local.ModTime != entry.ModTime || (local.Type == tree.File && local.Mode != entry.Mode) {
+	if err != nil || !hasMetadata(local, entry) {
 		return false, nil // What cannot be described is not the entry.
 	}
 	if local.Type == tree.File {

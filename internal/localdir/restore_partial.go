@@ -12,31 +12,47 @@ import (
 	"github.com/nuvola-labs/tine/internal/tree"
 )
 
-// isPartialCopy reports whether name is the new file as a power loss can leave it: ext4 commits the rename before it
-// writes the data. Such a file has the new mode and mtime, and each of its bytes is the new file's or zero.
-// Recognizing it spares every restore an fsync per file.
+// isPartialCopy reports whether name is a partial copy of the new file that no process has open for writing.
 func (l *leafReplacement) isPartialCopy(ctx context.Context, name string) (bool, error) {
-	expected, directory := l.newEntry, int(l.directory.Fd())
+	directory := int(l.directory.Fd())
 	var status unix.Stat_t
-	if !l.restorer.isAfterCrash || expected == nil || expected.Type != tree.File || unix.Fstatat(directory, name, &status, unix.AT_SYMLINK_NOFOLLOW) != nil ||
-		status.Mode != unix.S_IFREG|expected.Mode || getModTime(&status) != expected.ModTime || uint64(status.Size) > expected.Ref.Size {
+	if !l.restorer.isAfterCrash || unix.Fstatat(directory, name, &status, unix.AT_SYMLINK_NOFOLLOW) != nil || status.Mode&unix.S_IFMT != unix.S_IFREG {
 		return false, nil
 	}
 	if hasWriter, err := l.hasWriter(name); hasWriter || err != nil {
 		return false, err
 	}
-	content, err := openFile(caller.Identity{}, directory, name, getSignature(&status))
+	local, err := describeEntry(caller.Identity{}, directory, name, &status)
 	if err != nil {
 		return false, err
 	}
-	isPartial, err := l.hasOnlyNewBytes(ctx, content)
-	if err = errors.Join(err, content.Close()); errors.Is(err, snapshot.ErrChanged) {
+	isPartial, err := isPartialCopy(ctx, l.restorer.reader, local, l.newEntry)
+	if errors.Is(err, snapshot.ErrChanged) {
 		return false, nil
 	}
+	return isPartial, err
+}
+
+// isPartialCopy reports whether local is the file expected as a power loss can leave it: ext4 commits the rename before
+// it writes the data. Such a file has the expected mode and mtime, and each of its bytes is the expected one or zero.
+// Recognizing it spares every restore an fsync per file.
+func isPartialCopy(ctx context.Context, reader *snapshot.Reader, local snapshot.Change, expected *tree.Entry) (bool, error) {
+	if local.Type != tree.File || !hasMetadata(local, expected) || uint64(local.Size) > expected.Ref.Size {
+		return false, nil
+	}
+	if local.Size == 0 {
+		return true, nil
+	}
+	content, err := local.Open()
+	if err != nil {
+		return false, err
+	}
+	isPartial, err := hasOnlyBytesOf(ctx, reader, io.NewSectionReader(content, 0, local.Size), expected.Ref)
+	err = errors.Join(err, content.Close())
 	return isPartial && err == nil, err
 }
 
-func (l *leafReplacement) hasOnlyNewBytes(ctx context.Context, content snapshot.Content) (bool, error) {
+func hasOnlyBytesOf(ctx context.Context, reader *snapshot.Reader, content io.ReaderAt, original tree.Ref) (bool, error) {
 	const windowBytes = 256 << 10
 	actual, expected := make([]byte, windowBytes), make([]byte, windowBytes)
 	for offset := int64(0); ; offset += windowBytes {
@@ -46,7 +62,7 @@ func (l *leafReplacement) hasOnlyNewBytes(ctx context.Context, content snapshot.
 		} else if count == 0 {
 			return true, nil
 		}
-		if _, err := l.restorer.reader.ReadAt(ctx, l.newEntry.Ref, expected[:count], uint64(offset)); err != nil {
+		if _, err := reader.ReadAt(ctx, original, expected[:count], uint64(offset)); err != nil {
 			return false, err
 		}
 		for index, value := range actual[:count] {

@@ -153,3 +153,80 @@ func TestRestoreStopsAtAFileWithOnlyAWritableMapping(t *testing.T) {
 	copy(mapping, "job")
 	require.Equal(t, "job\n", h.runScript("", "cat "+path))
 }
+
+func TestRescueKeepsAWriteThatAFencedRestoreMovedAside(t *testing.T) {
+	t.Parallel()
+	for name, test := range map[string]struct{ targetScript, jobScript, readScript string }{
+		"replaced file":       {"echo new > sub/b", "echo job > b", "cat tine-conflict-*"},
+		"removed file":        {"true", "echo job > b", "cat tine-conflict-*"},
+		"same size and mtime": {"echo new > sub/b", `time=$(stat -c %y b); echo job > b; touch -d "$time" b`, "cat tine-conflict-*"},
+		"directory":           {"echo new > sub/b", "rm b; mkdir b; echo job > b/file", "cat tine-conflict-*/file"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			first, second := startHosts(t, devcluster.Options{ServerCount: 1})
+			first.importScript("main", "mkdir sub; echo old > sub/b")
+			first.importScript("target", "mkdir sub; "+test.targetScript)
+			path := first.runTine("fork", "main", "--name", "job", "--exclude", ".*").Path + "/sub"
+			beforeSwap, afterSwap := first.pauseAt("restore-before-swap"), first.pauseAt("restore-after-swap")
+			waitForReply := first.startTine("restore", "job", "target")
+			beforeSwap.waitUntilReached()
+			first.runScript(path, test.jobScript)
+			beforeSwap.resume()
+			afterSwap.waitUntilReached()
+			second.runTine("mount", "job", "--force")
+			first.waitForState("job", "fenced")
+			afterSwap.resume()
+			require.Equal(t, "fenced", waitForReply().Error.Code)
+			expectedNames := first.runScript(path, "ls -A | sed s/^.tine-swap-/tine-conflict-/ | sort")
+
+			first.killWorker()
+			first.runTine("rescue", "job", "--name", "rescued")
+			first.runTine("discard", "job")
+			rescuedPath := second.runTine("mount", "rescued").Path + "/sub"
+			assert.Equal(t, expectedNames, second.runScript(rescuedPath, "ls -A | sort"))
+			assert.Equal(t, "job\n", second.runScript(rescuedPath, test.readScript))
+		})
+	}
+}
+
+func TestRescueOmitsASwapFileThatASnapshotHolds(t *testing.T) {
+	t.Parallel()
+	for stepName, expected := range map[string]string{"restore-before-swap": "b\nold\n", "restore-after-swap": "b\nnew\n"} {
+		t.Run(stepName, func(t *testing.T) {
+			t.Parallel()
+			first, second := startHosts(t, devcluster.Options{ServerCount: 1})
+			first.importScript("main", "mkdir sub; echo old > sub/b")
+			first.importScript("target", "mkdir sub; echo new > sub/b")
+			path, step := first.runTine("fork", "main", "--name", "job").Path, first.pauseAt(stepName)
+			waitForReply := first.startTine("restore", "job", "target")
+			step.waitUntilReached()
+			second.runTine("mount", "job", "--force")
+			first.waitForState("job", "fenced")
+			step.resume()
+			require.Equal(t, "fenced", waitForReply().Error.Code)
+			first.runScript(path, "ls sub/.tine-swap-*")
+
+			first.killWorker()
+			first.runTine("rescue", "job", "--name", "rescued")
+			require.Equal(t, expected, second.runScript(second.runTine("mount", "rescued").Path+"/sub", "ls -A; cat b"))
+		})
+	}
+}
+
+func TestCheckpointKeepsASwapFileThatARestoreCouldNotFind(t *testing.T) {
+	t.Parallel()
+	h, _ := startHosts(t, devcluster.Options{ServerCount: 1})
+	path, step, waitForReply := h.startPausedRestore()
+	h.runScript(path, "echo job > .tine-swap-*; mkdir moved; mv .tine-swap-* moved")
+	h.killWorker()
+	step.resume()
+	waitForReply()
+
+	h.runTine("checkpoint", "job")
+	require.Empty(t, h.runTine("status", "job").Changes)
+	require.Equal(t, "job\n", h.runScript(h.runTine("fork", "job").Path, "cat moved/tine-conflict-*"))
+	h.runScript(path, "mv moved/.tine-swap-* moved/kept")
+	h.runTine("unmount", "job", "--checkpoint")
+	require.Equal(t, "kept\njob\n", h.runScript(h.runTine("mount", "job").Path, "ls -A moved; cat moved/kept"))
+}

@@ -46,6 +46,8 @@ type Mount struct {
 	// Base is the checkpoint that the overlay's lower layer shows.
 	Base    Checkpoint `json:"base"`
 	Restore *Restore   `json:"restore,omitempty"`
+	// FailedRestore is the last intent that was dropped with an error. Its swap files may still be in the layer.
+	FailedRestore *Restore `json:"failed_restore,omitempty"`
 }
 
 // Restore is the intent to set a mount from its head to another checkpoint.
@@ -106,8 +108,10 @@ func (s Store) LoadMount(id string) (*Mount, Head, error) {
 	if err := readFile(s.getMountPath(id, mountSuffix), mount); err != nil {
 		return nil, Head{}, err
 	}
-	if mount.Restore != nil {
-		mount.Restore.IsRecovered = true
+	for _, intent := range []*Restore{mount.Restore, mount.FailedRestore} {
+		if intent != nil {
+			intent.IsRecovered = true
+		}
 	}
 	var head Head
 	if readFile(s.getMountPath(id, headSuffix), &head) != nil {

@@ -64,7 +64,7 @@ func (s *scanner) examineEntry(at position, previous *node) (*node, error) {
 	switch isExcluded := s.tracker.exclude; {
 	case fileType != unix.S_IFREG && fileType != unix.S_IFDIR && fileType != unix.S_IFLNK:
 		found.kind = kindHidden
-	case exclude.IsTemporaryName(at.name), isExcluded != nil && isExcluded(at.path, fileType == unix.S_IFDIR):
+	case exclude.IsDraftName(at.name), isExcluded != nil && isExcluded(at.path, fileType == unix.S_IFDIR):
 		found.kind, found.signature = kindExcluded, signature{inode: watch.Inode(stat.Ino), mode: fileType}
 	case fileType == unix.S_IFDIR:
 		return s.examineDirectory(at, previous)
