@@ -55,7 +55,23 @@ It acts once per deadline, when no worker has been ready for 0.2 s and a quarter
 first, so that the layers have one user. The seal runs in the background under a lock for which the next worker waits *after* it serves
 FUSE: a killed thread inside a copy-up holds an inode lock that the seal needs, and only a new worker can release it.
 
-A ready worker that is silent is left to the rules above. Killing it after 0.2 s would hit an overloaded host just as it switches its mounts.
+A ready worker that was silent was at first left to the rules above, since killing it after 0.2 s would hit an overloaded host just as it
+switches its mounts. That broke the promise: its replacement takes 2 to 30 s, and one whose switch blocks while its heartbeat goes on is never
+replaced. In `TestGraceDeadlineHoldsWhileAReadyWorkerHangs` both kinds accepted a write after the deadline.
+
+| Option | Verdict |
+|---|---|
+| The supervisor always seals, and the worker never | Each outage would kill the worker and lose the last quarter of the window, and only the worker can estimate a large layer's switch |
+| Count a silent worker as not ready | Misses the blocked switch |
+| The enforcer sends its own message each round | It runs on while one mount's switch is blocked, and a paused supervisor's full socket would block it |
+| Each heartbeat says whether a mount is writable past its time (chosen) | It judges the result, so the cause does not matter. No worker, a starting one, a silent one and a blocked switch are one case: no confirmation |
+
+The supervisor waits 1/40 of the window for a confirmation, 3 s by default, so overload alone rarely costs a worker. The worker now begins its switch
+0.3 s earlier. With the old lead, by calculation, a switch of 0.1 s would have raced with the kill.
+
+At a grace of 12 s, writes stopped 1.62 s before the deadline for a worker that fell silent with 2 s left, and 0.43 s before it for a blocked switch
+(one run each, on a shared machine at a load of 80). The supervisor starts later than the worker would for a very large layer: at a quarter of the window
+at the earliest, against a half.
 
 ## Upgrades
 

@@ -6,6 +6,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/nuvola-labs/tine/internal/failpoint"
 	"github.com/nuvola-labs/tine/internal/lease"
 	"github.com/nuvola-labs/tine/internal/localdir"
 )
@@ -50,6 +51,7 @@ func (d *daemon) enforce(m *mount) error {
 	if !d.needsEnforcement(m) {
 		return nil
 	}
+	failpoint.Pause("access-switch")
 	mayWrite := d.mayWrite(m)
 	m.access.isSettled.Store(false)
 	var err error

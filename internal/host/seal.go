@@ -4,13 +4,14 @@ import (
 	"context"
 	"errors"
 	"io/fs"
+	"time"
 
 	"github.com/nuvola-labs/tine/internal/host/record"
 	"github.com/nuvola-labs/tine/internal/layer"
 	"github.com/nuvola-labs/tine/internal/lease"
 )
 
-// graceGuard is the supervisor's guard of the grace deadline, for the time in which no worker is ready.
+// graceGuard is the supervisor's guard of the grace deadline, for the time in which no worker keeps it.
 type graceGuard struct {
 	config *Config
 	// claimed is nil before the first claim.
@@ -18,10 +19,11 @@ type graceGuard struct {
 }
 
 // ClaimDeadline leaves Seal the last quarter of the grace window, since no layer is open to estimate its duration.
+// It waits for a worker for 1/40 of the window, so that a late heartbeat on a loaded host causes no replacement.
 // A new supervisor has no deadline, so it first seals the overlays that survived its predecessor.
-func (g *graceGuard) ClaimDeadline() bool {
+func (g *graceGuard) ClaimDeadline(unattended time.Duration) bool {
 	saved := record.LoadDeadline(g.config.getRuntimePath(deadlineFileName))
-	if (g.claimed != nil && *g.claimed == saved) || lease.Instant(saved.SinceBoot).GetRemaining() > saved.Grace/4 {
+	if (g.claimed != nil && *g.claimed == saved) || lease.Instant(saved.SinceBoot).GetRemaining() > saved.Grace/4 || unattended < saved.Grace/40 {
 		return false
 	}
 	g.claimed = &saved

@@ -74,6 +74,7 @@ func RunWorker(ctx context.Context, config Config) error {
 	if err := d.openState(lifetime, credentials, registry); err != nil {
 		return err
 	}
+	d.grace.isEnforced.Store(true)
 	d.background.Go(func() { d.keeper.Run(lifetime) })
 	d.background.Go(func() { d.runEnforcer(lifetime) })
 	d.background.Go(func() { d.runSwitchEstimator(lifetime) })
@@ -88,9 +89,11 @@ func RunWorker(ctx context.Context, config Config) error {
 }
 
 // probe takes the locks on which the lower filesystem and the grace deadline depend, so a deadlock stops the heartbeat.
-func (d *daemon) probe() {
+// It returns whether the worker keeps that deadline.
+func (d *daemon) probe() bool {
+	failpoint.Pause("heartbeat")
 	d.lower.Probe()
-	d.mounts.list()
+	return d.isKeepingDeadline(d.mounts.list())
 }
 
 // openState opens what only one worker may have open at a time.

@@ -7,25 +7,27 @@ import (
 	"time"
 )
 
-// unattendedTimeout is how long no worker may be ready before the Guard is asked. It covers an ordinary replacement.
-const unattendedTimeout = 4 * checkInterval
+// MinUnattendedDuration is how long no worker may have confirmed the deadline before the Guard is asked.
+// It covers an ordinary replacement.
+const MinUnattendedDuration = 4 * checkInterval
 
-// Guard keeps a deadline that only a ready worker keeps otherwise. It runs in the supervisor's process, because a worker
-// that panics, hangs or is killed at every start runs none of its own code reliably.
+// Guard keeps a deadline unless a ready worker's heartbeats confirm that the worker keeps it. It runs in the
+// supervisor's process, because a worker that panics, hangs or is killed runs none of its own code reliably.
 type Guard interface {
-	// ClaimDeadline reports whether Seal must run now. It returns true at most once for each deadline.
-	ClaimDeadline() bool
+	// ClaimDeadline reports whether Seal must run now, given the time since the last confirmation.
+	// It returns true at most once for each deadline.
+	ClaimDeadline(unattended time.Duration) bool
 	// Seal runs after ClaimDeadline, and when the supervisor stops. Every earlier worker has been killed by then,
 	// and a later one waits for Seal in WaitForPreviousWorkers.
 	Seal(ctx context.Context) error
 }
 
-var errSealDue = errors.New("no worker became ready before the grace deadline")
+var errSealDue = errors.New("the grace deadline is near, and no worker confirms that it keeps it")
 
-// checkGuard accounts for one checkInterval with no ready worker, and reports whether startSeal must follow.
+// checkGuard accounts for one checkInterval with no confirmation, and reports whether startSeal must follow.
 func (s *supervisor) checkGuard() bool {
 	s.unattended += checkInterval
-	return s.unattended >= unattendedTimeout && s.Guard != nil && s.Guard.ClaimDeadline()
+	return s.unattended >= MinUnattendedDuration && s.Guard != nil && s.Guard.ClaimDeadline(s.unattended)
 }
 
 // startSeal does not wait for the seal: a killed worker's thread may hold a lock that it needs, until the next worker

@@ -117,10 +117,11 @@ func runWorker(ctx context.Context, directory string) error {
 	var deadlock sync.Mutex
 	failures := make(chan error, 2)
 	go func() {
-		failures <- w.RunHeartbeat(context.WithoutCancel(ctx), func() {
+		failures <- w.RunHeartbeat(context.WithoutCancel(ctx), func() bool {
 			deadlock.Lock()
 			defer deadlock.Unlock()
 			filesystem.Probe()
+			return true
 		})
 	}()
 	go func() { failures <- filesystem.Serve(context.WithoutCancel(ctx)) }()

@@ -20,9 +20,10 @@ type process struct {
 	control *controlSocket
 	freezes freezeGuard
 
-	hasHeartbeat atomic.Bool
-	isKilled     atomic.Bool
-	isReady      atomic.Bool
+	hasHeartbeat         atomic.Bool
+	hasConfirmedDeadline atomic.Bool
+	isKilled             atomic.Bool
+	isReady              atomic.Bool
 	// ready gets a value when isReady becomes true.
 	ready chan struct{}
 	// upgrades carries the path of a requested executable. The worker has at most one request outstanding.
@@ -113,6 +114,7 @@ func (p *process) receiveMessages() {
 		switch m.Kind {
 		case heartbeatMessage:
 			p.hasHeartbeat.Store(true)
+			p.hasConfirmedDeadline.Store(m.KeepsDeadline)
 		case readyMessage:
 			if !p.isReady.Swap(true) {
 				p.ready <- struct{}{}

@@ -52,6 +52,8 @@ type message struct {
 	Kind  messageKind `json:"kind"`
 	Path  []byte      `json:"path,omitempty"`
 	Error string      `json:"error,omitempty"`
+	// KeepsDeadline, in a heartbeat, confirms that the worker needs no help from the Guard.
+	KeepsDeadline bool `json:"keeps_deadline,omitempty"`
 }
 
 // controlSocket is one end of the SOCK_SEQPACKET pair between the supervisor and a worker.

@@ -18,7 +18,7 @@ const (
 
 // runWorkers runs one worker after another until ctx ends. Only a worker that keeps exiting by itself is delayed.
 func (s *supervisor) runWorkers(ctx context.Context) error {
-	if s.Guard != nil && s.Guard.ClaimDeadline() {
+	if s.Guard != nil && s.Guard.ClaimDeadline(0) {
 		s.startSeal(ctx)
 	}
 	var delay time.Duration
@@ -105,7 +105,9 @@ func (s *supervisor) watchProcess(ctx context.Context, p *process) error {
 			if p.isReady.Load() && isDying(p.command.Process.Pid) {
 				return errWorkerDying
 			}
-			if !p.isReady.Load() && s.checkGuard() {
+			if p.hasConfirmedDeadline.Swap(false) && p.isReady.Load() {
+				s.unattended = 0
+			} else if s.checkGuard() {
 				return errSealDue
 			}
 			if p.hasHeartbeat.Swap(false) {

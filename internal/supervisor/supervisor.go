@@ -60,7 +60,7 @@ type supervisor struct {
 	// binary is what the next worker runs, unless upgrade is set. An upgrade becomes binary when its worker is ready.
 	binary, upgrade *executable
 	wasEverReady    bool
-	// unattended is the time since a worker was last ready, counted in checks.
+	// unattended is the time since a worker last became ready or confirmed the Guard's deadline, counted in checks.
 	unattended time.Duration
 
 	background   sync.WaitGroup

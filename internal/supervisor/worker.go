@@ -83,16 +83,14 @@ func inheritFile(descriptor int, name string) *os.File {
 	return os.NewFile(uintptr(descriptor), name)
 }
 
-// RunHeartbeat tells the supervisor that this worker is alive, until ctx ends. It calls probe, which may be nil, before
-// each heartbeat. A probe takes the locks that a deadlock would hold: if it blocks, the worker is replaced.
-func (w *Worker) RunHeartbeat(ctx context.Context, probe func()) error {
+// RunHeartbeat tells the supervisor that this worker is alive, until ctx ends. It calls probe before each heartbeat.
+// A probe takes the locks that a deadlock would hold: if it blocks, the worker is replaced. Its result confirms that
+// the worker keeps the Guard's deadline.
+func (w *Worker) RunHeartbeat(ctx context.Context, probe func() (keepsDeadline bool)) error {
 	ticker := time.NewTicker(heartbeatInterval)
 	defer ticker.Stop()
 	for {
-		if probe != nil {
-			probe()
-		}
-		if err := w.control.send(message{Kind: heartbeatMessage}); err != nil {
+		if err := w.control.send(message{Kind: heartbeatMessage, KeepsDeadline: probe()}); err != nil {
 			return fmt.Errorf("send a heartbeat: %w", err)
 		}
 		select {

@@ -82,3 +82,60 @@ func TestSlowForkAttachesNothingAfterTheDaemonBeganToStop(t *testing.T) {
 	stop.resume()
 	require.NotZero(t, waitForReply().exitStatus)
 }
+
+func TestGraceDeadlineHoldsWhileAReadyWorkerHangs(t *testing.T) {
+	t.Parallel()
+	for name, stepNames := range map[string][]string{
+		"silent":         {"access-switch", "heartbeat"},
+		"with heartbeat": {"access-switch"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			h, _ := startHosts(t, devcluster.Options{ServerCount: 1, Grace: 12 * time.Second})
+			h.importScript("main", "true")
+			log, err := os.Create(h.runTine("fork", "main", "--name", "job").Path + "/log")
+			require.NoError(t, err)
+			defer func() { require.NoError(t, log.Close()) }()
+			require.NoError(t, h.cluster.Kill(t.Context(), "server0"))
+			// The hang begins too late for the supervisor's hang timeout of 2 s.
+			var deadline time.Time
+			h.waitUntil("the last 2 s of the grace window", func() bool {
+				remaining := time.Duration(h.sumMetric("tine_host_grace_remaining_seconds") * float64(time.Second))
+				deadline = time.Now().Add(remaining)
+				return remaining < 2*time.Second
+			})
+			var steps []pausedStep
+			for _, stepName := range stepNames {
+				steps = append(steps, h.pauseAt(stepName))
+			}
+
+			h.waitUntil("a refused write", func() bool {
+				remaining := time.Until(deadline)
+				if _, err := log.WriteString("line\n"); err != nil {
+					t.Logf("writes stopped %v before the deadline", remaining)
+					return true
+				}
+				require.Positive(t, remaining, "a write succeeded after the deadline")
+				return false
+			})
+			for _, step := range steps {
+				step.resume()
+			}
+			require.NoError(t, h.cluster.Start(t.Context(), "server0"))
+			h.waitForState("job", "writable")
+			_, err = log.WriteString("line\n")
+			require.NoError(t, err)
+		})
+	}
+}
+
+func TestWorkerThatKeepsTheGraceDeadlineIsNotReplaced(t *testing.T) {
+	t.Parallel()
+	h, _ := startHosts(t, devcluster.Options{ServerCount: 1, Grace: 20 * time.Second})
+	h.importScript("main", "true")
+	h.runTine("fork", "main", "--name", "job")
+	pid := h.getWorkerPID()
+	require.NoError(t, h.cluster.Kill(t.Context(), "server0"))
+	h.waitUntil("the deadline", func() bool { return h.sumMetric("tine_host_grace_remaining_seconds") <= 0 })
+	require.Equal(t, pid, h.getWorkerPID())
+}
