@@ -25,5 +25,12 @@ client's idle timeout.
 ## Result
 
 The same test peaks at 687 MiB, and a small checkpoint succeeds while the imports wait (one run each, on a loaded shared machine).
-The cost: a checkpoint of over 4 MiB waits while four bulk builds run, and 64 waiting imports would hold every small slot.
+The cost: a checkpoint of over 4 MiB waits while four bulk builds run.
 A capture's own copy of up to 8 MiB is per mount, and outside the budget.
+
+## Waiting imports held every small slot
+
+An import keeps its small slot while it waits for the bulk budget. With 70 imports against a stalled store, a checkpoint of 6 bytes waited
+for its whole timeout of 20 s and was refused (`TestWaitingImportsLeaveCheckpointsTheirOwnCapacity`). Releasing the slot during the wait
+would leave the memory of waiting imports unbounded, since each has read up to 4 MiB. Imports and captures now have 64 slots and 64 uploads each,
+which raises the bound of small builds from 256 to 512 MiB of content. The same checkpoint succeeds while the imports wait.

@@ -5,6 +5,8 @@ import (
 	"fmt"
 	"time"
 
+	"golang.org/x/sync/semaphore"
+
 	"github.com/nuvola-labs/tine/api/controlv1"
 	"github.com/nuvola-labs/tine/internal/catalog"
 	"github.com/nuvola-labs/tine/internal/failpoint"
@@ -21,8 +23,15 @@ const (
 
 // build uploads the snapshot of a publication, and also returns the root of its head, which may be nil.
 func (d *daemon) build(ctx context.Context, p *publication) (result *snapshot.BuildResult, head *tree.Entry, err error) {
+	slots := d.builds.importSlots
+	if p.git != nil {
+		slots = d.builds.captureSlots
+	}
+	upload := func(ctx context.Context, id pack.ID, data []byte) error {
+		return d.upload(ctx, slots.uploads, id, data)
+	}
 	config := snapshot.BuildConfig{
-		Packs:   pack.WriterConfig{Workspace: p.attempt.WorkspaceID, Epoch: p.attempt.Epoch, Attempt: p.attempt.Number, Upload: d.upload},
+		Packs:   pack.WriterConfig{Workspace: p.attempt.WorkspaceID, Epoch: p.attempt.Epoch, Attempt: p.attempt.Number, Upload: upload},
 		Rewrite: convertHint(p.attempt.Hint),
 	}
 	if config.Head, err = decodeRoot(p.attempt.Head); err != nil {
@@ -38,7 +47,7 @@ func (d *daemon) build(ctx context.Context, p *publication) (result *snapshot.Bu
 		}
 		config.References = append(config.References, *root)
 	}
-	err = d.builds.run(ctx, p.contentBytes, &config, func() (err error) {
+	err = d.builds.run(ctx, slots, p.contentBytes, &config, func() (err error) {
 		changes := p.changes
 		if p.git != nil {
 			changes = p.git.PrepareCheckpoint(ctx, changes, config)
@@ -49,7 +58,7 @@ func (d *daemon) build(ctx context.Context, p *publication) (result *snapshot.Bu
 	return result, config.Head, err
 }
 
-func (d *daemon) upload(ctx context.Context, id pack.ID, data []byte) error {
+func (d *daemon) upload(ctx context.Context, slots *semaphore.Weighted, id pack.ID, data []byte) error {
 	if failpoint.Enabled("acknowledge-before-upload") {
 		time.AfterFunc(time.Second, func() { _ = d.store.Put(d.lifetime, id.Key(d.identity.ClusterID), data) })
 		d.disk.Insert(id, data)
@@ -61,10 +70,10 @@ func (d *daemon) upload(ctx context.Context, id pack.ID, data []byte) error {
 	}
 	ctx, cancel := withIdleTimeout(ctx)
 	defer cancel()
-	if err := d.uploadSlots.Acquire(ctx, 1); err != nil {
+	if err := slots.Acquire(ctx, 1); err != nil {
 		return err
 	}
-	defer d.uploadSlots.Release(1)
+	defer slots.Release(1)
 	if err := d.store.Put(ctx, id.Key(d.identity.ClusterID), data); err != nil {
 		return fmt.Errorf("nothing was saved, because the object store failed: %w", err)
 	}

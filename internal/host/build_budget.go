@@ -26,16 +26,29 @@ const (
 	budgetPollInterval = 100 * time.Millisecond
 )
 
+// buildSlots is the concurrency of one kind of build.
+type buildSlots struct {
+	smallBuilds *semaphore.Weighted
+	// uploads bounds the PUTs in flight.
+	uploads *semaphore.Weighted
+}
+
+func newBuildSlots() buildSlots {
+	return buildSlots{smallBuilds: semaphore.NewWeighted(maxSmallBuildCount), uploads: semaphore.NewWeighted(maxConcurrentUploads)}
+}
+
 // buildBudget bounds the memory of concurrent snapshot builds.
 type buildBudget struct {
-	smallSlots, bulkBytes *semaphore.Weighted
-	waitingCount          atomic.Int64
+	// An import learns its size as it reads, and keeps its slot while it waits for bulkBytes. So captures have their own.
+	captureSlots, importSlots buildSlots
+	bulkBytes                 *semaphore.Weighted
+	waitingCount              atomic.Int64
 	// progressCount grows while any build of this budget reads.
 	progressCount atomic.Int64
 }
 
 func newBuildBudget(bulkBytes int64) *buildBudget {
-	return &buildBudget{smallSlots: semaphore.NewWeighted(maxSmallBuildCount), bulkBytes: semaphore.NewWeighted(bulkBytes)}
+	return &buildBudget{captureSlots: newBuildSlots(), importSlots: newBuildSlots(), bulkBytes: semaphore.NewWeighted(bulkBytes)}
 }
 
 func (b *buildBudget) reportProgress(ctx context.Context, fileCount, byteCount int64) {
@@ -45,9 +58,9 @@ func (b *buildBudget) reportProgress(ctx context.Context, fileCount, byteCount i
 
 // run calls build within the budget, and sets the callbacks of config. knownBytes is a lower bound of what it will read.
 // A build that turns out to be a bulk one waits at that point.
-func (b *buildBudget) run(ctx context.Context, knownBytes int64, config *snapshot.BuildConfig, build func() error) error {
+func (b *buildBudget) run(ctx context.Context, slots buildSlots, knownBytes int64, config *snapshot.BuildConfig, build func() error) error {
 	config.ReportProgress = func(fileCount, byteCount int64) { b.reportProgress(ctx, fileCount, byteCount) }
-	held, weight := b.smallSlots, int64(1)
+	held, weight := slots.smallBuilds, int64(1)
 	if knownBytes > smallBuildBytes {
 		held, weight = b.bulkBytes, min(min(knownBytes, maxBulkBuildBytes)*bulkCopyCount, maxBulkBuildBytes)
 	}

@@ -40,9 +40,8 @@ type daemon struct {
 	unrecovered sync.Map
 	calls       callTable
 	// recentUploads holds the checkpoints that other mounts may share data with.
-	recentUploads recentUploads
-	// uploadSlots bounds the PUTs in flight.
-	uploadSlots, gitImportSlots *semaphore.Weighted
+	recentUploads  recentUploads
+	gitImportSlots *semaphore.Weighted
 	// previews is apart from builds so that status never waits for the object store.
 	builds, previews *buildBudget
 	// enforceSignal wakes the loop that keeps each mount's access in line with its lease.

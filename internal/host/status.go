@@ -117,7 +117,7 @@ func (d *daemon) findUnsaved(ctx context.Context, m *mount, limit int, isFullSca
 			return unsaved, err
 		}
 		config := snapshot.BuildConfig{Head: current, Base: m.base}
-		err = d.previews.run(ctx, capture.ContentBytes, &config, func() (err error) {
+		err = d.previews.run(ctx, d.previews.captureSlots, capture.ContentBytes, &config, func() (err error) {
 			*current, reader, err = snapshot.Preview(ctx, reader, gitmount.PrepareComparison(ctx, reader, swapFilter.Apply(ctx, *capture.Change), config), config)
 			return err
 		})

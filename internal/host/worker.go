@@ -48,8 +48,8 @@ func RunWorker(ctx context.Context, config Config) error {
 	d := &daemon{
 		config: config, logger: config.Logger, identity: credentials.Identity(), worker: worker, lifetime: lifetime,
 		mounts: mountTable{byPath: map[string]*mount{}}, enforceSignal: make(chan struct{}, 1),
-		uploadSlots: semaphore.NewWeighted(maxConcurrentUploads), gitImportSlots: semaphore.NewWeighted(maxGitImportCount),
-		builds: newBuildBudget(bulkBuildBudgetBytes), previews: newBuildBudget(bulkPreviewBudgetBytes),
+		gitImportSlots: semaphore.NewWeighted(maxGitImportCount),
+		builds:         newBuildBudget(bulkBuildBudgetBytes), previews: newBuildBudget(bulkPreviewBudgetBytes),
 	}
 	if d.records, d.host, err = record.Open(config.DataDirectory, d.identity.ClusterID); err != nil {
 		return err

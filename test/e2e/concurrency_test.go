@@ -124,3 +124,27 @@ func (h host) getProgress(requestID, field string) (value uint64) {
 	require.NoError(h, err)
 	return value
 }
+
+func TestWaitingImportsLeaveCheckpointsTheirOwnCapacity(t *testing.T) {
+	t.Parallel()
+	// The first 4 hold the memory for bulk builds, and the next 64 every slot of an import.
+	const runningCount, importCount = 4, 70
+	h, _ := startHosts(t, devcluster.Options{ServerCount: 1})
+	source := h.newDirectory()
+	h.runScript(source, "head -c 2M /dev/urandom > random; truncate -s 5M sparse")
+	h.importScript("main", "true")
+	h.runScript(h.runTine("fork", "main", "--name", "job").Path, "echo small > small")
+	upload := h.pauseAt("bulk-pack-before-upload")
+
+	var waits []func() reply
+	for index := range importCount {
+		waits = append(waits, h.startTine("import", source, fmt.Sprint("import", index), "--timeout", "3m"))
+	}
+	h.waitUntil("every other import to wait", func() bool { return h.sumMetric("tine_host_waiting_builds") == importCount-runningCount })
+	require.EqualValues(t, 1, h.runTine("checkpoint", "job", "--timeout", "20s").Sequence)
+
+	upload.resume()
+	for _, waitForReply := range waits {
+		require.Zero(t, waitForReply().Error)
+	}
+}
