@@ -19,30 +19,17 @@ const (
 	codecZstd = 1
 )
 
-// The constructors fail only on invalid options, and these are constants. Digests make zstd's checksum redundant.
-var (
-	// An encoder has 1.3 MB of hash tables. A sync.Pool keeps each on one core, and so in that core's cache,
-	// where zstd's own pool hands them out in rotation. See journal/write-path.md.
-	encoderPool = sync.Pool{New: func() any {
-		compressor, _ := zstd.NewWriter(nil, zstd.WithEncoderCRC(false), zstd.WithWindowSize(512<<10), zstd.WithEncoderConcurrency(1))
-		return &frameEncoder{compressor: compressor}
-	}}
-	getDecoder = sync.OnceValue(func() *zstd.Decoder {
-		decoder, _ := zstd.NewReader(nil, zstd.WithDecoderConcurrency(0), zstd.WithDecoderMaxMemory(MaxFrameSize))
-		return decoder
-	})
-)
-
-type frameEncoder struct {
-	compressor *zstd.Encoder
-	buffer     []byte
-}
+// The constructor fails only on invalid options, and these are constants.
+var getDecoder = sync.OnceValue(func() *zstd.Decoder {
+	decoder, _ := zstd.NewReader(nil, zstd.WithDecoderConcurrency(0), zstd.WithDecoderMaxMemory(MaxFrameSize))
+	return decoder
+})
 
 // EncodeFrame returns the stored form of data, which is one or more objects: a codec byte, then the payload.
 func EncodeFrame(data []byte) []byte {
 	if len(data) >= minCompressedSize {
-		encoder := encoderPool.Get().(*frameEncoder)
-		defer encoderPool.Put(encoder)
+		encoder := encoders.acquireEncoder()
+		defer encoders.releaseEncoder(encoder)
 		encoder.buffer = encoder.compressor.EncodeAll(data, append(encoder.buffer[:0], codecZstd))
 		if len(encoder.buffer) < len(data)-len(data)/16 {
 			return slices.Clone(encoder.buffer)

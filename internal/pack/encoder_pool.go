@@ -1,0 +1,46 @@
+package pack
+
+import (
+	"runtime"
+	"sync"
+
+	"github.com/klauspost/compress/zstd"
+)
+
+var encoders encoderPool
+
+type frameEncoder struct {
+	compressor *zstd.Encoder
+	buffer     []byte
+}
+
+// encoderPool is a stack of at most GOMAXPROCS idle encoders, each with 1.3 MB of hash tables. The most recently used one
+// is the likeliest to be in a CPU cache. A sync.Pool would drop idle encoders at each garbage collection, and the page
+// faults of their replacements would dominate the p99 of a checkpoint. See journal/checkpoints-during-collection.md.
+type encoderPool struct {
+	mutex sync.Mutex
+	idle  []*frameEncoder
+}
+
+func (p *encoderPool) acquireEncoder() *frameEncoder {
+	p.mutex.Lock()
+	if last := len(p.idle) - 1; last >= 0 {
+		defer p.mutex.Unlock()
+		encoder := p.idle[last]
+		p.idle[last], p.idle = nil, p.idle[:last]
+		return encoder
+	}
+	p.mutex.Unlock()
+	// The constructor fails only on invalid options, and these are constants. Digests make zstd's checksum redundant.
+	compressor, _ := zstd.NewWriter(nil, zstd.WithEncoderCRC(false), zstd.WithWindowSize(512<<10), zstd.WithEncoderConcurrency(1))
+	return &frameEncoder{compressor: compressor}
+}
+
+func (p *encoderPool) releaseEncoder(encoder *frameEncoder) {
+	maxIdleCount := runtime.GOMAXPROCS(0)
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	if len(p.idle) < maxIdleCount {
+		p.idle = append(p.idle, encoder)
+	}
+}
