@@ -287,6 +287,24 @@ func TestHintedPacksAreEvacuated(t *testing.T) {
 	require.True(t, maps.Equal(expected, f.readFiles(result.Root)))
 }
 
+func TestRepeatedHintStoresNothingAgain(t *testing.T) {
+	f := &fixture{TB: t}
+	imported := f.importFiles(files{"a/b/large": newFile(generateBytes(1, 1<<20)), "a/c/small": newFile("small")})
+	hint := snapshot.RewriteHint{Packs: slices.Collect(maps.Keys(f.listPacks(imported))), Directories: []string{"a/b", "a/c"}}
+	first := f.build(files{"new": newFile("first")}.GetEdits(), snapshot.BuildConfig{Head: &imported, Rewrite: hint})
+	second := f.build(files{"new": newFile("second")}.GetEdits(), snapshot.BuildConfig{Head: &first.Root, Rewrite: hint})
+
+	expected, err := f.newReader().ResolvePath(t.Context(), first.Root, "a")
+	require.NoError(t, err)
+	actual, err := f.newReader().ResolvePath(t.Context(), second.Root, "a")
+	require.NoError(t, err)
+	require.Equal(t, expected.Ref, actual.Ref)
+	for _, id := range hint.Packs {
+		f.packs.Delete(id)
+	}
+	require.Len(t, f.readFiles(second.Root), len(f.readFiles(first.Root)))
+}
+
 func TestBuildReportsBadInput(t *testing.T) {
 	uploadErr := errors.New("store is down")
 	for name, test := range map[string]struct {

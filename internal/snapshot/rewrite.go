@@ -99,15 +99,23 @@ func (r *rewriter) addCopies(ctx context.Context, d *directory, changes []Change
 	if isMerged && d.parent == nil {
 		r.reader.Prefetch(slices.DeleteFunc(slices.Clone(d.origin.Layout.Trees), func(extent pack.Extent) bool { return !r.isMerged(extent) })...)
 	}
-	d.markRewrites()
+	// A hint may name packs that an earlier build has left, so a hinted path alone is no reason to store a node again.
+	if d.scope != rewriteNothing || isMerged || d.origin.Ref.Level > 0 || r.isHinted(d.origin.Ref) {
+		d.markRewrites()
+	}
 	listed := changes
 	for entry, err := range r.reader.ListEntries(budgetCtx, d.origin.Ref) {
 		if err != nil {
 			break
 		}
+		if r.isHinted(entry.Ref) {
+			d.markRewrites()
+		}
 		if _, isListed := slices.BinarySearchFunc(listed, Change{Name: entry.Name}, compareChanges); !isListed && r.isDue(d, entry) {
 			if copied, isRead := r.readCopy(budgetCtx, entry); isRead {
-				changes = append(changes, copied)
+				if changes = append(changes, copied); copied.Type != tree.Directory {
+					d.markRewrites()
+				}
 			}
 		}
 	}
