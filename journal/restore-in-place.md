@@ -57,13 +57,18 @@ the exclusion found this, and it was first only written down as a limit. `TestRe
 | Read the swap file through the mount, and add it to the capture | `unmount` captures after the overlay is gone, and the read would not be part of the point-in-time image |
 | Capture it as any file, and filter the tree of changes (chosen) | One filter serves checkpoints, `status` and both paths of `rescue` |
 
-The filter compares a swap file with the two entries of the restore, which the mount's record now keeps after a failure. It omits an equal one
+The filter compares a swap file with the two entries of the restore, which the mount's record now keeps after the restore has ended. It omits an equal one
 and renames any other, also when the store has lost those snapshots. A filtered capture is not committed, since the head's names differ from
 the layer's; each checkpoint is a full scan while the file exists.
 
 Two wrong guesses. The loss is not confined to fenced mounts: a job that moves the file's directory while the daemon is down hides it from the
 resumed restore (`TestCheckpointKeepsASwapFileThatARestoreCouldNotFind`). And exempting the swap name from `--exclude '.*'` in the scanner was not
 enough: if the job had put a directory there, the pattern still matched its children through their parent.
+
+The first version kept the entries only after a failed restore, and the fault suite found a false conflict in one of eight rounds (seed 9706).
+A host came back on a disk from the middle of a restore. The control service answered that this restore had been published, so its intent was
+dropped as a success, and the rescue saved two empty swap files. The first guess, that partial copies were not recognized, was wrong:
+a test of that passed. `TestSwapFileOfAFinishedRestoreIsNoConflict` fails on that version. The suite was not changed.
 
 ## Export drops setuid
 

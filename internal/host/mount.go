@@ -27,7 +27,7 @@ const (
 // mount ties a layer to its lease. It lives from the saving of its record to the deletion of that,
 // whether or not its overlay is attached.
 type mount struct {
-	// record is constant, except for Restore and FailedRestore, which operationLock guards.
+	// record is constant, except for Restore and EndedRestore, which operationLock guards.
 	record    *record.Mount
 	base      *tree.Entry
 	excluded  *exclude.Matcher
@@ -36,7 +36,7 @@ type mount struct {
 	layer     *layer.Layer
 	git       *gitmount.Monitor
 	access    access
-	// lastRestore is the record's Restore, or else its FailedRestore, for readers without operationLock.
+	// lastRestore is the record's Restore, or else its EndedRestore, for readers without operationLock.
 	lastRestore atomic.Pointer[record.Restore]
 
 	// operationLock serializes checkpoint, restore, rescue, unmount and discard. Status and the grace deadline never wait for it.
@@ -68,7 +68,7 @@ type mount struct {
 // newMount attaches the base. The caller sets the layer, and calls lower.Detach if the mount is not used.
 func (d *daemon) newMount(saved *record.Mount, held *lease.Lease) (*mount, error) {
 	m := &mount{record: saved, lease: held, baseline: saved.Base.Checkpoint, operationLock: make(chan struct{}, 1)}
-	m.lastRestore.Store(cmp.Or(saved.Restore, saved.FailedRestore))
+	m.lastRestore.Store(cmp.Or(saved.Restore, saved.EndedRestore))
 	var err error
 	if m.base, err = decodeRoot(saved.Base.Checkpoint); err != nil {
 		return nil, err

@@ -59,7 +59,7 @@ func (d *daemon) restore(ctx context.Context, m *mount, request *tinev1.RestoreR
 	err = d.saveRestoreIntent(m, &record.Restore{
 		RequestID: request.GetRequestId(), Message: cmp.Or(request.GetMessage(), "restore to "+formatRef(target)),
 		From: record.Checkpoint{Checkpoint: before.checkpoint}, To: record.Checkpoint{Checkpoint: target},
-	}, m.record.FailedRestore)
+	})
 	if err != nil {
 		return outcome{}, err
 	}
@@ -67,14 +67,14 @@ func (d *daemon) restore(ctx context.Context, m *mount, request *tinev1.RestoreR
 	return d.finishRestore(ctx, m)
 }
 
-func (d *daemon) saveRestoreIntent(m *mount, intent, failed *record.Restore) error {
+func (d *daemon) saveRestoreIntent(m *mount, intent *record.Restore) error {
 	updated := *m.record
-	updated.Restore, updated.FailedRestore = intent, failed
+	updated.Restore, updated.EndedRestore = intent, m.record.Restore
 	if err := d.records.SaveMount(&updated); err != nil {
 		return err
 	}
-	m.record.Restore, m.record.FailedRestore = intent, failed
-	m.lastRestore.Store(cmp.Or(intent, failed))
+	m.record.Restore, m.record.EndedRestore = intent, updated.EndedRestore
+	m.lastRestore.Store(cmp.Or(intent, updated.EndedRestore))
 	return nil
 }
 
@@ -96,11 +96,7 @@ func (d *daemon) finishRestore(ctx context.Context, m *mount) (outcome, error) {
 	if code == errcode.Unavailable || code == errcode.OutcomeUnknown || code == errcode.NoSpace && !m.layer.IsLimitedByQuota() {
 		return outcome{}, err
 	}
-	failed := m.record.FailedRestore
-	if err != nil {
-		failed = m.record.Restore
-	}
-	return result, errors.Join(err, d.saveRestoreIntent(m, nil, failed))
+	return result, errors.Join(err, d.saveRestoreIntent(m, nil))
 }
 
 func (d *daemon) applyRestore(ctx context.Context, m *mount, intent *record.Restore) (outcome, error) {

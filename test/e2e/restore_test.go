@@ -230,3 +230,39 @@ func TestCheckpointKeepsASwapFileThatARestoreCouldNotFind(t *testing.T) {
 	h.runTine("unmount", "job", "--checkpoint")
 	require.Equal(t, "kept\njob\n", h.runScript(h.runTine("mount", "job").Path, "ls -A moved; cat moved/kept"))
 }
+
+func TestRescueOmitsASwapFileThatACrashLeftPartial(t *testing.T) {
+	t.Parallel()
+	first, second := startHosts(t, devcluster.Options{ServerCount: 1})
+	first.importScript("main", "echo old > b")
+	first.importScript("target", "echo new > b")
+	path, step := first.runTine("fork", "main", "--name", "job").Path, first.pauseAt("restore-before-swap")
+	waitForReply := first.startTine("restore", "job", "target")
+	step.waitUntilReached()
+	// A power loss leaves this state, unless the read-only switch has synced the layer before it.
+	first.runScript(path, `time=$(stat -c %y .tine-swap-*); truncate -s 0 .tine-swap-*; touch -d "$time" .tine-swap-*`)
+	second.runTine("mount", "job", "--force")
+	first.waitForState("job", "fenced")
+	first.killWorker()
+	step.resume()
+	waitForReply()
+
+	first.runTine("rescue", "job", "--name", "rescued")
+	require.Equal(t, "b\nold\n", second.runScript(second.runTine("mount", "rescued").Path, "ls -A; cat b"))
+}
+
+func TestSwapFileOfAFinishedRestoreIsNoConflict(t *testing.T) {
+	t.Parallel()
+	h, _ := startHosts(t, devcluster.Options{ServerCount: 1})
+	path, step, waitForReply := h.startPausedRestore()
+	copyDirectory := h.newDirectory()
+	h.runScript(path, "cp -p .tine-swap-* "+copyDirectory)
+	step.resume()
+	require.Zero(t, waitForReply().Error)
+	// An old disk can bring the file back, while the control service reports the restore as finished.
+	h.runScript(copyDirectory, "cp -p .tine-swap-* "+path)
+
+	h.killWorker()
+	h.runTine("checkpoint", "job")
+	require.Equal(t, "a\nb\n", h.runScript(h.runTine("fork", "job").Path, "ls -A"))
+}

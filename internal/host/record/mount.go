@@ -46,8 +46,9 @@ type Mount struct {
 	// Base is the checkpoint that the overlay's lower layer shows.
 	Base    Checkpoint `json:"base"`
 	Restore *Restore   `json:"restore,omitempty"`
-	// FailedRestore is the last intent that was dropped with an error. Its swap files may still be in the layer.
-	FailedRestore *Restore `json:"failed_restore,omitempty"`
+	// EndedRestore is the last intent that was dropped. Its swap files may still be in the layer: after a failure, or
+	// on an old disk after a success.
+	EndedRestore *Restore `json:"ended_restore,omitempty"`
 }
 
 // Restore is the intent to set a mount from its head to another checkpoint.
@@ -108,7 +109,7 @@ func (s Store) LoadMount(id string) (*Mount, Head, error) {
 	if err := readFile(s.getMountPath(id, mountSuffix), mount); err != nil {
 		return nil, Head{}, err
 	}
-	for _, intent := range []*Restore{mount.Restore, mount.FailedRestore} {
+	for _, intent := range []*Restore{mount.Restore, mount.EndedRestore} {
 		if intent != nil {
 			intent.IsRecovered = true
 		}
