@@ -100,4 +100,4 @@ I expected the applier or the shared disk. Both explain little: most of the rise
 read and store live objects again before it publishes. The last two rows are noisy, so that is the likely cause and no proof. The floor is the 0.4 ms that
 the collector's commands add to a commit.
 
-Hints keep the store within 1.5 times the live data, so they stay. The next step is to prepare a rewrite between checkpoints, off their critical path.
+Hints keep the store within 1.5 times the live data, so they stay. [A later profile](checkpoints-during-collection.md) found that they explain only part of the rise, and that the shared disk and the leader matter too.
