@@ -23,6 +23,7 @@ func addHostFlags(flags *pflag.FlagSet, settings *host.Config) {
 	flags.Var((*ByteSize)(&settings.CacheBytes), "cache-size", "limit of the disk cache")
 	flags.Var((*ByteSize)(&settings.MaxLayerBytes), "max-layer-size", "limit of a mount's local changes, unless it has --max-bytes")
 	flags.Var((*ByteSize)(&settings.MaxLayerHeadroomBytes), "max-layer-headroom", "limit of the disk space that is allocated ahead of the mounts' writes; 0 scales it with the disk")
+	flags.Var((*ByteSize)(&settings.MaxLayerReserveBytes), "max-layer-reserve", "limit of the disk space for the mounts' journals, for tests only: a full disk can then lose writes")
 	flags.IntVar(&settings.MaxMountCount, "max-mounts", host.DefaultMaxMountCount, "limit on the `count` of mounts")
 }
 

@@ -47,6 +47,8 @@ type Config struct {
 	MaxMountCount             int
 	// MaxLayerHeadroomBytes is layer.Config.MaxHeadroomBytes.
 	MaxLayerHeadroomBytes int64
+	// MaxLayerReserveBytes is layer.Config.MaxReserveBytes.
+	MaxLayerReserveBytes int64
 
 	// WorkerCommand is the argv with which the supervisor starts a process that calls RunWorker.
 	WorkerCommand []string

@@ -23,10 +23,11 @@ const (
 	idleHeadroomBytes  = 256 << 20
 	baseHeadroomBytes  = 2 << 30
 	layerHeadroomBytes = 256 << 20
-	// While the host has space, each of many layers may take 1/burstCount of the headroom, up to maxBurstBytes.
-	// An equal share would refuse a fast writer before the next tick.
-	burstCount    = 8
-	maxBurstBytes = 1 << 30
+	// Many layers may have more than getShare: up to this much each, within 1/crowdedDivisor of the free space.
+	crowdedHeadroomBytes = 64 << 20
+	crowdedDivisor       = 8
+	// New layers' reserves may not take the spare space below this much for each layer and for 16 more.
+	retainedBytesPerLayer = 8 << 20
 	// A smaller allowance or resize is not worth its cost.
 	minAllowanceBytes = 64 << 10
 	minResizeBytes    = 256 << 10
@@ -38,8 +39,10 @@ type budget struct {
 	spareBytes int64
 	// freeBytes is by how much all layers together may grow in the end.
 	freeBytes int64
-	// allowanceBytes is by how much each layer may grow.
-	allowanceBytes int64
+	// sharedBytes is the part of spareBytes that is divided into the allowances of layerCount layers, or 0 on a full disk.
+	sharedBytes, layerCount int64
+	// admissibleCount is how many new layers can take their reserve without a resize, and leave the others enough.
+	admissibleCount int64
 	// resizeBytes is by how much the backing filesystem should grow, or shrink if it is negative.
 	resizeBytes int64
 	// missingBytes is how much the cache should free.
@@ -53,31 +56,32 @@ func getShare(byteCount int64) int64 {
 	return max(byteCount/16, min(byteCount*3/4, smallShareBytes))
 }
 
+// getReserveBytes returns the space that layerCount layers may need beyond their limits.
+func (c *Config) getReserveBytes(layerCount int64) int64 {
+	return baseReserveBytes + min(layerCount*layerReserveBytes, c.MaxReserveBytes)
+}
+
 // computeBudget plans for layerCount layers that have accepted pendingBytes which their images do not hold yet.
-func computeBudget(space backing.Space, pendingBytes, layerCount, maxHeadroomBytes int64) budget {
+func computeBudget(space backing.Space, pendingBytes, layerCount int64, config *Config) budget {
 	marginBytes := getMarginBytes(space.HostTotalBytes)
-	reserveBytes := baseReserveBytes + min(layerCount*layerReserveBytes, getShare(space.HostTotalBytes/2), maxHeadroomBytes)
-	result := budget{spareBytes: space.FreeBytes - pendingBytes - reserveBytes}
+	result := budget{spareBytes: space.FreeBytes - pendingBytes - config.getReserveBytes(layerCount), layerCount: max(layerCount, 1)}
 	totalFreeBytes := result.spareBytes + space.HostFreeBytes
 	result.freeBytes = max(totalFreeBytes-marginBytes, 0)
 	result.missingBytes = evictionMarginCount*marginBytes - totalFreeBytes
-	sharedBytes := result.spareBytes - marginBytes
+	result.sharedBytes = result.spareBytes - marginBytes
+	retainedBytes := marginBytes
 	if space.IsResizable {
 		result.missingBytes = max(result.missingBytes, marginBytes-space.HostFreeBytes)
-		headroomBytes := min(getTargetHeadroom(layerCount), maxHeadroomBytes, getShare(result.freeBytes))
+		affordableBytes := max(getShare(result.freeBytes), min(layerCount*crowdedHeadroomBytes, result.freeBytes/crowdedDivisor))
+		headroomBytes := min(getTargetHeadroom(layerCount), config.MaxHeadroomBytes, affordableBytes)
 		result.resizeBytes = planResize(result.spareBytes, headroomBytes, space.HostFreeBytes)
-		sharedBytes = result.spareBytes
-		if result.missingBytes <= 0 { // The reserve of a burst of new layers can wait for the growth.
-			sharedBytes = max(sharedBytes, (space.FreeBytes-pendingBytes)/2)
-		}
-		sharedBytes = min(sharedBytes, headroomBytes)
+		result.sharedBytes = min(result.spareBytes, headroomBytes)
+		retainedBytes = min(headroomBytes/2, (layerCount+16)*retainedBytesPerLayer)
 	}
-	result.allowanceBytes = sharedBytes / max(layerCount, 1)
-	if result.missingBytes <= 0 {
-		result.allowanceBytes = max(result.allowanceBytes, min(sharedBytes/burstCount, maxBurstBytes))
-	}
-	if result.allowanceBytes < minAllowanceBytes {
-		result.allowanceBytes = 0
+	if result.sharedBytes < result.layerCount*minAllowanceBytes {
+		result.sharedBytes = 0
+	} else {
+		result.admissibleCount = max(result.spareBytes-retainedBytes, 0) / layerReserveBytes
 	}
 	return result
 }

@@ -10,6 +10,8 @@ import (
 	"github.com/nuvola-labs/tine/internal/layer/backing"
 )
 
+var unboundedConfig = Config{MaxHeadroomBytes: math.MaxInt64, MaxReserveBytes: math.MaxInt64}
+
 func TestBudgetPromisesOnlyAllocatedBlocks(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
 		space := backing.Space{HostTotalBytes: rapid.Int64Range(128, 1<<22).Draw(t, "total") << 20, IsResizable: rapid.Bool().Draw(t, "resizable")}
@@ -18,19 +20,19 @@ func TestBudgetPromisesOnlyAllocatedBlocks(t *testing.T) {
 			space.HostFreeBytes = rapid.Int64Range(0, space.HostTotalBytes-space.FreeBytes).Draw(t, "host free")
 		}
 		pendingBytes, layerCount := rapid.Int64Range(0, space.FreeBytes).Draw(t, "pending"), rapid.Int64Range(1, 1000).Draw(t, "layers")
-		planned := computeBudget(space, pendingBytes, layerCount, math.MaxInt64)
+		planned := computeBudget(space, pendingBytes, layerCount, &unboundedConfig)
 
-		writerCount := layerCount
-		if planned.missingBytes <= 0 {
-			writerCount = min(layerCount, burstCount)
+		weights := rapid.SliceOfN(rapid.SampledFrom([]int64{0, activeWeight, heavyWeight}), int(layerCount), int(layerCount)).Draw(t, "weights")
+		var totalWeight, totalBytes int64
+		for _, weight := range weights {
+			totalWeight += weight
 		}
-		remainingBytes := space.FreeBytes + min(planned.resizeBytes, 0) - pendingBytes
-		require.LessOrEqual(t, writerCount*planned.allowanceBytes, remainingBytes)
+		for _, weight := range weights {
+			totalBytes += planned.getAllowance(weight, totalWeight)
+		}
+		remainingBytes := space.FreeBytes + min(planned.resizeBytes, 0) - pendingBytes - layerCount*layerReserveBytes
+		require.LessOrEqual(t, totalBytes, max(remainingBytes, 0))
+		require.LessOrEqual(t, planned.admissibleCount*layerReserveBytes, max(planned.spareBytes, 0))
 		require.LessOrEqual(t, planned.resizeBytes, space.HostFreeBytes)
 	})
-}
-
-func TestBurstOfForksLeavesAnAllowance(t *testing.T) {
-	idle := backing.Space{FreeBytes: idleHeadroomBytes, HostFreeBytes: 100 << 30, HostTotalBytes: 200 << 30, IsResizable: true}
-	require.Greater(t, computeBudget(idle, 0, 100, math.MaxInt64).allowanceBytes, int64(8<<20))
 }

@@ -43,6 +43,7 @@ func (m *Manager) openBacking(ctx context.Context) (err error) {
 	if err != nil {
 		return err
 	}
+	m.guard.findUnguardedVolumes(ctx)
 	m.guard.prepareSpace() // The first call allocates what is outside the mask, and the second adds the headroom.
 	m.guard.prepareSpace()
 	m.guard.wasExhausted.Store(false) // Open checks each volume.
@@ -67,7 +68,7 @@ func (m *Manager) hasUnguardedVolume() bool {
 // releaseHeadroom returns the free space beyond the reserve to the host, unless an overlay may still write to it.
 func (m *Manager) releaseHeadroom() {
 	m.guard.countImages()
-	excessBytes := computeBudget(m.backing.GetSpace(), 0, m.guard.imageCount.Load(), m.config.MaxHeadroomBytes).spareBytes
+	excessBytes := computeBudget(m.backing.GetSpace(), 0, m.guard.imageCount.Load(), &m.config).spareBytes
 	if excessBytes <= 0 || !m.backing.IsNested() || m.hasUnguardedVolume() {
 		return
 	}

@@ -2,6 +2,7 @@ package layer
 
 import (
 	"context"
+	"errors"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -18,26 +19,32 @@ const (
 // See journal/full-host-disk.md.
 //
 // A volume accepts a write long before its image needs a block, and a failure then would lose the data. So each
-// volume is limited to its usage plus an allowance, which is its share of the blocks that are free, allocated on the
-// host, and not owed to accepted data. The kernel enforces the limit; a guard that is late or dead only causes ENOSPC.
+// volume is limited to its usage plus an allowance. Together the allowances never exceed the blocks that are free,
+// allocated on the host, and not owed to accepted data: space moves between layers by lowering one limit before raising
+// another. The kernel enforces the limits; a guard that is late or dead only causes ENOSPC.
 type spaceGuard struct {
-	manager *Manager
-	loops   sync.WaitGroup
-	// allowanceBytes is by how much each layer may grow.
-	allowanceBytes atomic.Int64
-	budget         atomic.Pointer[budget]
+	manager   *Manager
+	loops     sync.WaitGroup
+	startedAt time.Time
+	// budget is stored under limitMutex.
+	budget atomic.Pointer[budget]
 	// isAllocated is true once backing.Filesystem.AllocateUnmasked has succeeded.
 	isAllocated atomic.Bool
 	// imageCount includes layers that are not open, whose overlays may have survived an earlier Manager.
 	imageCount atomic.Int64
-	// isShrinking keeps the allowance from rising into blocks that are about to be masked.
-	isShrinking atomic.Bool
+	// arrivingCount is the number of admitted layers that are not open yet.
+	arrivingCount atomic.Int64
 	// wasExhausted asks for a check of the volumes, after any time without space.
 	wasExhausted atomic.Bool
 
-	// limitMutex serializes updateLimits, and guards tickCount.
+	// admissionMutex keeps a fork from taking the growth that another has waited for.
+	admissionMutex sync.Mutex
+
+	// limitMutex serializes updateLimits, and guards the fields below.
 	limitMutex sync.Mutex
-	tickCount  int
+	// unassignedBytes are the spare bytes that no layer was granted at the last update.
+	unassignedBytes int64
+	unguarded       map[string]unguardedVolume
 
 	// resizeMutex serializes resizeBacking, and guards the fields below.
 	resizeMutex sync.Mutex
@@ -74,41 +81,73 @@ func (g *spaceGuard) useLayers(layers []*Layer, use func(*Layer) error) {
 	}
 }
 
+func (g *spaceGuard) getTick() int { return int(time.Since(g.startedAt) / guardInterval) }
+
 // updateLimits waits for no I/O, so that a fast writer's limit keeps ahead of it.
 func (g *spaceGuard) updateLimits() {
 	g.limitMutex.Lock()
 	defer g.limitMutex.Unlock()
-	g.tickCount++
-	layers := g.manager.listOpenLayers()
-	var pendingBytes int64
+	g.updateLimitsLocked()
+}
+
+func (g *spaceGuard) updateLimitsLocked() {
+	// A layer that opens between these calls is counted twice, and not missed.
+	arrivingCount := g.arrivingCount.Load()
+	tick, layers := g.getTick(), g.manager.listOpenLayers()
 	// The layers come first: data that is written back in between is then counted twice, and not missed.
 	g.useLayers(layers, func(layer *Layer) error {
-		layerBytes, err := layer.updateSpace(g.tickCount, len(layers))
-		pendingBytes += layerBytes
+		isMeasured, err := layer.updateSpace(tick, len(layers))
+		if isMeasured {
+			delete(g.unguarded, layer.id)
+		}
 		return err
 	})
-	layerCount := max(int64(len(layers)), g.imageCount.Load())
-	current := computeBudget(g.manager.backing.GetSpace(), pendingBytes, layerCount, g.manager.config.MaxHeadroomBytes)
-	if !g.isAllocated.Load() {
-		current.allowanceBytes = 0
-	} else if g.isShrinking.Load() {
-		current.allowanceBytes = min(current.allowanceBytes, g.allowanceBytes.Load())
+	pendingBytes, unguardedBytes := g.sumUnguardedVolumes(tick)
+	for _, layer := range layers {
+		pendingBytes += layer.space.pendingBytes.Load()
 	}
-	previousBytes := g.allowanceBytes.Swap(current.allowanceBytes)
-	g.useLayers(layers, (*Layer).updateLimit)
+	layerCount := max(int64(len(layers))+arrivingCount, g.imageCount.Load())
+	space := g.manager.backing.GetSpace()
+	current, previous := computeBudget(space, pendingBytes, layerCount, &g.manager.config), g.budget.Load()
+	if !g.isAllocated.Load() {
+		current.sharedBytes, current.admissibleCount = 0, 0
+	} else if space.IsShrinking { // Lowering the limits would be spurious, and unassignedBytes bounds their rise.
+		current.sharedBytes = max(current.sharedBytes, previous.sharedBytes)
+	}
+	g.unassignedBytes = current.spareBytes - unguardedBytes
+	g.assignAllowances(layers, &current, tick)
 	g.budget.Store(&current)
 	g.manager.metrics.freeBytes.Set(float64(current.freeBytes))
 	g.manager.metrics.headroomBytes.Set(float64(current.spareBytes))
-	if current.allowanceBytes == 0 || previousBytes == 0 {
+	hadSpace := previous != nil && previous.sharedBytes > 0
+	if current.sharedBytes == 0 || !hadSpace {
 		g.wasExhausted.Store(true)
 	}
-	if current.allowanceBytes == 0 && previousBytes > 0 {
+	if current.sharedBytes == 0 && hadSpace {
 		g.manager.config.Logger.Warn("the host's disk is full; writers get ENOSPC", "directory", g.manager.config.Directory)
 	}
 }
 
-// resizeBacking evicts the cache if space is short, and moves the spare space to the headroom.
-func (g *spaceGuard) resizeBacking() {
+// assignAllowances sets the limits, and deducts all grants from unassignedBytes. It may be interrupted at any point.
+func (g *spaceGuard) assignAllowances(layers []*Layer, current *budget, tick int) {
+	var totalWeight int64
+	for _, layer := range layers {
+		totalWeight += layer.space.getWeight(tick)
+	}
+	getAllowance := func(layer *Layer) int64 { return current.getAllowance(layer.space.getWeight(tick), totalWeight) }
+	g.useLayers(layers, func(layer *Layer) error { return layer.lowerLimit(getAllowance(layer)) })
+	for _, layer := range layers {
+		g.unassignedBytes -= layer.space.grantedBytes.Load()
+	}
+	g.useLayers(layers, func(layer *Layer) error {
+		allowanceBytes := getAllowance(layer)
+		return errors.Join(layer.raiseLimit(allowanceBytes, &g.unassignedBytes), layer.updateDirtyLimit(current.getDirtyLimit(allowanceBytes)))
+	})
+}
+
+// resizeBacking evicts the cache if space is short, and moves the spare space to the headroom. It reports whether
+// the backing filesystem grew.
+func (g *spaceGuard) resizeBacking() (hasGrown bool) {
 	g.resizeMutex.Lock()
 	defer g.resizeMutex.Unlock()
 	config, filesystem, current := &g.manager.config, g.manager.backing, g.budget.Load()
@@ -125,33 +164,38 @@ func (g *spaceGuard) resizeBacking() {
 		g.isAllocated.Store(err == nil)
 	case current.resizeBytes > 0:
 		err = filesystem.Grow(current.resizeBytes)
+		hasGrown = err == nil
 	case time.Since(g.neededAt) > shrinkDelay:
 		err = g.shrinkBacking()
 	default:
-		return
+		return false
 	}
 	if err != nil && !g.hasWarning {
 		config.Logger.Warn("cannot resize the layers' backing filesystem", "directory", config.Directory, "error", err)
 	}
 	g.hasWarning = err != nil
 	g.updateLimits()
+	return hasGrown
 }
 
-// shrinkBacking returns the space beyond the headroom. The limits never include it, once they are up to date: the first
-// update lowers them, and the second counts what was accepted until then.
+// shrinkBacking returns the space beyond the headroom that no layer was granted.
 func (g *spaceGuard) shrinkBacking() error {
 	g.neededAt = time.Now()
 	if g.manager.hasUnguardedVolume() {
 		return nil
 	}
-	g.isShrinking.Store(true)
-	defer g.isShrinking.Store(false)
-	g.updateLimits()
-	g.updateLimits()
-	if excessBytes := -g.budget.Load().resizeBytes; excessBytes > 0 {
-		return g.manager.backing.Shrink(excessBytes)
+	g.limitMutex.Lock()
+	g.updateLimitsLocked()
+	excessBytes := min(-g.budget.Load().resizeBytes, g.unassignedBytes)
+	if excessBytes > 0 {
+		g.manager.backing.AnnounceShrink(excessBytes)
+		g.updateLimitsLocked() // No new layer may be admitted against these bytes either.
 	}
-	return nil
+	g.limitMutex.Unlock()
+	if excessBytes <= 0 {
+		return nil
+	}
+	return g.manager.backing.Shrink(excessBytes)
 }
 
 // prepareSpace does at once what the periodic calls would do, for a start-up or a fork that finds no space.
@@ -162,8 +206,10 @@ func (g *spaceGuard) prepareSpace() {
 }
 
 func (g *spaceGuard) countImages() {
-	ids, _ := g.manager.List() // The open layers are counted anyway.
-	g.imageCount.Store(int64(len(ids)))
+	if ids, err := g.manager.List(); err == nil { // The open layers are counted anyway.
+		g.imageCount.Store(int64(len(ids)))
+		g.forgetUnmountedVolumes(ids)
+	}
 }
 
 // relievePressure looks for failed volumes, and frees the blocks of deleted files without waiting for a commit.

@@ -82,6 +82,9 @@ func (l *Layer) adopt() (err error) {
 	}
 	l.space.maxBytes = l.record.MaxBytes
 	if l.mayHaveOverlay = l.volume.WasAttached; l.mayHaveOverlay {
+		if err := l.adoptLimit(); err != nil {
+			return err
+		}
 		l.probeVolume()
 		if l.mount = l.manager.startupMounts.Find(l.getSource()); l.mount == nil {
 			table, err := overlay.ReadTable()
@@ -198,13 +201,18 @@ func (l *Layer) markClosed() bool {
 	l.lifetime.Lock()
 	defer l.lifetime.Unlock()
 	wasClosed := l.isClosed
-	l.isClosed = true
+	if l.isClosed = true; !wasClosed {
+		l.removeDirtyLimit()
+	}
 	return !wasClosed
 }
 
 // Close releases the layer's descriptors. Its data stays, and so does its mount.
 func (l *Layer) Close() {
 	if l.markClosed() {
+		if l.mayHaveOverlay {
+			l.manager.guard.addUnguardedVolume(l.id, unguardedVolume{pendingBytes: l.space.pendingBytes.Load(), grantedBytes: l.space.grantedBytes.Load()})
+		}
 		l.mount.Close()
 		l.volume.Close()
 		l.manager.setLayer(l.id, nil)

@@ -56,9 +56,13 @@ type Config struct {
 	PoolSize int
 	// CapacityBytes is the size of each sparse image, and so the most that a layer can hold.
 	CapacityBytes int64
-	// MaxHeadroomBytes bounds the space that is allocated ahead of the layers' use, and also their reserve for journals.
+	// MaxHeadroomBytes bounds the space that is allocated ahead of the layers' use.
 	// With 0, only the size and the free space of the disk bound them.
 	MaxHeadroomBytes int64
+	// MaxReserveBytes bounds the space that is allocated for the layers' journals, 18 MiB each. It is off (0) by default,
+	// because a layer without its reserve can lose accepted writes on a full disk. Set it only to fit many test hosts
+	// on one disk. See journal/full-host-disk.md.
+	MaxReserveBytes int64
 	// ReclaimSpace asks other users of Directory's filesystem to free byteCount bytes, before writers get ENOSPC.
 	ReclaimSpace func(byteCount int64)
 	// ReportFreeze is called before each freeze and after its thaw, with the argument for Thaw.
@@ -96,13 +100,15 @@ func NewManager(ctx context.Context, config Config) (*Manager, error) {
 	config.PoolSize = cmp.Or(config.PoolSize, DefaultPoolSize)
 	config.CapacityBytes = cmp.Or(config.CapacityBytes, DefaultCapacityBytes)
 	config.MaxHeadroomBytes = cmp.Or(config.MaxHeadroomBytes, math.MaxInt64)
+	config.MaxReserveBytes = cmp.Or(config.MaxReserveBytes, math.MaxInt64)
 	config.Logger = cmp.Or(config.Logger, slog.New(slog.DiscardHandler))
 	if config.Directory == "" || config.PoolSize < 0 || config.CapacityBytes < minCapacityBytes {
 		return nil, errcode.InvalidArgument.Errorf("layer directory %q, pool size %d, capacity %d: expected a directory, a positive size and at least %d bytes",
 			config.Directory, config.PoolSize, config.CapacityBytes, minCapacityBytes)
 	}
-	if config.MaxHeadroomBytes < minHeadroomBytes {
-		return nil, errcode.InvalidArgument.Errorf("layer headroom %d: expected 0 or at least %d bytes", config.MaxHeadroomBytes, minHeadroomBytes)
+	if min(config.MaxHeadroomBytes, config.MaxReserveBytes) < minHeadroomBytes {
+		return nil, errcode.InvalidArgument.Errorf("layer headroom or reserve of %d bytes: expected 0 or at least %d",
+			min(config.MaxHeadroomBytes, config.MaxReserveBytes), minHeadroomBytes)
 	}
 	if os.Geteuid() != 0 {
 		return nil, errcode.PermissionDenied.Errorf("layers need loop devices and overlay mounts, and user %d is not root; run the host daemon as root", os.Geteuid())
@@ -115,7 +121,7 @@ func NewManager(ctx context.Context, config Config) (*Manager, error) {
 		config: config, metrics: newMetrics(config.Registerer), layers: map[string]*Layer{},
 		pool: make(chan *readyVolume, config.PoolSize),
 	}
-	m.guard.manager = m
+	m.guard.manager, m.guard.startedAt = m, time.Now()
 	if m.startupMounts, err = overlay.ReadTable(); err != nil {
 		return nil, err
 	}
@@ -132,7 +138,7 @@ func NewManager(ctx context.Context, config Config) (*Manager, error) {
 	m.cancel = cancel
 	m.background.Go(func() { m.fillPool(backgroundContext) })
 	m.guard.loops.Go(func() { runPeriodically(backgroundContext, guardInterval, m.guard.updateLimits) })
-	m.guard.loops.Go(func() { runPeriodically(backgroundContext, guardInterval, m.guard.resizeBacking) })
+	m.guard.loops.Go(func() { runPeriodically(backgroundContext, guardInterval, func() { m.guard.resizeBacking() }) })
 	m.guard.loops.Go(func() { runPeriodically(backgroundContext, reliefInterval, m.guard.relievePressure) })
 	return m, nil
 }
@@ -200,6 +206,10 @@ func (m *Manager) Create(ctx context.Context, id string, options CreateOptions) 
 	if options.MaxBytes < 0 || options.MaxBytes > m.config.CapacityBytes {
 		return nil, errcode.InvalidArgument.Errorf("max bytes %d: expected 0 to %d, the layer capacity of this host", options.MaxBytes, m.config.CapacityBytes)
 	}
+	if err := m.guard.admitLayer(ctx); err != nil {
+		return nil, err
+	}
+	defer m.guard.finishAdmission()
 	return m.registerLayer(id, func() (*Layer, error) {
 		ready, err := m.takeReadyVolume(ctx)
 		if err != nil {

@@ -10,7 +10,6 @@ import (
 	"golang.org/x/sync/errgroup"
 	"golang.org/x/sys/unix"
 
-	"github.com/nuvola-labs/tine/internal/errcode"
 	"github.com/nuvola-labs/tine/internal/layer/fd"
 	"github.com/nuvola-labs/tine/internal/layer/overlay"
 	"github.com/nuvola-labs/tine/internal/layer/volume"
@@ -28,11 +27,11 @@ type readyVolume struct {
 }
 
 func (m *Manager) createVolume(ctx context.Context) (*readyVolume, error) {
-	if m.guard.allowanceBytes.Load() == 0 {
+	if m.guard.budget.Load().sharedBytes == 0 {
 		m.guard.prepareSpace()
 	}
-	if m.guard.allowanceBytes.Load() == 0 {
-		return nil, errcode.NoSpace.Errorf("the filesystem of %s is full; free space or discard mounts", m.config.Directory)
+	if m.guard.budget.Load().sharedBytes == 0 {
+		return nil, m.newFullError()
 	}
 	// An image that is cut short by a crash stays in scratchDirectory, so every image in poolDirectory was complete.
 	name := rand.Text() + imageSuffix

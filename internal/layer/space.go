@@ -1,9 +1,7 @@
 package layer
 
 import (
-	"cmp"
 	"errors"
-	"math"
 	"sync"
 	"sync/atomic"
 
@@ -17,6 +15,14 @@ const (
 	// activeTickCount ticks after an event, and about idleLayersPerTick others are too.
 	activeTickCount   = 50
 	idleLayersPerTick = 8
+	// A throttled writer takes less than throttledBytesPerTick, which sets how often a layer with a small grant is measured.
+	throttledBytesPerTick = 8 << 20
+	minIdleTickCount      = 2
+	// A layer is heavy for heavyTickCount ticks after it took heavyBytesPerTick, or had heavyDelayedBytes to write back.
+	heavyTickCount    = 250
+	heavyBytesPerTick = 256 << 10
+	heavyDelayedBytes = 8 << 20
+	unknownDirtyLimit = -1
 	// writebackTickCount is the period at which the pending bytes of a layer that is not growing are updated.
 	writebackTickCount = 10
 	minTrimBytes       = 8 << 20
@@ -29,34 +35,65 @@ type layerSpace struct {
 	usage    volume.Usage
 	// limitBytes is the volume's limit, or 0 if it is not set.
 	limitBytes int64
-	// pendingBytes is written under mutex.
-	pendingBytes atomic.Int64
-	writtenBytes int64
-	// activeAtTick is the tick of the last event or change in usage, and measuredAtTick that of the last look at usage.
-	activeAtTick, measuredAtTick int
+	// dirtyLimitBytes is the last argument of volume.SetDirtyLimit, or unknownDirtyLimit.
+	dirtyLimitBytes int64
+	// pendingBytes were accepted until usage was measured and are not in the image. grantedBytes is the most that can
+	// be accepted after that. Both are written under mutex.
+	pendingBytes, grantedBytes atomic.Int64
+	writtenBytes               int64
+
+	// The ticks are guarded by spaceGuard.limitMutex. activeAtTick is that of the last event or change in usage,
+	// measuredAtTick that of the last look at usage, and writtenAtTick that of writtenBytes.
+	activeAtTick, measuredAtTick, writtenAtTick, heavyUntilTick int
 
 	// untrimmableBytes belongs to trimImage, which has one caller.
 	untrimmableBytes int64
 }
 
-// updateSpace measures the layer, which is one of layerCount. It returns the bytes that the image has yet to take.
-func (l *Layer) updateSpace(tick, layerCount int) (pendingBytes int64, err error) {
+// getWeight returns the layer's claim on the space that is divided by demand.
+func (s *layerSpace) getWeight(tick int) int64 {
+	switch {
+	case tick < s.heavyUntilTick:
+		return heavyWeight
+	case tick-s.activeAtTick <= activeTickCount:
+		return activeWeight
+	}
+	return 0
+}
+
+// updateSpace measures the layer, which is one of layerCount. It returns true if pendingBytes and grantedBytes are known.
+func (l *Layer) updateSpace(tick, layerCount int) (isMeasured bool, err error) {
 	space := &l.space
 	if !space.mutex.TryLock() { // Mount holds it, and may wait for the lower filesystem.
-		return space.pendingBytes.Load(), nil
+		return false, nil
 	}
 	defer space.mutex.Unlock()
 	if l.subscription.TakeActivity() || space.usage.TotalBytes == 0 {
 		space.activeAtTick = tick
 	}
-	if tick-space.activeAtTick > activeTickCount && tick-space.measuredAtTick < layerCount/idleLayersPerTick {
-		return space.pendingBytes.Load(), nil
+	isThrottled := space.dirtyLimitBytes != 0
+	measureTickCount, writtenTickCount := 0, writebackTickCount
+	if space.getWeight(tick) == 0 {
+		if measureTickCount = layerCount / idleLayersPerTick; isThrottled {
+			writtenTickCount = max(writtenTickCount, measureTickCount)
+			measureTickCount = min(measureTickCount, max(int(space.grantedBytes.Load()/throttledBytesPerTick), minIdleTickCount))
+		}
+	}
+	if tick-space.measuredAtTick < measureTickCount {
+		return true, nil
 	}
 	usage, err := l.volume.GetUsage()
-	isWritebackDue := space.pendingBytes.Load() > 0 && tick/writebackTickCount != space.measuredAtTick/writebackTickCount
-	if space.measuredAtTick = tick; err != nil || usage == space.usage && !isWritebackDue {
-		return space.pendingBytes.Load(), err
+	// Overwriting changes no usage, and must end a throttle too.
+	isWritebackDue := (space.pendingBytes.Load() > 0 || isThrottled) && tick-space.writtenAtTick >= writtenTickCount
+	if space.measuredAtTick = tick; err == nil && (usage != space.usage || isWritebackDue) {
+		err = l.recordUsage(tick, usage)
 	}
+	return space.usage.TotalBytes != 0, err
+}
+
+// recordUsage updates all that follows from usage. The caller holds space.mutex.
+func (l *Layer) recordUsage(tick int, usage volume.Usage) error {
+	space := &l.space
 	if usage != space.usage {
 		space.activeAtTick = tick
 	}
@@ -65,17 +102,23 @@ func (l *Layer) updateSpace(tick, layerCount int) (pendingBytes int64, err error
 	writtenBytes, writtenErr := l.volume.GetWrittenBytes()
 	allocatedBytes, err := volume.GetAllocatedBytes(path)
 	if err = errors.Join(err, delayedErr, writtenErr); err != nil {
-		return space.pendingBytes.Load(), err
+		return err
+	}
+	var grownBytes, newlyWrittenBytes int64
+	if space.usage.TotalBytes != 0 {
+		grownBytes, newlyWrittenBytes = usage.UsedBytes-space.usage.UsedBytes, writtenBytes-space.writtenBytes
+	}
+	tickCount := int64(min(max(tick-space.writtenAtTick, 1), writebackTickCount))
+	if max(grownBytes, newlyWrittenBytes) >= tickCount*heavyBytesPerTick || delayedBytes >= heavyDelayedBytes {
+		space.heavyUntilTick = tick + heavyTickCount
 	}
 	// Data under writeback is no longer delayed, but has been neither written nor allocated.
 	// Nor have the blocks that fallocate takes in the volume.
-	unwrittenBytes := space.pendingBytes.Load() + usage.UsedBytes - space.usage.UsedBytes - (writtenBytes - space.writtenBytes)
-	if space.usage.TotalBytes == 0 {
-		unwrittenBytes = 0
-	}
+	unwrittenBytes := space.pendingBytes.Load() + grownBytes - newlyWrittenBytes
 	space.pendingBytes.Store(max(delayedBytes, unwrittenBytes, usage.UsedBytes+usage.InodeCount*volume.InodeSize-allocatedBytes))
-	space.usage, space.writtenBytes = usage, writtenBytes
-	return space.pendingBytes.Load(), nil
+	space.grantedBytes.Store(max(space.limitBytes-usage.UsedBytes, 0))
+	space.usage, space.writtenBytes, space.writtenAtTick = usage, writtenBytes, tick
+	return nil
 }
 
 // trimImage punches the volume's free blocks out of its image, if there are many.
@@ -94,60 +137,4 @@ func (l *Layer) trimImage() error {
 	err = errors.Join(l.volume.Sync(), l.volume.Trim())
 	l.space.untrimmableBytes, _ = getExcessBytes() // With 0, the trim is repeated.
 	return err
-}
-
-func (l *Layer) updateLimit() error {
-	if !l.space.mutex.TryLock() { // Mount holds it, and applies the limit itself.
-		return nil
-	}
-	defer l.space.mutex.Unlock()
-	return l.applyLimit()
-}
-
-// applyLimit sets the volume's limit from its quota and the allowance. The caller holds space.mutex.
-func (l *Layer) applyLimit() error {
-	space := &l.space
-	if space.usage.TotalBytes == 0 {
-		return nil // It has not been measured yet.
-	}
-	quotaBytes := cmp.Or(space.maxBytes, math.MaxInt64-emptyVolumeBytes) + emptyVolumeBytes
-	allowanceBytes := l.manager.guard.allowanceBytes.Load()
-	getLimit := func(eighths int64) int64 { return min(quotaBytes, space.usage.UsedBytes+allowanceBytes*eighths/8) }
-	if allowanceBytes == 0 {
-		quotaBytes = 1 // A block that replaces a freed one can still be new to the image.
-	}
-	// The limit is set a little low and left alone while it stays close, so that idle layers cost no write.
-	if space.limitBytes >= getLimit(6) && space.limitBytes <= getLimit(8) {
-		return nil
-	}
-	space.limitBytes = getLimit(7)
-	err := l.volume.SetLimit(space.usage, space.limitBytes)
-	if err != nil {
-		space.limitBytes = 0
-	}
-	return err
-}
-
-// IsLimitedByQuota is true if the layer's MaxBytes sets its limit. Otherwise an ENOSPC ends once the host has space.
-func (l *Layer) IsLimitedByQuota() bool {
-	l.space.mutex.Lock()
-	defer l.space.mutex.Unlock()
-	return l.space.maxBytes != 0 && l.space.limitBytes >= l.space.maxBytes
-}
-
-// withoutLimit lifts the volume's limit during use, and then applies it. No job may be writing.
-func (l *Layer) withoutLimit(use func() error) (err error) {
-	space := &l.space
-	space.mutex.Lock()
-	defer space.mutex.Unlock()
-	if space.usage, err = l.volume.GetUsage(); err != nil {
-		return err
-	}
-	if space.limitBytes != 0 || l.volume.WasAttached {
-		if err := l.volume.SetLimit(space.usage, space.usage.TotalBytes); err != nil {
-			return err
-		}
-	}
-	space.limitBytes = 0
-	return errors.Join(use(), l.applyLimit())
 }

@@ -12,6 +12,7 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"sync/atomic"
 
 	"github.com/moby/sys/mountinfo"
 	"golang.org/x/sys/unix"
@@ -34,6 +35,8 @@ type Filesystem struct {
 	// volume, image and mask are nil if directory is a filesystem of its own, and so is used as it is.
 	volume      *volume.Volume
 	image, mask *os.File
+	// announcedMaskBytes is the mask's size after an announced Shrink, or 0.
+	announcedMaskBytes atomic.Int64
 }
 
 // Open opens the filesystem of directory, and shares it if it is mounted. It fails with fs.ErrNotExist before Create.
@@ -105,6 +108,8 @@ type Space struct {
 	FreeBytes, HostFreeBytes int64
 	HostTotalBytes           int64
 	IsResizable              bool
+	// IsShrinking means that FreeBytes may be too low, because blocks that the mask is taking are subtracted twice.
+	IsShrinking bool
 }
 
 // GetSpace returns the current space. A filesystem that cannot be measured has none.
@@ -114,7 +119,9 @@ func (f *Filesystem) GetSpace() Space {
 		return Space{FreeBytes: freeBytes, HostTotalBytes: totalBytes}
 	}
 	space := Space{HostFreeBytes: min(freeBytes, getSize(f.mask)), HostTotalBytes: totalBytes, IsResizable: true}
-	space.FreeBytes, _ = MeasureFilesystem(f.GetPath())
+	maskingBytes := max(f.announcedMaskBytes.Load()-getSize(f.mask), 0)
+	freeBytes, _ = MeasureFilesystem(f.GetPath())
+	space.FreeBytes, space.IsShrinking = freeBytes-maskingBytes, maskingBytes > 0
 	return space
 }
 

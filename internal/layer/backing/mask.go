@@ -28,12 +28,20 @@ func (f *Filesystem) Grow(byteCount int64) error {
 	return errors.Join(f.mask.Truncate(size), f.mask.Sync())
 }
 
+// AnnounceShrink makes GetSpace leave out byteCount free bytes until the next Shrink has taken them.
+func (f *Filesystem) AnnounceShrink(byteCount int64) {
+	if f.IsNested() {
+		f.announcedMaskBytes.Store(getSize(f.mask) + byteCount/volume.BlockSize*volume.BlockSize)
+	}
+}
+
 // Shrink returns byteCount free bytes to the host. The mask holds them durably before the image loses them.
 // The caller must not have promised them to a volume.
 func (f *Filesystem) Shrink(byteCount int64) error {
 	if !f.IsNested() {
 		return nil
 	}
+	defer f.announcedMaskBytes.Store(0)
 	size := getSize(f.mask)
 	if err := f.extendMask(size, byteCount); err != nil {
 		return err

@@ -1,6 +1,7 @@
 package volume
 
 import (
+	"errors"
 	"fmt"
 	"math"
 	"os"
@@ -38,6 +39,34 @@ func (v *Volume) GetUsage() (Usage, error) {
 // Data that was accepted earlier is still written back. The limit lasts until the filesystem is unmounted.
 func (v *Volume) SetLimit(usage Usage, limitBytes int64) error {
 	return v.SetReserve(max(usage.TotalBytes-limitBytes, minReservedBytes))
+}
+
+// GetLimit returns the limit that is in force, which is at least 1.
+func (v *Volume) GetLimit(usage Usage) (int64, error) {
+	blockCount, err := v.readSetting("reserved_clusters")
+	return max(usage.TotalBytes-blockCount*BlockSize, 1), err
+}
+
+// SetDirtyLimit makes writers wait for writeback while the volume has more than byteCount bytes of dirty data.
+// 0 removes the limit. It needs Linux 6.2, and stays with the loop device after the volume is unmounted.
+func (v *Volume) SetDirtyLimit(byteCount int64) error {
+	write := func(name string, value int64) error {
+		return os.WriteFile(v.getWritebackPath(name), strconv.AppendInt(nil, value, 10), 0)
+	}
+	if byteCount == 0 {
+		return errors.Join(write("strict_limit", 0), write("max_ratio", 100))
+	}
+	return errors.Join(write("max_bytes", byteCount), write("strict_limit", 1))
+}
+
+// HasDirtyLimit reports whether SetDirtyLimit is in force.
+func (v *Volume) HasDirtyLimit() bool {
+	text, _ := os.ReadFile(v.getWritebackPath("strict_limit")) // A kernel without the file has no limit.
+	return strings.TrimSpace(string(text)) == "1"
+}
+
+func (v *Volume) getWritebackPath(name string) string {
+	return "/sys/block/" + v.deviceName + "/bdi/" + name
 }
 
 // SetReserve keeps byteCount free bytes for extent trees at writeback, until the filesystem is unmounted.

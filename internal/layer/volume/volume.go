@@ -52,6 +52,9 @@ func OpenWithOptions(ctx context.Context, path string, options ...string) (*Volu
 	}
 	defer device.Close() //nolint:errcheck // The filesystem holds the device from here on.
 	volume := &Volume{deviceName: filepath.Base(device.Name()), options: options, WasAttached: !isNew}
+	if isNew && volume.HasDirtyLimit() { // A process that was killed left it.
+		_ = volume.SetDirtyLimit(0) // A failure only costs speed.
+	}
 	if volume.mount, err = volume.CreateMount(); err != nil {
 		return nil, fmt.Errorf("mount %s: %w", path, err)
 	}

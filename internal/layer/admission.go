@@ -1,0 +1,58 @@
+package layer
+
+import (
+	"context"
+
+	"github.com/nuvola-labs/tine/internal/errcode"
+)
+
+func (m *Manager) newFullError() error {
+	return errcode.NoSpace.Errorf("the filesystem of %s is full; free space or discard mounts", m.config.Directory)
+}
+
+// admitLayer sets aside the reserve of a new layer until finishAdmission. It waits while the backing filesystem grows,
+// so that a burst of forks does not take the allowances of running jobs.
+func (g *spaceGuard) admitLayer(ctx context.Context) error {
+	g.admissionMutex.Lock()
+	defer g.admissionMutex.Unlock()
+	for mayGrow := true; !g.tryAdmit(mayGrow); {
+		if !mayGrow {
+			return g.manager.newFullError()
+		} else if err := ctx.Err(); err != nil {
+			return err
+		}
+		g.updateLimits()
+		if g.tryAdmit(true) {
+			break
+		}
+		mayGrow = g.resizeBacking()
+	}
+	return nil
+}
+
+// tryAdmit takes any spare space if mayGrow is false, and otherwise only what the other layers can do without.
+func (g *spaceGuard) tryAdmit(mayGrow bool) bool {
+	g.limitMutex.Lock()
+	defer g.limitMutex.Unlock()
+	current := *g.budget.Load()
+	if current.admissibleCount <= 0 && (mayGrow || current.sharedBytes == 0 || current.spareBytes < layerReserveBytes) {
+		return false
+	}
+	current.admissibleCount--
+	current.spareBytes -= layerReserveBytes
+	g.budget.Store(&current)
+	g.arrivingCount.Add(1)
+	return true
+}
+
+// finishAdmission follows a successful admitLayer, once the layer is open or has failed.
+func (g *spaceGuard) finishAdmission() { g.arrivingCount.Add(-1) }
+
+// grantFirstAllowance makes sure that the limits account for a layer that is about to be mounted.
+func (g *spaceGuard) grantFirstAllowance(layer *Layer) {
+	g.limitMutex.Lock()
+	defer g.limitMutex.Unlock()
+	if !layer.hasLimit() { // One update serves all layers that were waiting for it.
+		g.updateLimitsLocked()
+	}
+}
