@@ -108,20 +108,21 @@ type Space struct {
 	FreeBytes, HostFreeBytes int64
 	HostTotalBytes           int64
 	IsResizable              bool
-	// IsShrinking means that FreeBytes may be too low, because blocks that the mask is taking are subtracted twice.
+	// IsShrinking means that the free bytes may be too low, because blocks on their way to the host count for neither.
 	IsShrinking bool
 }
 
 // GetSpace returns the current space. A filesystem that cannot be measured has none.
 func (f *Filesystem) GetSpace() Space {
+	announcedBytes := f.announcedMaskBytes.Load()
 	freeBytes, totalBytes := MeasureFilesystem(f.directory)
 	if !f.IsNested() {
 		return Space{FreeBytes: freeBytes, HostTotalBytes: totalBytes}
 	}
 	space := Space{HostFreeBytes: min(freeBytes, getSize(f.mask)), HostTotalBytes: totalBytes, IsResizable: true}
-	maskingBytes := max(f.announcedMaskBytes.Load()-getSize(f.mask), 0)
+	maskingBytes := max(announcedBytes-getSize(f.mask), 0)
 	freeBytes, _ = MeasureFilesystem(f.GetPath())
-	space.FreeBytes, space.IsShrinking = freeBytes-maskingBytes, maskingBytes > 0
+	space.FreeBytes, space.IsShrinking = freeBytes-maskingBytes, announcedBytes > 0
 	return space
 }
 
