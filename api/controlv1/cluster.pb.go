@@ -259,7 +259,7 @@ func (*SetCollectionResponse) Descriptor() ([]byte, []int) {
 
 type GetLeaderRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// If set, the reply waits for up to a second for a leader of a term after known_term.
+	// If set, the reply waits for a leader of a term after known_term: 10 s at most, or 1 s while the server knows no leader.
 	Wait          bool   `protobuf:"varint,1,opt,name=wait,proto3" json:"wait,omitempty"`
 	KnownTerm     uint64 `protobuf:"varint,2,opt,name=known_term,json=knownTerm,proto3" json:"known_term,omitempty"`
 	unknownFields protoimpl.UnknownFields

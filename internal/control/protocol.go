@@ -1,6 +1,10 @@
 package control
 
-import "github.com/google/uuid"
+import (
+	"time"
+
+	"github.com/google/uuid"
+)
 
 // The headers that the client and the servers exchange beside the messages.
 const (
@@ -16,6 +20,9 @@ const (
 
 // MaxMessageBytes limits a request.
 const MaxMessageBytes = 8 << 20
+
+// MaxLeaderWait is how long a server that knows a leader holds a GetLeader call that waits for a later one.
+const MaxLeaderWait = 10 * time.Second
 
 // NewRequestID returns a UUIDv7. The service refuses it, with or without a suffix, once its result may have expired.
 func NewRequestID() string { return uuid.Must(uuid.NewV7()).String() }

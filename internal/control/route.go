@@ -13,8 +13,7 @@ import (
 )
 
 const (
-	// pollTimeout exceeds the second for which a server holds GetLeader.
-	pollTimeout  = 3 * time.Second
+	pollTimeout  = MaxLeaderWait + 2*time.Second
 	minPollDelay = 20 * time.Millisecond
 	maxPollDelay = 400 * time.Millisecond
 	// maxLearnedEndpointCount bounds the addresses that redirections add.
@@ -23,9 +22,9 @@ const (
 
 // route is the client's belief about the leader. It is replaced, never changed, which redirects all calls that use it.
 //
-// While a call waits for a leader, or has waited too long for the leader's answer, one goroutine per server holds a
-// GetLeader call open. So a new leader is known one round trip after its election, whether the old one was killed or
-// paused, and a leader that is merely slow costs each server one request a second.
+// While a call waits for a leader, or has waited too long for the leader's answer, one goroutine per other server holds
+// a GetLeader call open. So a new leader is known one round trip after its election, whether the old one was killed or
+// paused, and a leader that is merely slow gets no additional request. See journal/full-size-run.md.
 type route struct {
 	// leader is nil while none is known.
 	leader *endpoint
@@ -86,7 +85,7 @@ func (c *Client) watchRoute(ctx context.Context, r *route) error {
 
 // startPoller requires c.mutex.
 func (c *Client) startPoller(r *route, server *endpoint) {
-	if !r.isPolled[server] && c.lifetime.Err() == nil {
+	if server != r.leader && !r.isPolled[server] && c.lifetime.Err() == nil {
 		r.isPolled[server] = true
 		c.pollers.Go(func() { c.pollServer(r, server) })
 	}

@@ -9,9 +9,11 @@ import (
 	"github.com/nuvola-labs/tine/api/controlv1"
 	"github.com/nuvola-labs/tine/internal/catalog"
 	"github.com/nuvola-labs/tine/internal/consensus"
+	"github.com/nuvola-labs/tine/internal/control"
 )
 
-const maxLeaderWait = time.Second
+// maxElectionWait is how long a server that knows of no leader holds GetLeader, before it reports that.
+const maxElectionWait = time.Second
 
 // checkCaller refuses a removed host in a call that does not otherwise read the catalog.
 func (s *server) checkCaller(ctx context.Context) error {
@@ -20,13 +22,16 @@ func (s *server) checkCaller(ctx context.Context) error {
 }
 
 func (s *server) GetLeader(ctx context.Context, request *connect.Request[controlv1.GetLeaderRequest]) (*connect.Response[controlv1.GetLeaderResponse], error) {
-	ctx, cancel := context.WithTimeout(ctx, maxLeaderWait)
-	defer cancel()
+	start := time.Now()
 	name := s.config.Credentials.Identity().Name
 	for {
 		leadership, changed := s.node.GetLeadership()
 		hasLeader := leadership.IsLeader || (leadership.Leader.Name != "" && leadership.Leader.Name != name)
-		if !request.Msg.GetWait() || ctx.Err() != nil || (hasLeader && leadership.Term > request.Msg.GetKnownTerm()) {
+		remaining := maxElectionWait - time.Since(start)
+		if hasLeader {
+			remaining = control.MaxLeaderWait - time.Since(start)
+		}
+		if !request.Msg.GetWait() || remaining <= 0 || ctx.Err() != nil || (hasLeader && leadership.Term > request.Msg.GetKnownTerm()) {
 			return connect.NewResponse(&controlv1.GetLeaderResponse{
 				Name: name, Term: leadership.Term, IsLeader: leadership.IsLeader,
 				LeaderName: leadership.Leader.Name, LeaderAddress: leadership.Leader.Address,
@@ -34,6 +39,7 @@ func (s *server) GetLeader(ctx context.Context, request *connect.Request[control
 		}
 		select {
 		case <-changed:
+		case <-time.After(remaining):
 		case <-ctx.Done():
 		}
 	}
