@@ -8,29 +8,36 @@ import (
 )
 
 const (
-	// maxRenewalInterval is also how long a fenced mount may stay writable, and how stale the list of peers may be.
-	maxRenewalInterval = time.Second
-	renewalsPerGrace   = 8
-	renewalTimeout     = 3 * time.Second
-	retryDelay         = 100 * time.Millisecond
+	// renewalInterval is also how long a fenced mount may stay writable, and how stale the list of peers may be.
+	renewalInterval = time.Second
+	// A slow service gets fewer renewals: the interval is at least this multiple of the last one's latency.
+	latencyMultiple  = 20
+	renewalsPerGrace = 8
+	renewalTimeout   = 3 * time.Second
+	retryDelay       = 100 * time.Millisecond
 )
 
 func (k *Keeper) runRenewals(ctx context.Context) {
 	var peerListVersion uint64
 	for {
-		delay := retryDelay
+		delay, start := retryDelay, time.Now()
 		if response := k.renew(ctx, peerListVersion); response != nil {
 			if response.GetPeerListVersion() != peerListVersion && k.config.OnPeers != nil {
 				k.config.OnPeers(response.GetPeers(), response.GetRemovedNames())
 			}
 			if peerListVersion = response.GetPeerListVersion(); !response.GetMustReconcile() {
-				delay = min(maxRenewalInterval, time.Duration(response.GetGraceNanoseconds())/renewalsPerGrace)
+				delay = getRenewalDelay(time.Since(start), time.Duration(response.GetGraceNanoseconds()))
 			}
 		}
 		if !sleep(ctx, delay) {
 			return
 		}
 	}
+}
+
+// getRenewalDelay returns the pause after a renewal that took latency. See journal/full-size-run.md.
+func getRenewalDelay(latency, grace time.Duration) time.Duration {
+	return min(max(renewalInterval, latencyMultiple*latency), grace/renewalsPerGrace)
 }
 
 // renew returns nil if the service did not answer.
