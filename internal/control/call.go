@@ -104,12 +104,15 @@ func (c *call) runInWindow(ctx context.Context, send func(context.Context, servi
 	if !c.usesWindow() {
 		return c.run(ctx, send)
 	}
-	if !c.window.acquireSlot(ctx, min(c.config.OutageTimeout, getRemainingTime(ctx)/2)) {
-		c.lastError = errors.New("it is overloaded, and earlier calls of this client are still waiting")
+	if !c.window.acquireSlot(ctx, min(maxCallDuration, getRemainingTime(ctx)/2)) {
+		c.lastError = errors.New("it is overloaded or down, and this call waited behind earlier ones")
 		return c.describeFailure(ctx)
 	}
 	c.outageDeadline = time.Now().Add(c.config.OutageTimeout)
 	err := c.run(ctx, send)
+	if err != nil && !time.Now().Before(c.outageDeadline) {
+		c.window.refuseWaiters()
+	}
 	c.window.releaseSlot(err == nil)
 	return err
 }

@@ -17,11 +17,11 @@ type window struct {
 	mutex       sync.Mutex
 	size        float64
 	activeCount int
-	// waiters holds a chan struct{} for each waiting call, in order of arrival.
+	// waiters holds a chan bool for each waiting call, in order of arrival. It receives whether a slot was granted.
 	waiters list.List
 }
 
-// acquireSlot reports whether a slot became free within timeout, and before ctx ended.
+// acquireSlot reports whether a slot became free within timeout, and before ctx ended or refuseWaiters was called.
 func (w *window) acquireSlot(ctx context.Context, timeout time.Duration) bool {
 	w.mutex.Lock()
 	if w.activeCount < int(w.size) {
@@ -29,19 +29,19 @@ func (w *window) acquireSlot(ctx context.Context, timeout time.Duration) bool {
 		w.mutex.Unlock()
 		return true
 	}
-	granted := make(chan struct{}, 1)
-	waiter := w.waiters.PushBack(granted)
+	isGranted := make(chan bool, 1)
+	waiter := w.waiters.PushBack(isGranted)
 	w.mutex.Unlock()
 	select {
-	case <-granted:
-		return true
+	case answer := <-isGranted:
+		return answer
 	case <-time.After(timeout):
 	case <-ctx.Done():
 	}
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
 	w.waiters.Remove(waiter)
-	return len(granted) > 0
+	return len(isGranted) > 0 && <-isGranted
 }
 
 // releaseSlot grows the window by one slot for each window of calls that succeeded.
@@ -52,10 +52,23 @@ func (w *window) releaseSlot(hasSucceeded bool) {
 		w.size = min(w.size+1/w.size, maxWindowSize)
 	}
 	for w.activeCount < int(w.size) && w.waiters.Len() > 0 {
-		granted, _ := w.waiters.Remove(w.waiters.Front()).(chan struct{})
-		granted <- struct{}{}
+		w.answerFirstWaiter(true)
 		w.activeCount++
 	}
+}
+
+// refuseWaiters follows a call that found no leader, so that an outage is reported as fast as without a backlog.
+func (w *window) refuseWaiters() {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	for w.waiters.Len() > 0 {
+		w.answerFirstWaiter(false)
+	}
+}
+
+func (w *window) answerFirstWaiter(answer bool) {
+	isGranted, _ := w.waiters.Remove(w.waiters.Front()).(chan bool)
+	isGranted <- answer
 }
 
 // halveSize follows a refusal for overload.

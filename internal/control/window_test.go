@@ -33,3 +33,23 @@ func TestWindowShrinksOnOverloadAndRecovers(t *testing.T) {
 		require.False(t, w.acquireSlot(t.Context(), time.Second))
 	})
 }
+
+func TestOutageRefusesTheWaitersAtOnce(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const waiterCount = 3
+		w, isGranted := &window{size: 1}, make(chan bool, waiterCount)
+		require.True(t, w.acquireSlot(t.Context(), time.Minute))
+		for range waiterCount {
+			go func() { isGranted <- w.acquireSlot(t.Context(), time.Minute) }()
+		}
+		synctest.Wait()
+		start := time.Now()
+		w.refuseWaiters()
+		w.releaseSlot(false)
+		for range waiterCount {
+			require.False(t, <-isGranted)
+		}
+		require.Zero(t, time.Since(start))
+		require.True(t, w.acquireSlot(t.Context(), 0), "a refused waiter must not hold a slot")
+	})
+}

@@ -19,8 +19,9 @@ const (
 	// idleTimeoutHeader says how long a call may wait for any one thing, in milliseconds.
 	idleTimeoutHeader  = "Tine-Idle-Timeout-Ms"
 	defaultIdleTimeout = time.Minute
-	// controlTimeout bounds one call of the control service, with its retries. It covers several elections.
-	controlTimeout = 10 * time.Second
+	// controlTimeout bounds one call of the control service, with its retries. Only an overloaded service takes
+	// that long: an outage is reported within a quarter of it.
+	controlTimeout = 40 * time.Second
 )
 
 // call is the state of one API call, or of one that the daemon makes for itself.

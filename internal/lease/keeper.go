@@ -39,8 +39,8 @@ type Config struct {
 	// Deadline and Grace are those that an earlier process on this boot last saw. They hold until the first reconciliation.
 	Deadline Instant
 	Grace    time.Duration
-	// CallTimeout bounds a call that uses a lease or pin, with its retries. It defaults to 10 s.
-	// A call that has waited for more than half of it still gets half of it once it is sent.
+	// CallTimeout bounds a call that uses a lease or pin, with its retries. It defaults to 40 s.
+	// A call waits only a quarter of it for a service that answers no renewal, and gets at least a quarter once it is sent.
 	CallTimeout time.Duration
 	// OnRenewal reports each new deadline.
 	OnRenewal func(deadline Instant, grace time.Duration)
@@ -78,7 +78,7 @@ type Keeper struct {
 // NewKeeper returns a Keeper with no leases. Call Adopt for each lease of an earlier process, then Run.
 func NewKeeper(config Config) *Keeper {
 	if config.CallTimeout == 0 {
-		config.CallTimeout = 10 * time.Second
+		config.CallTimeout = 40 * time.Second
 	}
 	if config.Logger == nil {
 		config.Logger = slog.New(slog.DiscardHandler)
@@ -135,17 +135,21 @@ func (k *Keeper) checkConnected() error {
 
 // callInSession runs call with the gate held, and again in the next session if the service refuses this one.
 func (k *Keeper) callInSession(ctx context.Context, call func(ctx context.Context, session uint64) error) error {
-	deadline := time.Now().Add(k.config.CallTimeout)
-	waitCtx, cancel := context.WithDeadline(ctx, deadline)
-	defer cancel()
+	deadline, outageTimeout := time.Now().Add(k.config.CallTimeout), k.config.CallTimeout/4
 	for {
+		waitCtx, cancelWait := context.WithTimeout(ctx, min(outageTimeout, time.Until(deadline)))
 		session, err := k.enterSession(waitCtx)
+		hasWaitExpired := waitCtx.Err() != nil && ctx.Err() == nil
+		cancelWait()
 		if err != nil {
+			if hasWaitExpired && time.Now().Before(deadline) && k.GetStatus().IsReachable {
+				continue // The service is only busy.
+			}
 			return err
 		}
 		// Under overload every call reaches the gate just before its deadline. If it were cut off then, its unknown
 		// outcome would add a reconciliation to the load.
-		callCtx, cancelCall := context.WithTimeout(ctx, max(time.Until(deadline), k.config.CallTimeout/2))
+		callCtx, cancelCall := context.WithTimeout(ctx, max(time.Until(deadline), outageTimeout))
 		err = call(callCtx, session)
 		cancelCall()
 		code := errcode.Classify(err)

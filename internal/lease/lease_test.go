@@ -71,7 +71,7 @@ type host struct {
 func startHost(t *testing.T, cluster *servertest.Cluster, name string, adopt func(*lease.Keeper)) *host {
 	t.Helper()
 	h := &host{service: &faultyService{Service: cluster.NewClient(t, name)}}
-	h.Keeper = lease.NewKeeper(lease.Config{Service: h.service, HostID: name, CallTimeout: waitTimeout})
+	h.Keeper = lease.NewKeeper(lease.Config{Service: h.service, HostID: name, CallTimeout: 4 * waitTimeout})
 	if adopt != nil {
 		adopt(h.Keeper)
 	}
