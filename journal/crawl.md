@@ -42,4 +42,19 @@ Shorter runs showed that a second fork sends no request at all. Another program 
 
 200,000 files with 25 ms, alternating on a quiet VM: 10.2 to 10.6 s before (9fef7c9) and 9.0 to 9.4 s after (1c17ee6). Host CPU fell from 25 to 31 s to 17 to 19 s.
 A second fork takes 3.0 s, so the target is missed. With no store latency the crawl takes 6.9 s: about 2 s are still waits for the store, and 4 s are the kernel's cold caches.
-The next step is to list and populate whole subtrees ahead of `rg` on idle cores.
+
+## At 2M files, on separate machines
+
+One 8-core host and four Garage nodes, cold, three runs each. The 2.1 GB take 24 s at the link's 90 MB/s, and `rg` takes 13.5 s in a local directory.
+
+| Version | Time | Cache misses |
+|---|---|---|
+| Before | 128, 131, 133 s | 34,000 to 36,000 |
+| Siblings of the crawled subtree are fetched too (5ae8d4b), one run | 102 s | 6,100 |
+| A small subtree is also listed and populated ahead of the job (af37b13) | 87, 90, 95 s | |
+
+The simulated walk had hidden the first cause. It takes a listing from its start, while the threads of `rg` steal work from both ends, so read-ahead
+in path order served only some of them. After that a third of the cores were still idle, because each thread waited for its own listings.
+
+What remains is CPU: about 420 core-seconds, or 52 s on 8 cores. The profile is flat. Its largest parts are first-touch page faults of the new page cache,
+wake-ups, and two READDIRPLUS requests for each directory. A second fork takes 13.3 to 17 s. The cold crawl is 3.7 times the network roofline, so the target of 2x is missed.

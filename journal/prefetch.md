@@ -44,6 +44,20 @@ Warming the whole snapshot at the storm's first job was tried in the simulation 
 With 50 hosts and 2M files, p50 fell from 149 to 45 ms, but p99 only from 503 to 421 ms, for 1.96x the needed bytes instead of 1.24x. Two gigabytes do not arrive
 within the first second, which decides the p99. Not kept.
 
+## Warming a sample of a small snapshot
+
+A storm needs nearly all of a 50,000-file snapshot, and its first jobs waited for it one GET after another. Warming all of it at the first mount would make a lone job
+cost the whole snapshot. So each of a host's first 8 mounts has the owners load a random 4 MiB (ca735fe). A few dozen jobs then cover the snapshot with no coordination.
+50 separate hosts, 5,000 jobs in 30 s, alternating:
+
+| Tree | Ready p99 without | With | GETs without | With |
+|---|---|---|---|---|
+| 50,000 files, two seeds | 298, 343 ms | 259, 267 ms | 826, 807 | 340, 328 |
+| The Go distribution, 67 MiB stored | 834 ms | 845 ms | | |
+
+The store's bytes are the same. A job on the Go distribution reads 12 to 39 MB, and those of the first half second have a median of 965 ms. At 90 MB/s
+and several jobs a host, I expect that the host's link is the limit there, but I did not measure it.
+
 ## Learned prefetch lost
 
 I first only estimated that it would not help. Both forms were then measured.
