@@ -36,6 +36,10 @@ A fourth came from the short seeded run, after the long ones had passed. A force
 and its answer had epoch 2, that of its head, while its lease had epoch 4. The validator saw a mount fenced by an older one. The mount's
 record did not hold the epoch, and now does. Only the reported number was wrong: publishing waits for the confirmed epoch.
 
+The first bug came back in the short seeded run (seed 12), after two power losses within 3 s. Recovery removed the empty upper directory of a young layer
+and deleted its image. The unmount made the removal durable, and nothing did so for the deletion. After the second power loss the image was back with
+no upper directory, which recovery took for damage. No write was lost, but the mount was stuck. A missing directory now counts as empty, and the deletion is synced.
+
 The first run also showed a restore that stopped at its own torn file after a power loss; a review had fixed that in parallel.
 
 Later runs failed in three more ways, none in the daemons.

@@ -183,11 +183,14 @@ func (f *fixture) requireConsistentImage() {
 func TestLayerWithNoDurableRecordIsAbsentUnlessItHasFiles(t *testing.T) {
 	f := newFixture(t, nil)
 	f.start(CreateOptions{})
-	for id, expected := range map[string]errcode.Code{"empty": errcode.NotFound, "written": errcode.Corrupt} {
+	for id, expected := range map[string]errcode.Code{"empty": errcode.NotFound, "half-deleted": errcode.NotFound, "written": errcode.Corrupt} {
 		created, err := f.manager.Create(context.Background(), id, CreateOptions{RootMode: 0o755})
 		require.NoError(t, err)
 		require.NoError(t, unix.Fsetxattr(created.volume.Root(), recordAttribute, padRecord(nil), 0))
-		if id == "written" {
+		switch id {
+		case "half-deleted": // A second power loss undid the deletion of the image by an earlier Open.
+			require.NoError(t, unix.Unlinkat(created.volume.Root(), overlay.UpperDirectory, unix.AT_REMOVEDIR))
+		case "written":
 			require.NoError(t, unix.Mkdirat(created.volume.Root(), overlay.UpperDirectory+"/directory", 0o755))
 		}
 		created.Close()

@@ -23,6 +23,7 @@ import (
 	"github.com/nuvola-labs/tine/internal/errcode"
 	"github.com/nuvola-labs/tine/internal/failpoint"
 	"github.com/nuvola-labs/tine/internal/layer/backing"
+	"github.com/nuvola-labs/tine/internal/layer/fd"
 	"github.com/nuvola-labs/tine/internal/layer/overlay"
 	"github.com/nuvola-labs/tine/internal/layer/volume"
 	"github.com/nuvola-labs/tine/internal/layer/watch"
@@ -246,10 +247,13 @@ func (m *Manager) Open(ctx context.Context, id string) (*Layer, error) {
 		}
 		layer := &Layer{manager: m, id: id, volume: opened}
 		err = layer.adopt()
-		// The rename of the image can be durable before the record is. The record precedes every write by a job, and the
-		// removal of the upper directory, which fails unless that is empty, confirms that there is none.
-		if errors.Is(err, errNoRecord) && unix.Unlinkat(opened.Root(), overlay.UpperDirectory, unix.AT_REMOVEDIR) == nil {
+		// The rename of the image can be durable before the record is. The record precedes every write by a job.
+		if errors.Is(err, errNoRecord) && removeEmptyUpperDirectory(opened) {
 			m.deleteVolume(opened, m.getImagePath(id))
+			// If another power loss brought the image back, it would hide the layer that is next created with this id.
+			if err := fd.SyncDirectory(m.backing.GetPath(usedDirectory)); err != nil {
+				return nil, fmt.Errorf("delete the unused image of layer %s: %w", id, err)
+			}
 			return nil, errcode.NotFound.Errorf("layer %s was lost in a power loss, before any write to it was durable", id)
 		} else if err != nil {
 			opened.Close()
@@ -257,6 +261,12 @@ func (m *Manager) Open(ctx context.Context, id string) (*Layer, error) {
 		}
 		return layer, nil
 	})
+}
+
+// removeEmptyUpperDirectory reports whether the volume holds no job's file. An earlier call may have removed the directory.
+func removeEmptyUpperDirectory(opened *volume.Volume) bool {
+	err := unix.Unlinkat(opened.Root(), overlay.UpperDirectory, unix.AT_REMOVEDIR)
+	return err == nil || errors.Is(err, unix.ENOENT)
 }
 
 // DeleteImage deletes a layer that Open cannot open.
