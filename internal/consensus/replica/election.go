@@ -9,6 +9,10 @@ const (
 	// eagerCampaignOdds spreads over a few ticks the campaigns of replicas that lose their leader together.
 	eagerCampaignOdds   = 3
 	maxBackoffDoublings = 4
+	// The long timeout is timeoutFactor election timeouts. A leader always waits that long for its quorum, and a follower
+	// does for longTimeoutPeriodTicks after a sign of overload. See journal/full-size-run.md.
+	timeoutFactor          = 4
+	longTimeoutPeriodTicks = 75 * ElectionTicks
 )
 
 // Tick advances time by 1/ElectionTicks of the election timeout.
@@ -16,7 +20,13 @@ func (r *Replica) Tick() {
 	r.tickCount++
 	r.advanceGuard()
 	status := r.raft.BasicStatus()
-	if r.ticksSinceLeader++; r.ticksSinceLeader >= ElectionTicks {
+	// Raft is configured with the long timeout, and gets several ticks at once where the short one applies.
+	raftTickCount := timeoutFactor
+	if status.RaftState == raft.StateLeader || (status.Lead != raft.None && r.longTimeoutTicks > 0) {
+		raftTickCount = 1
+	}
+	r.longTimeoutTicks = max(r.longTimeoutTicks-1, 0)
+	if r.ticksSinceLeader++; r.ticksSinceLeader*raftTickCount >= timeoutFactor*ElectionTicks {
 		r.forgetLeader()
 	}
 	if r.guard.phase != Active {
@@ -29,7 +39,9 @@ func (r *Replica) Tick() {
 	if r.isWaitingForDisks(status) {
 		return
 	}
-	r.raft.Tick()
+	for range raftTickCount {
+		r.raft.Tick()
+	}
 	if status.Lead != raft.None || status.RaftState == raft.StateCandidate {
 		r.eagerTicks = 0
 	}
@@ -39,6 +51,15 @@ func (r *Replica) Tick() {
 			_ = r.raft.Campaign() // It returns no error for a local campaign.
 		}
 	}
+}
+
+// observeLeader records a message from the leader of term. A leader that was late, or that every host is about to
+// connect to, is more likely busy than dead, and replacing it would only add to the load.
+func (r *Replica) observeLeader(term uint64) {
+	if r.lastLeaderTerm != 0 && (term != r.lastLeaderTerm || r.ticksSinceLeader >= ElectionTicks/2) {
+		r.longTimeoutTicks = longTimeoutPeriodTicks
+	}
+	r.ticksSinceLeader, r.lastLeaderTerm = 0, term
 }
 
 // isWaitingForDisks reports whether this tick must not count toward an election timeout. A vote costs the candidate and

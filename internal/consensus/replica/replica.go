@@ -76,6 +76,9 @@ type Replica struct {
 
 	tickCount        uint64
 	ticksSinceLeader int
+	// longTimeoutTicks is how much longer the replica gives its leader the long timeout. lastLeaderTerm is that of its latest leader.
+	longTimeoutTicks int
+	lastLeaderTerm   uint64
 	// eagerTicks is how much longer the replica campaigns without waiting for an election timeout.
 	eagerTicks int
 	// candidacyCount counts this replica's terms as a candidate since it last knew a leader. candidacyTerm is the latest.
@@ -87,7 +90,7 @@ type Replica struct {
 func New(config Config) (*Replica, error) {
 	node, err := raft.NewRawNode(&raft.Config{
 		ID:                        config.ID,
-		ElectionTick:              ElectionTicks,
+		ElectionTick:              timeoutFactor * ElectionTicks,
 		HeartbeatTick:             heartbeatTicks,
 		Storage:                   config.Storage,
 		Applied:                   config.Applied,
@@ -161,7 +164,7 @@ func (r *Replica) stepRaft(m *raftpb.Message) {
 	}
 	r.stepLocal(m)
 	if isFromLeader(m) && r.raft.BasicStatus().Lead == m.GetFrom() {
-		r.ticksSinceLeader = 0
+		r.observeLeader(m.GetTerm())
 	}
 }
 
