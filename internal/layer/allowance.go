@@ -15,6 +15,9 @@ const (
 	// A writer fills the page cache at 3 GB/s. Under this allowance it could reach its limit while the guard is late.
 	minUnthrottledBytes = 256 << 20
 	minDirtyLimitBytes  = 256 << 10
+	// The dirty limit is this fraction of the allowance. A heavy layer has a higher one, since every tick measures it.
+	dirtyDivisor      = 32
+	heavyDirtyDivisor = 8
 )
 
 // getAllowance returns by how much a layer with the given weight may grow. If totalWeight is the sum of all layers'
@@ -28,11 +31,15 @@ func (b *budget) getAllowance(weight, totalWeight int64) int64 {
 }
 
 // getDirtyLimit returns the dirty data above which the writers of a layer with allowanceBytes wait for writeback,
-// or 0 for no limit. That slows them to 100 MB/s or more, until the guard has seen them and raised the allowance.
+// or 0 for no limit. That slows them to about 100 MB/s or less, until the guard has seen them and raised the allowance.
 // The result is a power of two, so that it seldom changes.
-func (b *budget) getDirtyLimit(allowanceBytes int64) int64 {
+func (b *budget) getDirtyLimit(allowanceBytes, weight int64) int64 {
 	if b.layerCount <= maxEqualCount || allowanceBytes >= min(minUnthrottledBytes, b.sharedBytes/4) {
 		return 0
 	}
-	return 1 << (bits.Len64(uint64(max(allowanceBytes/8, minDirtyLimitBytes))) - 1)
+	limitBytes := allowanceBytes / dirtyDivisor
+	if weight == heavyWeight {
+		limitBytes = allowanceBytes / heavyDirtyDivisor
+	}
+	return 1 << (bits.Len64(uint64(max(limitBytes, minDirtyLimitBytes))) - 1)
 }

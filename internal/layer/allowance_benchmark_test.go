@@ -79,3 +79,29 @@ func BenchmarkBulkWrites(b *testing.B) {
 		})
 	}
 }
+
+// BenchmarkStalledGuard measures for how long a writer at full speed in an idle layer can do without the guard.
+func BenchmarkStalledGuard(b *testing.B) {
+	for _, layerCount := range []int{67, 500} {
+		b.Run(fmt.Sprint("layers=", layerCount), func(b *testing.B) {
+			var timings latencies
+			for b.Loop() {
+				f := newFixture(b, nil)
+				f.start(CreateOptions{})
+				idle := f.addLayers(layerCount - 1)
+				time.Sleep(2 * time.Second)
+				f.manager.guard.limitMutex.Lock()
+				var err error
+				for _, writer := range idle[:5] {
+					err = errors.Join(err, timings.measure("until-ENOSPC", func() error {
+						_, err := appendUntilRefused(writer.openFile("large", os.O_WRONLY|os.O_CREATE))
+						return err
+					}))
+				}
+				f.manager.guard.limitMutex.Unlock()
+				require.NoError(b, err)
+			}
+			timings.report(b)
+		})
+	}
+}

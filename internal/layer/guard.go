@@ -141,7 +141,8 @@ func (g *spaceGuard) assignAllowances(layers []*Layer, current *budget, tick int
 	}
 	g.useLayers(layers, func(layer *Layer) error {
 		allowanceBytes := getAllowance(layer)
-		return errors.Join(layer.raiseLimit(allowanceBytes, &g.unassignedBytes), layer.updateDirtyLimit(current.getDirtyLimit(allowanceBytes)))
+		dirtyLimitBytes := current.getDirtyLimit(allowanceBytes, layer.space.getWeight(tick))
+		return errors.Join(layer.raiseLimit(allowanceBytes, &g.unassignedBytes), layer.updateDirtyLimit(dirtyLimitBytes))
 	})
 }
 

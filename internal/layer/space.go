@@ -108,8 +108,11 @@ func (l *Layer) recordUsage(tick int, usage volume.Usage) error {
 	if space.usage.TotalBytes != 0 {
 		grownBytes, newlyWrittenBytes = usage.UsedBytes-space.usage.UsedBytes, writtenBytes-space.writtenBytes
 	}
-	tickCount := int64(min(max(tick-space.writtenAtTick, 1), writebackTickCount))
-	if max(grownBytes, newlyWrittenBytes) >= tickCount*heavyBytesPerTick || delayedBytes >= heavyDelayedBytes {
+	heavyBytes := int64(min(max(tick-space.writtenAtTick, 1), writebackTickCount)) * heavyBytesPerTick
+	if space.dirtyLimitBytes > 0 { // A writer that waits at its dirty limit can be slower than heavyBytesPerTick.
+		heavyBytes = min(heavyBytes, space.dirtyLimitBytes/2)
+	}
+	if max(grownBytes, newlyWrittenBytes) >= heavyBytes || delayedBytes >= heavyDelayedBytes {
 		space.heavyUntilTick = tick + heavyTickCount
 	}
 	// Data under writeback is no longer delayed, but has been neither written nor allocated.
