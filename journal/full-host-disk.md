@@ -43,7 +43,7 @@ allocates the host blocks under the mask's tail and then truncates it. To shrink
 that got. No resize is involved, and a crash between the steps only wastes space. The ballast and all prediction are gone.
 
 - **Shares.** Giving each volume all of the free space was harmless while that was the whole disk. With a few gigabytes it would lose data on an empty disk,
-  as soon as two writers outran a paused daemon. So each gets an equal share. While the disk has room the share is at least an eighth; see [the limits](../docs/layers.md#space).
+  as soon as two writers outran a paused daemon. So each gets an equal share. While the disk had room the share was at least an eighth, until [the change below](#allowances-for-many-layers).
 - **Churn.** A job that writes and deletes grows its image without growing its usage. Volumes are now mounted with `discard`. A sync after
   three edits took 7.0 and 8.1 ms with it, and 7.8 and 7.8 without.
 - **Journals** are written at the limit too, so each layer has 18 MiB reserved.
@@ -91,3 +91,63 @@ violation. Four rounds that mixed it with power loss, kills and old disks (seeds
 
 A faulty disk can still fail a write. By default ext4 would drop that data and go on, and a checkpoint could publish zeros. With
 `data_err=abort` the volume stops, and after a remount it is as after a power loss (`TestFailedWritebackStopsAtLastCommit`).
+
+## Allowances for many layers
+
+With an eighth of the headroom each, more than 8 layers could accept more than was allocated. `TestManyWritersSurviveFullDiskWithStalledGuard`
+(24 layers, a stalled guard, a filler) lost accepted data in 6 of 6 cases on that code. Three smaller holes had the same effect: the journals' reserve was capped at 1/32
+of the disk, a burst of forks could leave it half unfunded, and a restarted worker granted again what layers that it had not opened yet still held.
+
+The guard now keeps an account of every grant (4df4002). It lowers limits, measures again, and only then raises others, so it can die at any point. A fork waits for its
+reserve. What remained to choose was how to divide the space without `ENOSPC` on an empty disk, since a writer fills the page cache at 3.5 GB/s.
+
+`BenchmarkBulkWrites` has 28 writers a run: 512 MiB in six new and six idle layers in turn, then 128 MiB in 16 at once. The disk is a sparse ext4 image on a loop
+device, which adds a third level of nesting, on a shared VM at a load of 5 to 40. Rows two and three are one constant changed in 4df4002, one run each.
+
+| Option | Guarantee | Writers refused: 67 layers on 32 GB | 67 on 250 GB | 500 on 250 GB |
+|---|---|---|---|---|
+| An eighth each (before) | At most 8 writers | 0 of 84 | 0 of 84 | 0 of 84 |
+| Equal shares | Any number | 28 of 28 | | 28 of 28 |
+| Half equally, half by activity | Any number | 18 of 28 | | 5 of 28 |
+| The same, with a dirty limit of 1/8 of the allowance (4df4002) | Any number | 0 of 84 | 3 of 224 | 0 of 84 |
+| A dirty limit of 1/32 | Any number | 1 of 84 | 0 of 84 | 0 of 84 |
+| **That, and a writer at half of its dirty limit counts as heavy** | Any number | 0 of 84 | 0 of 84 | 0 of 84 |
+
+Not built: a sparse headroom while the disk has room, which a foreign filler breaks, and that is the fault to survive; and a fanotify permission event before a layer's first write,
+which would block jobs on a paused daemon.
+
+The earlier claim that this kernel cannot make a writer wait was half wrong. It cannot wait for space, but `strict_limit` and `max_bytes` of the loop device make it wait for writeback.
+Writing 64 MiB took 19 ms with no limit, and 0.10, 0.4, 0.55 and 0.8 to 1.2 s with 16 MiB, 4 MiB, 1 MiB and 256 KiB. With the guard stalled, an idle layer among 67 on 250 GB lasts
+0.3 s at 1/8 and 1.4 s at 1/32 (`BenchmarkStalledGuard`); 0.4 s on 32 GB, and 4.5 s among 500. The cause of the 3 refusals at 1/8 was not found: five of those eight runs
+traced the guard, and had neither a refusal nor a late tick. Safety does not depend on the dirty limit.
+
+| Medians of three runs, 250 GB unless noted | Before | After |
+|---|---|---|
+| 512 MiB in a new layer, among 67 / 500 | 0.13–0.14 / 0.15–0.16 s | 0.16–0.25 / 0.34–0.96 s |
+| 512 MiB in an idle layer, among 67 / 500 | 0.14–0.15 / 0.15 s | **0.36–1.5 / 0.35–1.0 s** |
+| 128 MiB in 16 layers at once, among 67 / 500 | 0.05–0.09 / 0.05–0.21 s | **0.25–0.83 / 0.64–0.80 s** |
+| The same three among 67 on 32 GB | 0.13–0.15, 0.14–0.16, 0.04 s | **0.36–1.0, 0.36–1.0, 1.5–1.6 s** |
+| Disk held by 67 / 500 layers / 67 on 32 GB | 15–16 / 21–22 / 2.8 GiB | 16 / 36 / 4.5 GiB |
+| Create and mount at 33 a second up to 500, p50 | 0.4–0.6 and 0.8 ms | 0.5 and 1.5–1.9 ms |
+| The same, p99 | 1.0–595 and 1.3–3.3 ms | 2.8–5.4 and 7.4–8.8 ms |
+| Opening 500 layers after a restart | 0.17–0.20 s | 0.33–0.54 s |
+| CPU of 500 layers in the 2 s after their forks | 6–7% of a core | 18–22% |
+
+The last four rows are from 58f31de, in alternation with the old code; the final code's write times were taken after the old code's. The slowest single write took 2.1 s.
+A throttled writer seems to sleep in steps of 200 ms, the kernel's longest pause. A wait was preferred to a spurious `ENOSPC`. Hosts with up to 8 layers have no dirty limit.
+
+`TestAnotherProgramFillsTheHostDisk` failed once on the way: `df` showed 0, and the next write succeeded. The likely cause is that blocks which a shrink has masked and not yet
+punched were free nowhere. The allowances now stay during a shrink (58f31de), and the test passed 9 of 9 runs at a load of 90. A minute of `tine-fault run --faults host-full-disk`
+then had 38 faults, 14,961 checkpoints and no violation.
+
+`TestGrantsOfUnopenedLayersAreKept` failed once under the race detector, and was right: a fork took its reserve from the grant of a layer that was not open, which nobody can lower.
+A fork now counts those grants as taken.
+
+### What remains
+
+- **Rewriting with no guard.** ext4 counts a deleted file's blocks as free at once, but reuses and discards them only after a commit. With the guard stalled and 282 MiB free in the
+  backing filesystem, a job deleted 600 MiB, wrote 824 MiB and called `fsync`: the volume stopped in 2 of 3 runs. The old code has the same gap. A running guard lowers the limit
+  within a tick. A reserve for it would double each layer's space, and a shorter commit interval only narrows it. A mask inside each volume should close it, because writeback then
+  waits for the commit; every change of a limit would become a transaction, which a freeze blocks. It was not built.
+- **Inode tables** are outside `reserved_clusters`. The guard counts them, but nothing bounds them while it is stalled. This was not reproduced.
+- **A large `fallocate`** is refused honestly and loses nothing. Only a permission event could announce it. An idle layer's allowance is smaller than before, so the threshold is lower.

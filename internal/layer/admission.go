@@ -15,6 +15,7 @@ func (m *Manager) newFullError() error {
 func (g *spaceGuard) admitLayer(ctx context.Context) error {
 	g.admissionMutex.Lock()
 	defer g.admissionMutex.Unlock()
+	g.endAdoption()
 	for mayGrow := true; !g.tryAdmit(mayGrow); {
 		if !mayGrow {
 			return g.manager.newFullError()

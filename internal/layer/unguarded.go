@@ -80,6 +80,19 @@ func (g *spaceGuard) sumUnguardedVolumes(tick int) (pendingBytes, grantedBytes i
 	return pendingBytes, grantedBytes
 }
 
+// endAdoption makes the budget treat the unguarded volumes' grants as taken, because they cannot be lowered to make
+// room for a new layer's reserve.
+func (g *spaceGuard) endAdoption() {
+	g.limitMutex.Lock()
+	defer g.limitMutex.Unlock()
+	for id, unguarded := range g.unguarded {
+		g.unguarded[id] = unguardedVolume{pendingBytes: unguarded.pendingBytes + unguarded.grantedBytes}
+	}
+	if len(g.unguarded) > 0 {
+		g.updateLimitsLocked()
+	}
+}
+
 // forgetUnmountedVolumes drops the unguarded volumes that were unmounted, or whose image is not among imageIDs.
 func (g *spaceGuard) forgetUnmountedVolumes(imageIDs []string) {
 	g.limitMutex.Lock()
