@@ -7,7 +7,9 @@ import (
 	"time"
 )
 
-const maxWindowSize = 256
+// maxWindowSize lets the backlogs of 1,000 hosts fit into the leader's queue together, and still allows one host about
+// 1,000 commands a second. See journal/full-size-run.md.
+const maxWindowSize = 4
 
 // window limits a client's concurrent commands by additive increase and multiplicative decrease.
 //
