@@ -12,7 +12,7 @@ like a slow one. A failed call must say `unavailable` only if it can never commi
 | A short timeout per try, then the next server | It must be near 300 ms, so an overloaded leader gets every call several times. Not built |
 | Hedge each slow call to all servers | The same amplification. Not built |
 | Poll all servers while a call is slow | 1,000 hosts, 5 servers and 50 ms make 100,000 requests a second during overload. Not built |
-| **One held request per server while a call is slow** (chosen) | The call keeps waiting, and moves only when a leader of a later term appears. It costs one request a second per host and server |
+| **One held request per server while a call is slow** (chosen) | The call keeps waiting, and moves only when a leader of a later term appears. It cost one request a second per host and server, [since reduced](full-size-run.md) |
 
 With three servers in one process on a loaded machine, the longest publication of 8 writers took 35 ms at the median (worst 61 ms of 5 runs) when the leader
 stopped, and 581 ms (worst 604 ms) when its traffic was paused. The second is the election timeout.
