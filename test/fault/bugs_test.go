@@ -32,8 +32,8 @@ func TestChecksCatchBugs(t *testing.T) {
 					Seed: uint64(20 + index), Bugs: []string{test.bug}, Schedule: scenario.NewRandomSchedule(duration, test.fault),
 					DrainTimeout: 10 * time.Second, OutputDirectory: t.TempDir(),
 				})
-				require.NotNil(t, report, "%v", err)
-				if t.Log(report.Summarize()); slices.ContainsFunc(test.rules, report.HasViolation) {
+				require.NotNil(t, report, "the run of %s failed before its validation: %v", duration, err)
+				if t.Logf("%s: %s; error: %v", duration, report.Summarize(), err); slices.ContainsFunc(test.rules, report.HasViolation) {
 					require.ErrorContains(t, err, "violations")
 					return
 				}

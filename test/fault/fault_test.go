@@ -49,6 +49,12 @@ func TestWritesStopAtGraceDeadline(t *testing.T) {
 	require.Positive(t, report.RefusedLateWriteCount)
 }
 
+func TestWritesStopAtGraceDeadlineWhileTheWorkerHangs(t *testing.T) {
+	t.Parallel()
+	report := requireNoViolation(t, scenario.Config{Seed: 4, AgentCount: 2, Schedule: scenario.NewRandomSchedule(8*time.Second, "worker-hang-past-grace")})
+	require.NotEmpty(t, report.FaultCounts)
+}
+
 func TestCrashAtEveryStep(t *testing.T) {
 	t.Parallel()
 	for index, crash := range []inject.Crash{inject.CrashWorker, inject.CrashHost, inject.CrashPower} {

@@ -3,6 +3,7 @@ package inject
 import (
 	"errors"
 	"fmt"
+	"os"
 	"slices"
 	"syscall"
 	"time"
@@ -40,7 +41,7 @@ func ListHostFaults() []Fault {
 	}
 	return []Fault{
 		{Name: "worker-kill", Weight: 6, inject: func(i *injection) error { return i.record(i.killWorker, i.node) }},
-		{Name: "worker-pause", Weight: 1, inject: (*injection).pauseWorker},
+		{Name: "worker-pause", Weight: 1, inject: func(i *injection) error { return i.record(i.pauseWorker, i.node) }},
 		{Name: "host-kill", Weight: 3, inject: func(i *injection) error { return i.restartNodes(i.drawShortDuration(), i.node) }},
 		{Name: "host-pause", Weight: 2, inject: func(i *injection) error { return i.pauseNodes(i.drawShortDuration(), i.node) }},
 		{Name: "host-pause-past-grace", Weight: 1, inject: func(i *injection) error { return i.pauseNodes(i.drawLongDuration(), i.node) }},
@@ -49,6 +50,7 @@ func ListHostFaults() []Fault {
 		{Name: "host-empty-disk", Weight: 1, inject: (*injection).returnOnEmptyDisk},
 		{Name: "host-full-disk", Weight: 2, inject: (*injection).fillDisk},
 		{Name: "host-partition-past-grace", Weight: 2, inject: (*injection).isolateHost},
+		{Name: "worker-hang-past-grace", Weight: 1, inject: (*injection).isolateHostWithBlockedSwitch},
 		{Name: "host-dropped-replies", Weight: 3, inject: func(i *injection) error { return i.dropReplies([]*Node{i.node}, i.listServices()) }},
 		{Name: "host-delayed-replies", Weight: 2, inject: func(i *injection) error {
 			return i.filterFor(i.drawShortDuration(), matchPackets(i.listServices(), []*Node{i.node}, dropAll))
@@ -147,13 +149,11 @@ func (i *injection) killWorker() error {
 
 // pauseWorker leaves it to the supervisor to replace the worker.
 func (i *injection) pauseWorker() error {
-	return i.recordStop(func() error {
-		pid, err := i.signalWorker(syscall.SIGSTOP)
-		if err == nil && !waitUntil(recoveryTimeout, func() bool { return syscall.Kill(pid, 0) != nil }) {
-			err = fmt.Errorf("the supervisor did not replace the stopped worker %d", pid)
-		}
-		return errors.Join(err, i.startNodes(i.node))
-	}, i.node)
+	pid, err := i.signalWorker(syscall.SIGSTOP)
+	if err == nil && !waitUntil(recoveryTimeout, func() bool { return syscall.Kill(pid, 0) != nil }) {
+		err = fmt.Errorf("the supervisor did not replace the stopped worker %d", pid)
+	}
+	return errors.Join(err, i.startNodes(i.node))
 }
 
 // isolateHost cuts one or both directions to the servers until the host's leases lapse. Its worker may die meanwhile.
@@ -170,5 +170,17 @@ func (i *injection) isolateHost() error {
 			time.Sleep(time.Until(end))
 			return err
 		}, i.node)
+	})
+}
+
+// isolateHostWithBlockedSwitch keeps every worker from making a mount read-only, so only the supervisor can stop the writes.
+func (i *injection) isolateHostWithBlockedSwitch() error {
+	duration, pausePath := i.drawLongDuration(), i.node.getFailpointPath("access-switch.pause")
+	return filterDuring(matchBothWays([]*Node{i.node}, i.Servers, dropAll), func() error {
+		if err := os.WriteFile(pausePath, nil, 0o600); err != nil {
+			return err
+		}
+		err := i.recordIsolation(sleepFor(duration), i.node)
+		return errors.Join(err, os.Remove(pausePath), i.startNodes(i.node))
 	})
 }

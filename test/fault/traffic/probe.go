@@ -7,6 +7,8 @@ import (
 	"syscall"
 	"time"
 
+	"golang.org/x/sync/errgroup"
+
 	"github.com/nuvola-labs/tine/api/tinev1"
 	"github.com/nuvola-labs/tine/test/fault/history"
 )
@@ -45,8 +47,32 @@ func (r *recorder) runProbes(ctx, loadCtx context.Context) error {
 			return nil // The next mount is tried.
 		}
 		defer func() { _ = file.Close() }() // Its mount is discarded.
-		return r.probeFile(loadCtx, file)
+		probeCtx, stop := context.WithCancel(loadCtx)
+		var group errgroup.Group
+		group.Go(func() error { return r.probeFileWithoutStatus(probeCtx, file) })
+		err = r.probeFile(probeCtx, file)
+		stop()
+		return errors.Join(err, group.Wait())
 	})
+}
+
+func (r *recorder) writeProbe(file *os.File) (*history.Operation, error) {
+	operation := &history.Operation{Kind: history.Probe, Agent: serviceAgent, Time: r.writer.GetTime()}
+	_, err := file.WriteAt([]byte("probe"), 0)
+	operation.Result = history.NewFileResult(err)
+	operation.Result.Time = r.writer.GetTime()
+	return operation, err
+}
+
+// probeFileWithoutStatus keeps writing while the worker hangs, which blocks probeFile and every agent.
+func (r *recorder) probeFileWithoutStatus(ctx context.Context, file *os.File) error {
+	for sleep(ctx, probeInterval) {
+		operation, _ := r.writeProbe(file) // The operation holds the error.
+		if err := r.writer.Append(operation); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 // probeFile returns once the file stays unwritable under a valid lease, as it does when its daemon has been restarted.
@@ -55,10 +81,7 @@ func (r *recorder) probeFile(ctx context.Context, file *os.File) error {
 	var daemon responsiveness
 	for refusalCount := 0; refusalCount < maxRefusalCount && sleep(ctx, probeInterval); {
 		wasOver := r.isGraceOver(ctx, &daemon)
-		operation := &history.Operation{Kind: history.Probe, Agent: serviceAgent, Time: r.writer.GetTime()}
-		_, err := file.WriteAt([]byte("probe"), 0)
-		operation.Result = history.NewFileResult(err)
-		operation.Result.Time = r.writer.GetTime()
+		operation, err := r.writeProbe(file)
 		operation.Result.IsPastDeadline = wasOver && r.isGraceOver(ctx, &daemon)
 		if err := r.writer.Append(operation); err != nil {
 			return err

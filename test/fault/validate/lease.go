@@ -26,15 +26,17 @@ func (c *checker) checkGraceDeadline() {
 		if !write.IsAcknowledged() || write.Kind != history.Probe && (write.Kind != history.Edit || !write.Files.HasContent()) {
 			continue
 		}
-		if write.Result.IsPastDeadline && !wasStopped(stops, write.Shard, write.Time.SinceBoot-resumeAllowance, write.Time.SinceBoot) {
+		if wasStopped(stops, write.Shard, write.Time.SinceBoot-resumeAllowance, write.Time.SinceBoot) {
+			continue
+		}
+		if write.Result.IsPastDeadline {
 			c.fail(GraceDeadline, "%v succeeded at %s, while its daemon reported no remaining grace", write, write.Time.SinceBoot)
 			continue
 		}
 		for _, isolation := range isolations {
 			deadline := isolation.Time.SinceBoot + isolation.Fault.Grace
 			// Only a write that ended within the isolation is known to have had no new lease.
-			isLate := slices.Contains(isolation.Fault.IsolatedShards, write.Shard) && write.Time.SinceBoot > deadline && write.Result.Time.SinceBoot < isolation.Result.Time.SinceBoot
-			if isLate && !wasStopped(stops, write.Shard, isolation.Time.SinceBoot, write.Time.SinceBoot) {
+			if slices.Contains(isolation.Fault.IsolatedShards, write.Shard) && write.Time.SinceBoot > deadline && write.Result.Time.SinceBoot < isolation.Result.Time.SinceBoot {
 				c.fail(GraceDeadline, "%v succeeded %s after the deadline of fault %s", write, write.Time.SinceBoot-deadline, isolation.ID)
 			}
 		}

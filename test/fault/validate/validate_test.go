@@ -82,6 +82,14 @@ func (s script) isolateDuring(id string) {
 	s["isolation"].Time.SinceBoot, s["isolation"].Result.Time.SinceBoot = s[id].Time.SinceBoot-time.Second, s[id].Result.Time.SinceBoot+time.Second
 }
 
+// writeLateAfterStop lets the probe succeed, gap after the end of a stop of its daemon within the isolation.
+func (s script) writeLateAfterStop(gap time.Duration) {
+	s.fail("probe", "")
+	stop := s["cold"]
+	stop.Kind, stop.Shard, stop.Time, stop.Fault = history.Fault, -1, s["isolation"].Time, &history.FaultDetails{StoppedShards: []int{0}}
+	stop.Result.Time.SinceBoot = s["probe"].Time.SinceBoot - gap
+}
+
 func (s script) writeWhileFenced() {
 	s["isolation"].Fault.IsolatedShards = nil
 	s["cold"].Kind, s["cold"].MountID, s["cold"].Files = history.Edit, "fork", history.Files{"d": "late"}
@@ -175,6 +183,8 @@ func TestCheck(t *testing.T) {
 		"stopped layer":                  {func(s script) { s.fail("late", client.Corrupt) }, []Rule{LocalChanges}},
 		"vanished mount":                 {func(s script) { s["rescan"].Kind = history.Status; s.fail("rescan", client.NotFound) }, []Rule{LocalChanges}},
 		"write past the host deadline":   {func(s script) { s["probe"].Result.Code, s["isolation"].Fault.IsolatedShards = "", nil }, []Rule{GraceDeadline}},
+		"late write in a stop":           {func(s script) { s.writeLateAfterStop(0) }, nil},
+		"late write after a stop":        {func(s script) { s.writeLateAfterStop(resumeAllowance + time.Second) }, []Rule{GraceDeadline}},
 		"write late in an isolation":     {func(s script) { s.fail("probe", "") }, []Rule{GraceDeadline}},
 		"fenced with no takeover":        {func(s script) { s.fail("takeover", client.LeaseHeld) }, []Rule{Progress}},
 		"unfinished agent":               {func(s script) { s["finish1"].Kind = history.Status }, []Rule{Progress}},
