@@ -2,8 +2,15 @@ package layer
 
 import (
 	"context"
+	"time"
 
 	"github.com/nuvola-labs/tine/internal/errcode"
+)
+
+const (
+	firstAllowanceInterval = time.Millisecond
+	// firstAllowanceTimeout bounds the wait for space that a frozen or unopened layer holds.
+	firstAllowanceTimeout = 250 * time.Millisecond
 )
 
 func (m *Manager) newFullError() error {
@@ -49,11 +56,19 @@ func (g *spaceGuard) tryAdmit(mayGrow bool) bool {
 // finishAdmission follows a successful admitLayer, once the layer is open or has failed.
 func (g *spaceGuard) finishAdmission() { g.arrivingCount.Add(-1) }
 
-// grantFirstAllowance makes sure that the limits account for a layer that is about to be mounted.
+// grantFirstAllowance makes sure that the limits account for a layer that is about to be mounted. Its allowance may
+// have to come from other layers, whose limits are lowered in the background.
 func (g *spaceGuard) grantFirstAllowance(layer *Layer) {
-	g.limitMutex.Lock()
-	defer g.limitMutex.Unlock()
-	if !layer.hasLimit() { // One update serves all layers that were waiting for it.
-		g.updateLimitsLocked()
+	deadline := time.Now().Add(firstAllowanceTimeout)
+	for isDone := layer.hasAllowance(); !isDone; {
+		startedAt := time.Now()
+		g.limitMutex.Lock()
+		if g.updatedAt.Before(startedAt) { // One update serves all layers that were waiting for it.
+			g.updateLimitsLocked()
+		}
+		g.limitMutex.Unlock()
+		if isDone = layer.hasAllowance() || g.budget.Load().sharedBytes == 0 || startedAt.After(deadline); !isDone {
+			time.Sleep(firstAllowanceInterval)
+		}
 	}
 }

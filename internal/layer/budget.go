@@ -11,7 +11,7 @@ const (
 	// The cache is evicted while less than this many margins are free, because a write cannot wait for that.
 	evictionMarginCount = 4
 
-	// layerReserveBytes are for what a volume writes even at its limit: its journal, bitmaps and extent trees.
+	// layerReserveBytes are for what a volume writes even at its limit: its journal and extent trees.
 	layerReserveBytes = volume.JournalBytes + 2<<20
 	// baseReserveBytes are for the ready volumes.
 	baseReserveBytes = 8 << 20
@@ -54,6 +54,15 @@ func getMarginBytes(totalBytes int64) int64 { return min(totalBytes/16, maxMargi
 // getShare returns the part of byteCount that one purpose may take: most of a small amount, a sixteenth of a large one.
 func getShare(byteCount int64) int64 {
 	return max(byteCount/16, min(byteCount*3/4, smallShareBytes))
+}
+
+// getVolumeBytes returns the size of a new volume. One that is larger than the disk would only have a larger mask.
+func (c *Config) getVolumeBytes() int64 {
+	_, hostBytes := backing.MeasureFilesystem(c.Directory)
+	if hostBytes == 0 {
+		return c.CapacityBytes
+	}
+	return min(c.CapacityBytes, (hostBytes/minCapacityBytes+1)*minCapacityBytes)
 }
 
 // getReserveBytes returns the space that layerCount layers may need beyond their limits.

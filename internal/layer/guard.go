@@ -2,7 +2,6 @@ package layer
 
 import (
 	"context"
-	"errors"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -44,7 +43,9 @@ type spaceGuard struct {
 	limitMutex sync.Mutex
 	// unassignedBytes are the spare bytes that no layer was granted at the last update.
 	unassignedBytes int64
-	unguarded       map[string]unguardedVolume
+	// updatedAt is when the last update started.
+	updatedAt time.Time
+	unguarded map[string]unguardedVolume
 
 	// resizeMutex serializes resizeBacking, and guards the fields below.
 	resizeMutex sync.Mutex
@@ -83,7 +84,7 @@ func (g *spaceGuard) useLayers(layers []*Layer, use func(*Layer) error) {
 
 func (g *spaceGuard) getTick() int { return int(time.Since(g.startedAt) / guardInterval) }
 
-// updateLimits waits for no I/O, so that a fast writer's limit keeps ahead of it.
+// updateLimits leaves I/O to the background, so that a fast writer's limit keeps ahead of it.
 func (g *spaceGuard) updateLimits() {
 	g.limitMutex.Lock()
 	defer g.limitMutex.Unlock()
@@ -91,6 +92,7 @@ func (g *spaceGuard) updateLimits() {
 }
 
 func (g *spaceGuard) updateLimitsLocked() {
+	g.updatedAt = time.Now()
 	// A layer that opens between these calls is counted twice, and not missed.
 	arrivingCount := g.arrivingCount.Load()
 	tick, layers := g.getTick(), g.manager.listOpenLayers()
@@ -135,14 +137,18 @@ func (g *spaceGuard) assignAllowances(layers []*Layer, current *budget, tick int
 		totalWeight += layer.space.getWeight(tick)
 	}
 	getAllowance := func(layer *Layer) int64 { return current.getAllowance(layer.space.getWeight(tick), totalWeight) }
-	g.useLayers(layers, func(layer *Layer) error { return layer.lowerLimit(getAllowance(layer)) })
+	g.useLayers(layers, func(layer *Layer) error {
+		err := layer.initializeLimit()
+		layer.lowerLimit(getAllowance(layer)) // The space that it releases is usually for the next update.
+		return err
+	})
 	for _, layer := range layers {
 		g.unassignedBytes -= layer.space.grantedBytes.Load()
 	}
 	g.useLayers(layers, func(layer *Layer) error {
-		allowanceBytes := getAllowance(layer)
-		dirtyLimitBytes := current.getDirtyLimit(allowanceBytes, layer.space.getWeight(tick))
-		return errors.Join(layer.raiseLimit(allowanceBytes, &g.unassignedBytes), layer.updateDirtyLimit(dirtyLimitBytes))
+		weight := layer.space.getWeight(tick)
+		layer.raiseLimit(getAllowance(layer), &g.unassignedBytes, func(byteCount int64) int64 { return current.getDirtyLimit(byteCount, weight) })
+		return nil
 	})
 }
 

@@ -104,6 +104,10 @@ func (l *Layer) newTrackerConfig() capture.Config {
 	if l.subscription, err = m.group.Subscribe(l.volume.Root()); err != nil {
 		m.config.Logger.Warn("cannot watch the layer; each checkpoint scans all of it", "layer", l.id, "error", err)
 	}
+	// A resize of the mask would count as activity, which changes the allowance and so resizes the mask again.
+	if err := errors.Join(l.volume.CreateMask(), l.subscription.IgnoreFile(l.volume.Root(), volume.MaskName)); err != nil {
+		m.config.Logger.Warn("cannot ignore the events of the layer's mask", "layer", l.id, "error", err)
+	}
 	return capture.Config{
 		Volume: l.volume, Subscription: l.subscription, Clock: m.features.clock, SpoolDirectory: m.getSpoolDirectory(),
 		ReserveSpace: m.reserveSpoolSpace, ObserveScan: m.metrics.observeScan,

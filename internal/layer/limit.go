@@ -4,6 +4,8 @@ import (
 	"cmp"
 	"errors"
 	"math"
+
+	"github.com/nuvola-labs/tine/internal/layer/volume"
 )
 
 // refuseAllBytes is the limit on a full disk, where a block that replaces a freed one can still be new to the image.
@@ -18,70 +20,120 @@ func (s *layerSpace) getLimit(allowanceBytes, eighths int64) int64 {
 	return min(quotaBytes, s.usage.UsedBytes+allowanceBytes*eighths/8)
 }
 
-// useMeasuredSpace calls use under space.mutex, unless the layer has not been measured or Mount holds the mutex.
-func (l *Layer) useMeasuredSpace(use func(*layerSpace) error) error {
-	if !l.space.mutex.TryLock() {
-		return nil
+// startLimitChange calls setLimit in the background if plan returns a limit other than 0, because resizing the mask can
+// wait for the volume's journal. space.mutex stays locked until then, and so a layer has one change at a time.
+// finish is called last under that mutex, with no change too. The caller has read-locked lifetime.
+func (l *Layer) startLimitChange(plan func(*layerSpace) (limitBytes int64), finish func(*layerSpace)) {
+	space := &l.space
+	if !space.mutex.TryLock() {
+		return
 	}
-	defer l.space.mutex.Unlock()
-	if l.space.usage.TotalBytes == 0 {
-		return nil
+	if space.limitBytes == 0 || space.usage.TotalBytes == 0 {
+		space.mutex.Unlock()
+		return
 	}
-	return use(&l.space)
+	limitBytes := plan(space)
+	if limitBytes == 0 || !l.lifetime.TryRLock() { // Closing the layer waits for the goroutine.
+		finish(space)
+		space.mutex.Unlock()
+		return
+	}
+	go func() {
+		defer l.lifetime.RUnlock()
+		isRaised := limitBytes > space.unmaskedBytes
+		err := l.setLimit(limitBytes)
+		finish(space)
+		space.mutex.Unlock()
+		if err == nil && isRaised { // The released blocks are usable after a commit, for which a rename does not wait.
+			err = l.volume.Commit()
+		}
+		if err != nil {
+			l.manager.config.Logger.Debug("cannot change the limit of a layer", "layer", l.id, "error", err)
+		}
+	}()
 }
 
-// lowerLimit takes back what the layer has beyond allowanceBytes. A limit is set a little low and left alone while
-// it stays close, so that idle layers cost no write.
-func (l *Layer) lowerLimit(allowanceBytes int64) error {
-	return l.useMeasuredSpace(func(space *layerSpace) error {
-		if space.limitBytes != 0 && space.limitBytes <= space.getLimit(allowanceBytes, 8) {
-			return nil
-		}
-		limitBytes := space.getLimit(allowanceBytes, 7)
-		if space.limitBytes == 0 { // Nothing has been granted yet.
-			limitBytes = refuseAllBytes
-		}
-		if err := l.volume.SetLimit(space.usage, limitBytes); err != nil {
-			return err
-		}
-		space.limitBytes = limitBytes
-		// A writer may have passed the new limit since the layer was measured.
-		usage, err := l.volume.GetUsage()
-		if err == nil {
-			space.grantedBytes.Store(max(limitBytes, usage.UsedBytes, space.usage.UsedBytes) - space.usage.UsedBytes)
-		}
+// setLimit records the resulting limit, after a failure too. The caller holds space.mutex.
+func (l *Layer) setLimit(limitBytes int64) error {
+	return errors.Join(l.volume.SetLimit(l.manager.getImagePath(l.id), limitBytes), l.readLimit())
+}
+
+func (l *Layer) readLimit() error {
+	limit, err := l.volume.GetLimit()
+	if err != nil {
 		return err
-	})
+	}
+	space := &l.space
+	if space.limitBytes, space.unmaskedBytes = limit.Bytes, limit.UnmaskedBytes; limit.Bytes <= volume.BlockSize {
+		space.limitBytes = refuseAllBytes
+	}
+	if space.usage.TotalBytes != 0 {
+		space.grantedBytes.Store(max(limit.UnmaskedBytes-space.usage.UsedBytes, 0))
+	}
+	return nil
 }
 
-// raiseLimit moves the limit up toward allowanceBytes, and takes what that adds to grantedBytes from unassignedBytes.
-func (l *Layer) raiseLimit(allowanceBytes int64, unassignedBytes *int64) error {
-	return l.useMeasuredSpace(func(space *layerSpace) error {
+// initializeLimit masks the free blocks of a layer that has no limit yet, and so no overlay.
+func (l *Layer) initializeLimit() error {
+	space := &l.space
+	if !space.mutex.TryLock() {
+		return nil
+	}
+	defer space.mutex.Unlock()
+	if space.limitBytes != 0 || space.usage.TotalBytes == 0 {
+		return nil
+	}
+	err := errors.Join(l.volume.MaskFreeBlocks(l.manager.getImagePath(l.id)), l.readLimit())
+	space.limitBytes = refuseAllBytes // Mount applies it.
+	return err
+}
+
+// lowerLimit starts to take back what the layer has beyond allowanceBytes. A limit is set a little low and left alone
+// while it stays close, so that idle layers cost no write.
+func (l *Layer) lowerLimit(allowanceBytes int64) {
+	l.startLimitChange(func(space *layerSpace) int64 {
+		maxBytes := space.getLimit(allowanceBytes, 8)
+		if space.limitBytes < maxBytes+volume.BlockSize &&
+			space.unmaskedBytes <= max(maxBytes, space.usage.UsedBytes)+2*volume.MaskToleranceBytes {
+			return 0
+		}
+		return min(space.getLimit(allowanceBytes, 7), space.limitBytes)
+	}, func(*layerSpace) {})
+}
+
+// raiseLimit starts to move the limit up toward allowanceBytes. It first takes what that adds to grantedBytes from
+// unassignedBytes. The dirty limit follows the part of the allowance that the layer then has.
+func (l *Layer) raiseLimit(allowanceBytes int64, unassignedBytes *int64, getDirtyLimit func(allowanceBytes int64) int64) {
+	l.startLimitChange(func(space *layerSpace) int64 {
+		space.allowanceBytes = allowanceBytes
 		grantedBytes := space.grantedBytes.Load()
 		limitBytes := min(space.getLimit(allowanceBytes, 7), space.usage.UsedBytes+grantedBytes+*unassignedBytes)
-		if space.limitBytes >= space.getLimit(allowanceBytes, 6) || limitBytes <= space.limitBytes || *unassignedBytes <= 0 {
-			return nil
-		}
-		if err := l.volume.SetLimit(space.usage, limitBytes); err != nil {
-			return err
+		if space.limitBytes+volume.BlockSize > min(space.getLimit(allowanceBytes, 6), limitBytes) || *unassignedBytes <= 0 {
+			return 0
 		}
 		addedBytes := max(limitBytes-space.usage.UsedBytes-grantedBytes, 0)
-		space.limitBytes = limitBytes
 		space.grantedBytes.Add(addedBytes)
 		*unassignedBytes -= addedBytes
-		return nil
+		return limitBytes
+	}, func(space *layerSpace) {
+		availableBytes := allowanceBytes
+		if space.limitBytes+volume.BlockSize <= space.getLimit(allowanceBytes, 6) {
+			availableBytes = max(space.limitBytes-space.usage.UsedBytes, 0)
+		}
+		l.updateDirtyLimit(getDirtyLimit(availableBytes))
 	})
 }
 
 // updateDirtyLimit does not repeat a call that failed, because a kernel before 6.2 has no such limit.
-func (l *Layer) updateDirtyLimit(byteCount int64) error {
-	return l.useMeasuredSpace(func(space *layerSpace) error {
-		if space.dirtyLimitBytes == byteCount {
-			return nil
-		}
-		space.dirtyLimitBytes = byteCount
-		return l.volume.SetDirtyLimit(byteCount)
-	})
+// The caller holds space.mutex.
+func (l *Layer) updateDirtyLimit(byteCount int64) {
+	if l.space.dirtyLimitBytes == byteCount {
+		return
+	}
+	l.space.dirtyLimitBytes = byteCount
+	if err := l.volume.SetDirtyLimit(byteCount); err != nil {
+		l.manager.config.Logger.Debug("cannot set the dirty limit of a layer", "layer", l.id, "error", err)
+	}
 }
 
 // removeDirtyLimit is for a closed layer. The limit would otherwise stay with the loop device, for its next user.
@@ -93,12 +145,8 @@ func (l *Layer) removeDirtyLimit() {
 
 // adoptLimit reads the limit that an earlier Manager left on a volume that stayed mounted.
 func (l *Layer) adoptLimit() error {
-	usage, err := l.volume.GetUsage()
-	if err == nil {
-		l.space.limitBytes, err = l.volume.GetLimit(usage)
-	}
 	l.space.dirtyLimitBytes = unknownDirtyLimit
-	return err
+	return l.readLimit()
 }
 
 // IsLimitedByQuota is true if the layer's MaxBytes sets its limit. Otherwise an ENOSPC ends once the host has space.
@@ -108,25 +156,21 @@ func (l *Layer) IsLimitedByQuota() bool {
 	return l.space.maxBytes != 0 && l.space.limitBytes >= l.space.maxBytes
 }
 
-func (l *Layer) hasLimit() bool {
+// hasAllowance waits for a change of the limit, and reports whether the layer has half of its allowance or more.
+func (l *Layer) hasAllowance() bool {
 	l.space.mutex.Lock()
 	defer l.space.mutex.Unlock()
-	return l.space.limitBytes > refuseAllBytes
+	return l.space.limitBytes > refuseAllBytes && l.space.limitBytes+volume.BlockSize > l.space.getLimit(l.space.allowanceBytes, 4)
 }
 
-// withoutLimit lifts the volume's limit during use, and then restores it. No job may be writing.
+// withoutLimit lets use allocate every unmasked block, at least 1 MiB, and then restores the limit. No job may be writing.
 func (l *Layer) withoutLimit(use func() error) error {
 	l.manager.guard.grantFirstAllowance(l)
 	space := &l.space
 	space.mutex.Lock()
 	defer space.mutex.Unlock()
-	usage, err := l.volume.GetUsage()
-	if err == nil {
-		err = l.volume.SetLimit(usage, usage.TotalBytes)
-	}
-	if err != nil {
+	if err := l.volume.SetReserve(0); err != nil {
 		return err
 	}
-	space.limitBytes = max(space.limitBytes, refuseAllBytes)
-	return errors.Join(use(), l.volume.SetLimit(usage, space.limitBytes))
+	return errors.Join(use(), l.setLimit(max(space.limitBytes, refuseAllBytes)))
 }

@@ -55,7 +55,7 @@ type Config struct {
 	Directory string
 	// PoolSize is the number of empty volumes that are kept ready.
 	PoolSize int
-	// CapacityBytes is the size of each sparse image, and so the most that a layer can hold.
+	// CapacityBytes is the size of each sparse image unless the disk is smaller, and so the most that a layer can hold.
 	CapacityBytes int64
 	// MaxHeadroomBytes bounds the space that is allocated ahead of the layers' use.
 	// With 0, only the size and the free space of the disk bound them.

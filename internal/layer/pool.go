@@ -47,18 +47,19 @@ func (m *Manager) createVolume(ctx context.Context) (*readyVolume, error) {
 		m.deleteVolume(opened, scratchPath)
 		return nil, err
 	}
-	warmVolume(opened)
+	warmVolume(opened, path)
 	return &readyVolume{opened, path}, nil
 }
 
 // warmVolume loads the blocks that Create and Mount need, which would otherwise be read one by one during a fork.
-func warmVolume(opened *volume.Volume) {
+func warmVolume(opened *volume.Volume, path string) {
 	const name = overlay.WorkDirectory + "/warm"
 	// Failures only cost time here, and are reported by the calls that follow.
 	_, _ = readRecord(opened)
 	_ = unix.Access(fd.GetPath(opened.Root())+"/"+overlay.UpperDirectory+"/absent", unix.F_OK)
 	_ = unix.Mkdirat(opened.Root(), name, 0o700)
 	_ = unix.Unlinkat(opened.Root(), name, unix.AT_REMOVEDIR)
+	_ = opened.MaskFreeBlocks(path) // It initializes the bitmaps that the first allowance needs.
 }
 
 func (m *Manager) fillPool(ctx context.Context) {
@@ -146,7 +147,7 @@ func (m *Manager) recoverPoolImage(ctx context.Context, path string) error {
 		}
 		return unix.Renameat2(unix.AT_FDCWD, path, unix.AT_FDCWD, m.getImagePath(stored.ID), unix.RENAME_NOREPLACE)
 	}
-	if info, err := os.Stat(path); err == nil && info.Size() == m.config.CapacityBytes {
+	if info, err := os.Stat(path); err == nil && info.Size() == m.template.CapacityBytes() {
 		select {
 		case m.pool <- &readyVolume{opened, path}:
 			return nil

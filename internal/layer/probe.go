@@ -46,8 +46,8 @@ func (m *Manager) probeKernel(ctx context.Context) (err error) {
 	); err != nil {
 		return describeMissingFeature(fmt.Errorf("prepare the volume template: %w", err))
 	}
-	if m.template, err = volume.NewTemplate(ctx, memoryPath, seed, m.config.CapacityBytes); err != nil {
-		return err
+	if m.template, err = volume.NewTemplate(ctx, memoryPath, seed, m.config.getVolumeBytes(), getTargetHeadroom(1)); err != nil {
+		return describeMissingFeature(err)
 	}
 	path := memoryPath + "/" + rand.Text()
 	if err := m.template.WriteImage(path); err != nil {
@@ -69,10 +69,6 @@ func (m *Manager) probeKernel(ctx context.Context) (err error) {
 	defer mount.Close()
 	if isAlive, err := m.getUpper(opened).IsAlive(); !isAlive {
 		return describeMissingFeature(errors.Join(errors.New("the kernel does not report an upper directory as in use"), err))
-	}
-	usage, err := opened.GetUsage()
-	if err = errors.Join(err, opened.SetLimit(usage, usage.TotalBytes)); err != nil {
-		return describeMissingFeature(err)
 	}
 	return m.probeFile(opened, mount)
 }

@@ -35,6 +35,10 @@ type layerSpace struct {
 	usage    volume.Usage
 	// limitBytes is the volume's limit, or 0 if it is not set.
 	limitBytes int64
+	// unmaskedBytes is volume.Limit.UnmaskedBytes.
+	unmaskedBytes int64
+	// allowanceBytes is the last argument of raiseLimit.
+	allowanceBytes int64
 	// dirtyLimitBytes is the last argument of volume.SetDirtyLimit, or unknownDirtyLimit.
 	dirtyLimitBytes int64
 	// pendingBytes were accepted until usage was measured and are not in the image. grantedBytes is the most that can
@@ -64,7 +68,7 @@ func (s *layerSpace) getWeight(tick int) int64 {
 // updateSpace measures the layer, which is one of layerCount. It returns true if pendingBytes and grantedBytes are known.
 func (l *Layer) updateSpace(tick, layerCount int) (isMeasured bool, err error) {
 	space := &l.space
-	if !space.mutex.TryLock() { // Mount holds it, and may wait for the lower filesystem.
+	if !space.mutex.TryLock() { // Mount or a change of the limit holds it, and may wait for I/O.
 		return false, nil
 	}
 	defer space.mutex.Unlock()
@@ -119,7 +123,7 @@ func (l *Layer) recordUsage(tick int, usage volume.Usage) error {
 	// Nor have the blocks that fallocate takes in the volume.
 	unwrittenBytes := space.pendingBytes.Load() + grownBytes - newlyWrittenBytes
 	space.pendingBytes.Store(max(delayedBytes, unwrittenBytes, usage.UsedBytes+usage.InodeCount*volume.InodeSize-allocatedBytes))
-	space.grantedBytes.Store(max(space.limitBytes-usage.UsedBytes, 0))
+	space.grantedBytes.Store(max(space.unmaskedBytes-usage.UsedBytes, 0))
 	space.usage, space.writtenBytes, space.writtenAtTick = usage, writtenBytes, tick
 	return nil
 }

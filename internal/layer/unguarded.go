@@ -48,12 +48,12 @@ func measureUnguardedVolume(ctx context.Context, path string) (unguardedVolume, 
 	}
 	defer opened.Close()
 	usage, usageErr := opened.GetUsage()
-	limitBytes, limitErr := opened.GetLimit(usage)
+	limit, limitErr := opened.GetLimit()
 	delayedBytes, delayedErr := opened.GetDelayedBytes()
 	if err := errors.Join(usageErr, limitErr, delayedErr); err != nil || !opened.WasAttached {
 		return unguardedVolume{}, err
 	}
-	return unguardedVolume{pendingBytes: delayedBytes, grantedBytes: max(limitBytes-usage.UsedBytes, 0)}, nil
+	return unguardedVolume{pendingBytes: delayedBytes, grantedBytes: max(limit.Bytes-usage.UsedBytes, 0)}, nil
 }
 
 func (g *spaceGuard) addUnguardedVolume(id string, added unguardedVolume) {

@@ -17,7 +17,7 @@ func (f *Filesystem) Grow(byteCount int64) error {
 		return nil
 	}
 	size := max(getSize(f.mask)-byteCount, 0) / volume.BlockSize * volume.BlockSize
-	extents, err := listExtents(f.mask, size)
+	extents, err := volume.ListExtents(f.mask, size)
 	if err == nil {
 		err = f.changeImage(extents, 0)
 	}
@@ -46,7 +46,7 @@ func (f *Filesystem) Shrink(byteCount int64) error {
 	if err := f.extendMask(size, byteCount); err != nil {
 		return err
 	}
-	extents, err := listExtents(f.mask, size)
+	extents, err := volume.ListExtents(f.mask, size)
 	if err == nil {
 		err = f.changeImage(extents, unix.FALLOC_FL_PUNCH_HOLE)
 	}
@@ -73,28 +73,28 @@ func (f *Filesystem) AllocateUnmasked() error {
 	if err == nil && f.volume.WasAttached && allocatedBytes >= capacityBytes-getSize(f.mask) {
 		return nil
 	}
-	masked, err := listExtents(f.mask, 0)
+	masked, err := volume.ListExtents(f.mask, 0)
 	if err != nil {
 		return err
 	}
-	slices.SortFunc(masked, func(a, b extent) int { return cmp.Compare(a.start, b.start) })
-	var unmasked []extent
+	slices.SortFunc(masked, func(a, b volume.Extent) int { return cmp.Compare(a.Start, b.Start) })
+	var unmasked []volume.Extent
 	var start int64
-	for _, next := range append(masked, extent{start: capacityBytes}) {
-		if next.start > start {
-			unmasked = append(unmasked, extent{start, next.start - start})
+	for _, next := range append(masked, volume.Extent{Start: capacityBytes}) {
+		if next.Start > start {
+			unmasked = append(unmasked, volume.Extent{Start: start, Length: next.Start - start})
 		}
-		start = next.start + next.length
+		start = next.Start + next.Length
 	}
 	return f.changeImage(unmasked, 0)
 }
 
 // changeImage calls fallocate with mode on each extent of the image.
-func (f *Filesystem) changeImage(extents []extent, mode uint32) error {
+func (f *Filesystem) changeImage(extents []volume.Extent, mode uint32) error {
 	for _, changed := range extents {
-		err := unix.Fallocate(int(f.image.Fd()), mode|unix.FALLOC_FL_KEEP_SIZE, changed.start, changed.length)
+		err := unix.Fallocate(int(f.image.Fd()), mode|unix.FALLOC_FL_KEEP_SIZE, changed.Start, changed.Length)
 		if err != nil {
-			return fmt.Errorf("fallocate %d bytes of %s with mode %#x: %w", changed.length, ImageName, mode, err)
+			return fmt.Errorf("fallocate %d bytes of %s with mode %#x: %w", changed.Length, ImageName, mode, err)
 		}
 	}
 	return nil

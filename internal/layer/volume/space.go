@@ -12,9 +12,6 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-// minReservedBytes is the reserve of a volume with no limit.
-const minReservedBytes = 16 << 20
-
 // Usage is a volume's space, apart from its fixed metadata.
 type Usage struct {
 	// UsedBytes includes data that is not yet written back.
@@ -25,26 +22,26 @@ type Usage struct {
 
 // GetUsage returns the current usage.
 func (v *Volume) GetUsage() (Usage, error) {
+	v.maskMutex.Lock()
+	defer v.maskMutex.Unlock()
+	usage, _, err := v.getUsageLocked()
+	return usage, err
+}
+
+func (v *Volume) getUsageLocked() (usage Usage, maskBytes int64, err error) {
 	var stat unix.Statfs_t
 	if err := unix.Fstatfs(v.root, &stat); err != nil {
-		return Usage{}, os.NewSyscallError("fstatfs", err)
+		return Usage{}, 0, os.NewSyscallError("fstatfs", err)
 	}
+	var mask unix.Stat_t
+	if err := unix.Fstatat(v.root, MaskName, &mask, 0); err != nil && !errors.Is(err, unix.ENOENT) {
+		return Usage{}, 0, os.NewSyscallError("fstatat", err)
+	}
+	maskBytes = mask.Blocks * 512
 	return Usage{
-		UsedBytes: int64(stat.Blocks-stat.Bfree) * BlockSize, TotalBytes: int64(stat.Blocks) * BlockSize,
+		UsedBytes: int64(stat.Blocks-stat.Bfree)*BlockSize - maskBytes, TotalBytes: int64(stat.Blocks) * BlockSize,
 		InodeCount: int64(stat.Files - stat.Ffree),
-	}, nil
-}
-
-// SetLimit makes every allocation that would take the used bytes over limitBytes fail with ENOSPC, for root too.
-// Data that was accepted earlier is still written back. The limit lasts until the filesystem is unmounted.
-func (v *Volume) SetLimit(usage Usage, limitBytes int64) error {
-	return v.SetReserve(max(usage.TotalBytes-limitBytes, minReservedBytes))
-}
-
-// GetLimit returns the limit that is in force, which is at least 1.
-func (v *Volume) GetLimit(usage Usage) (int64, error) {
-	blockCount, err := v.readSetting("reserved_clusters")
-	return max(usage.TotalBytes-blockCount*BlockSize, 1), err
+	}, maskBytes, nil
 }
 
 // SetDirtyLimit makes writers wait for writeback while the volume has more than byteCount bytes of dirty data.

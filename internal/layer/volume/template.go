@@ -6,9 +6,12 @@ import (
 	"crypto/rand"
 	"encoding/binary"
 	"errors"
+	"fmt"
 	"hash/crc32"
+	"io"
 	"os"
 	"slices"
+	"time"
 
 	"golang.org/x/sys/unix"
 )
@@ -23,6 +26,8 @@ const (
 	superBlockSize   = 1024
 	uuidOffset       = 0x68
 	checksumOffset   = 0x3FC
+	// journalExtentOffset is that of ee_len of the first extent in s_jnl_blocks.
+	journalExtentOffset = 0x10C + 16
 )
 
 // Template holds the nonzero blocks of an empty volume.
@@ -36,8 +41,9 @@ type run struct {
 	data   []byte
 }
 
-// NewTemplate runs mkfs.ext4 once, in scratchDirectory. Volumes start as copies of seedDirectory.
-func NewTemplate(ctx context.Context, scratchDirectory, seedDirectory string, capacityBytes int64) (*Template, error) {
+// NewTemplate runs mkfs.ext4 once, in scratchDirectory. Volumes start as copies of seedDirectory, with unmaskedBytes
+// outside the mask.
+func NewTemplate(ctx context.Context, scratchDirectory, seedDirectory string, capacityBytes, unmaskedBytes int64) (*Template, error) {
 	image, err := os.CreateTemp(scratchDirectory, "template-")
 	if err != nil {
 		return nil, err
@@ -50,8 +56,39 @@ func NewTemplate(ctx context.Context, scratchDirectory, seedDirectory string, ca
 	if err := FormatImage(ctx, image.Name(), format); err != nil {
 		return nil, err
 	}
+	if err := maskImage(ctx, image, unmaskedBytes); err != nil {
+		return nil, fmt.Errorf("mask the volume template: %w", err)
+	}
 	template := &Template{capacityBytes: capacityBytes}
 	return template, template.readRuns(image)
+}
+
+// maskImage creates the mask, which takes too long to repeat for each volume.
+func maskImage(ctx context.Context, image *os.File, unmaskedBytes int64) error {
+	ctx, cancel := context.WithTimeout(ctx, loopTimeout)
+	defer cancel()
+	opened, err := Open(ctx, image.Name())
+	if err != nil {
+		return err
+	}
+	err = opened.SetLimit(image.Name(), unmaskedBytes)
+	opened.Close()
+	// A child process can hold the volume's descriptors until its exec, and so delay the unmount.
+	for IsAttached(image.Name()) && ctx.Err() == nil {
+		time.Sleep(loopRetryInterval)
+	}
+	// mkfs.ext4 makes the journal one extent, and copies that into the superblock.
+	var extent struct {
+		Length, StartHigh uint16
+		Start             uint32
+	}
+	readErr := binary.Read(io.NewSectionReader(image, superblockOffset+journalExtentOffset, 8), binary.LittleEndian, &extent)
+	if err = errors.Join(err, ctx.Err(), readErr); err != nil {
+		return err
+	}
+	// Only the first block of an empty journal matters.
+	return unix.Fallocate(int(image.Fd()), unix.FALLOC_FL_PUNCH_HOLE|unix.FALLOC_FL_KEEP_SIZE,
+		(int64(extent.Start)+1)*BlockSize, (int64(extent.Length)-1)*BlockSize)
 }
 
 func (t *Template) readRuns(image *os.File) error {
@@ -76,6 +113,9 @@ func (t *Template) readRuns(image *os.File) error {
 		}
 	}
 }
+
+// CapacityBytes returns the size of each image.
+func (t *Template) CapacityBytes() int64 { return t.capacityBytes }
 
 // WriteImage creates a sparse image at path. Each gets its own UUID, by which fanotify tells filesystems apart.
 func (t *Template) WriteImage(path string) (err error) {

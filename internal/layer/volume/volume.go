@@ -10,6 +10,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"sync"
 
 	"golang.org/x/sys/unix"
 
@@ -36,12 +37,24 @@ type Volume struct {
 	mount, root int
 	// WasAttached is true if the filesystem was already mounted at Open, so that an overlay may be using it.
 	WasAttached bool
+
+	// maskMutex is held while the mask is measured or resized, and guards isFrozen.
+	maskMutex sync.Mutex
+	isFrozen  bool
 }
 
 // Open mounts the image of a layer at path, or shares its filesystem if that is already mounted.
 func Open(ctx context.Context, path string) (*Volume, error) {
 	// The first option keeps the image from outgrowing the volume's usage, and the second keeps it compact.
-	return OpenWithOptions(ctx, path, "discard", "mb_optimize_scan=0")
+	opened, err := OpenWithOptions(ctx, path, "discard", "mb_optimize_scan=0")
+	if err != nil || opened.WasAttached {
+		return opened, err
+	}
+	if err := opened.SetReserve(0); err != nil { // ext4's default can exceed the unmasked blocks.
+		opened.Close()
+		return nil, err
+	}
+	return opened, nil
 }
 
 // OpenWithOptions is Open for any image, with further mount options of ext4.
@@ -99,12 +112,16 @@ func (v *Volume) Commit() error { return os.NewSyscallError("fsync", unix.Fsync(
 // Freeze blocks all writers, waits for those in progress, and write-protects every mapped page.
 // The freeze outlives this process.
 func (v *Volume) Freeze() error {
-	return os.NewSyscallError("FIFREEZE", unix.IoctlSetInt(v.root, ioctlFreeze, 0))
+	v.setFrozen(true)
+	err := unix.IoctlSetInt(v.root, ioctlFreeze, 0)
+	v.setFrozen(err == nil)
+	return os.NewSyscallError("FIFREEZE", err)
 }
 
 // Thaw ends a freeze, or returns ErrNotFrozen.
 func (v *Volume) Thaw() error {
 	err := unix.IoctlSetInt(v.root, ioctlThaw, 0)
+	v.setFrozen(false)
 	if errors.Is(err, unix.EINVAL) {
 		return ErrNotFrozen
 	}

@@ -150,6 +150,18 @@ func (g *Group) Subscribe(root int) (*Subscription, error) {
 	return subscription, nil
 }
 
+// IgnoreFile stops the reports of writes to the file name in directory.
+func (s *Subscription) IgnoreFile(directory int, name string) error {
+	if s == nil {
+		return nil
+	}
+	s.group.mutex.Lock()
+	defer s.group.mutex.Unlock()
+	const flags = unix.FAN_MARK_ADD | unix.FAN_MARK_IGNORED_MASK | unix.FAN_MARK_IGNORED_SURV_MODIFY
+	const events = unix.FAN_OPEN | unix.FAN_MODIFY | unix.FAN_ATTRIB | unix.FAN_CLOSE_WRITE
+	return os.NewSyscallError("fanotify_mark", unix.FanotifyMark(s.group.descriptor, flags, events, directory, name))
+}
+
 // TakeHints returns the hints of all operations that completed since the previous call.
 func (s *Subscription) TakeHints() *Hints {
 	if s == nil {

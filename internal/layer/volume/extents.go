@@ -1,4 +1,4 @@
-package backing
+package volume
 
 import (
 	"math"
@@ -11,8 +11,8 @@ import (
 // ioctlFiemap is FS_IOC_FIEMAP, which x/sys/unix lacks.
 const ioctlFiemap = 0xC020660B
 
-// extent is a byte range of the device, and so of the image.
-type extent struct{ start, length int64 }
+// Extent is a byte range of the device, and so of the image.
+type Extent struct{ Start, Length int64 }
 
 // fiemap is struct fiemap of linux/fiemap.h, with room for its extents.
 type fiemap struct {
@@ -24,9 +24,9 @@ type fiemap struct {
 	}
 }
 
-// listExtents returns where the bytes of file from offset on are stored. Adjacent extents are merged.
-func listExtents(file *os.File, offset int64) ([]extent, error) {
-	var extents []extent
+// ListExtents returns where the bytes of file from offset on are stored. Adjacent extents are merged.
+func ListExtents(file *os.File, offset int64) ([]Extent, error) {
+	var extents []Extent
 	for {
 		request := &fiemap{start: offset, length: math.MaxInt64 - offset}
 		request.count = uint32(len(request.extents))
@@ -38,9 +38,9 @@ func listExtents(file *os.File, offset int64) ([]extent, error) {
 		}
 		for _, mapped := range request.extents[:request.mappedCount] {
 			skippedBytes := max(offset-mapped.logical, 0)
-			next := extent{mapped.physical + skippedBytes, mapped.length - skippedBytes}
-			if last := len(extents) - 1; last >= 0 && extents[last].start+extents[last].length == next.start {
-				extents[last].length += next.length
+			next := Extent{mapped.physical + skippedBytes, mapped.length - skippedBytes}
+			if last := len(extents) - 1; last >= 0 && extents[last].Start+extents[last].Length == next.Start {
+				extents[last].Length += next.Length
 			} else {
 				extents = append(extents, next)
 			}
