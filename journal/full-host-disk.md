@@ -143,11 +143,67 @@ then had 38 faults, 14,961 checkpoints and no violation.
 `TestGrantsOfUnopenedLayersAreKept` failed once under the race detector, and was right: a fork took its reserve from the grant of a layer that was not open, which nobody can lower.
 A fork now counts those grants as taken.
 
-### What remains
+## Rewriting with no guard
 
-- **Rewriting with no guard.** ext4 counts a deleted file's blocks as free at once, but reuses and discards them only after a commit. With the guard stalled and 282 MiB free in the
-  backing filesystem, a job deleted 600 MiB, wrote 824 MiB and called `fsync`: the volume stopped in 2 of 3 runs. The old code has the same gap. A running guard lowers the limit
-  within a tick. A reserve for it would double each layer's space, and a shorter commit interval only narrows it. A mask inside each volume should close it, because writeback then
-  waits for the commit; every change of a limit would become a transaction, which a freeze blocks. It was not built.
-- **Inode tables** are outside `reserved_clusters`. The guard counts them, but nothing bounds them while it is stalled. This was not reproduced.
+ext4 counts a deleted file's blocks as free at once, but reuses and discards them only after a commit (`ext4_mb_clear_bb`). Until then writeback takes other blocks, which are new to the image.
+A running guard lowers the limit within a tick. With it stalled, both tests below stopped the volume in 3 of 3 runs, on disks with room.
+
+- `TestReplacedFileSurvivesStalledGuard` deletes 600 MiB and writes until `ENOSPC`.
+- `TestRepeatedRewritesSurviveStalledGuard` rewrites one file of 32 MiB with `O_TRUNC`, for which ext4 starts writeback at `close`. It failed within 1 s, with about 250 MiB unused.
+
+Wrong guess: that the excess is at most what the layer holds. The second test shows that only the disk's speed and the commit interval bound it.
+
+| Option | Result |
+|---|---|
+| A reserve equal to usage, with a mask for large layers only | Not built: no bound, by the second test |
+| A shorter commit interval | Not built: it only narrows the gap |
+| `data=writeback`, which discards and reuses blocks at once | Not built: a power loss could bring back a synced file whose blocks are gone |
+| A volume that grows online | Not built: it cannot shrink, so an allowance could never move to another layer |
+| **A mask file in each volume** | Chosen. Writeback that finds no block forces a commit and retries (`mpage_map_and_submit_extent`). Both tests pass |
+
+The mask leaves the limit plus 1 MiB. `reserved_clusters` stays, for that 1 MiB and for refusing everything on a full disk. A layer's grant is now all of its unmasked free blocks, because an extension
+of the mask has to lift the reserve for a moment. Blocks that enter the mask are punched out of the image, since the discard may come too late. A volume without a mask gets one when it is opened.
+
+The steps, on a shared VM at a load of 40 to 100, one run each unless there is a range. The first four rows are `BenchmarkLifecycle`, where the old code took 1.0 to 1.1 ms to mount and 25 to 31 ms of CPU a job.
+
+| Step | Result |
+|---|---|
+| Allocate 64 GiB of mask for each ready volume; resize it in the guard's tick | Mount 1.3 ms, but 110 ms of CPU and a create p99 of 140 ms, as the pool ran empty |
+| Put the mask in the template; resize in the background, since a journal or a freeze can block it | 34 ms of CPU, but mount 8.2 ms, probably from reading the released groups' bitmaps |
+| Release and mask 2.25 GiB in the pool, to load those bitmaps | Mount 2.6 ms, 40 ms of CPU, create p99 33 ms |
+| Leave those 2.25 GiB out of the template's mask, so that the pool needs no read or commit | Mount 2.2 to 2.9 ms, 35 to 37 ms of CPU, create p99 0.8 to 1.2 ms |
+| A volume no larger than its disk | The bitmaps of 64 GiB are 2 MiB an image, which `TestGrantsOfUnopenedLayersAreKept` missed on its small disk |
+| Ignore the mask's fanotify events | Found by reading: a resize counted as activity, which changes the allowance again. Its gain was lost in the noise |
+| No wait of 2 ms for lowered limits in a tick | Mount among 200 layers 4.6 to 2.7 ms; idle CPU 25 to 16% |
+
+The dirty limit now follows the limit that a layer has, not the one that it is about to get. A raise is followed by a commit, so that the released blocks are usable at once.
+
+| Old and new code in alternation, load 45 to 120 | Before | After |
+|---|---|---|
+| 512 MiB to the page cache, 1 layer, three runs | 0.15 s | 0.14–0.16 s |
+| The same among 8 layers, with about 30 GB free | 0.15 s | **0.34–0.39 s** |
+| 1.5 GiB with `fsync`, 1 / 8 layers, three runs | 1.1–1.3 / 1.2–1.4 s | 1.2–1.3 / 1.2–1.4 s |
+| Writers refused in those six runs | 1 | 0 |
+| Create / mount up to 200 layers, p50 | 0.42–0.45 / 1.7–2.0 ms | 0.53 / **2.7 ms** |
+| Opening 200 layers after a restart | 0.15–0.24 s | **0.42–0.49 s** |
+| 512 MiB in a new / an idle layer among 67, two and three runs | 0.44–0.68 / 0.34–0.38 s | 0.42–0.45 / 0.45 s |
+| 128 MiB in 16 of those layers at once | 2.3–2.4 s | 1.4–1.5 s |
+| Writers refused in those runs | 1 of 56 | 0 of 84 |
+
+The slower burst is probably `ext4_nonda_switch`: the volume's free blocks are now really few, so ext4 allocates in `write`. 500 layers were not measured.
+A minute of `tine-fault run --faults host-full-disk` had 33 faults, 10,978 checkpoints and no violation.
+
+## What remains
+
+- **Inode tables** are outside the limit and the mask. With the guard stalled on a 128 MiB disk, creating up to 350,000 empty files stopped the volume in 3 of 3 runs
+  (`TestEmptyFilesOnSmallDiskSurviveStalledGuard`). That test passes now only because such a disk's volumes have 65,536 inodes. There is still no general bound:
+
+  | Option, none built | Why not |
+  |---|---|
+  | A project quota on inodes | The right mechanism, but the test kernel has no quota format (`CONFIG_QFMT_V2`) |
+  | A reserve for the whole table | 1 GiB a layer |
+  | A bound through directory entries | An entry of 12 bytes gives an inode of 256, so each allowance would need 22 times its size |
+  | Fewer inodes | A table that fits the 18 MiB reserve has 74,000, too few for one large dependency tree |
+  | Adding block groups online, each with its inodes | A real bound, but the new blocks are unmasked until a second call, and a volume never loses a group |
+
 - **A large `fallocate`** is refused honestly and loses nothing. Only a permission event could announce it. An idle layer's allowance is smaller than before, so the threshold is lower.
