@@ -8,7 +8,7 @@ import (
 )
 
 const (
-	// renewalInterval is also how long a fenced mount may stay writable, and how stale the list of peers may be.
+	// The pause between renewals is also how long a mount may stay writable after a takeover, and how stale the list of peers may be.
 	renewalInterval = time.Second
 	// A slow service gets fewer renewals: the interval is at least this multiple of the last one's latency.
 	latencyMultiple  = 20
