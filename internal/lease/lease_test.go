@@ -27,6 +27,17 @@ type faultyService struct {
 	isRenewalLost, isReplyLost, isOverloaded atomic.Bool
 	// renewalGate pauses renewals while it is locked, with no error.
 	renewalGate sync.RWMutex
+	// beforeAcquireRetry, if set, runs between two tries of the next Acquire, as if the first reply had been lost.
+	beforeAcquireRetry atomic.Pointer[func()]
+}
+
+func (s *faultyService) Acquire(ctx context.Context, request *controlv1.AcquireRequest) (*controlv1.AcquireResponse, error) {
+	response, err := s.Service.Acquire(ctx, request)
+	if run := s.beforeAcquireRetry.Swap(nil); run != nil && err == nil {
+		(*run)()
+		return s.Service.Acquire(ctx, request)
+	}
+	return response, err
 }
 
 func (s *faultyService) Reconcile(ctx context.Context, request *controlv1.ReconcileRequest) (*controlv1.ReconcileResponse, error) {
@@ -143,6 +154,22 @@ func TestRepeatedForkTakesTheAbandonedLease(t *testing.T) {
 	_, isPublished, err := publishAttempt(t, held, beginAttempt(t, held), "")
 	require.NoError(t, err)
 	require.True(t, isPublished)
+}
+
+func TestTakeoverBetweenTwoTriesOfAnAcquireIsAnUnknownOutcome(t *testing.T) {
+	t.Parallel()
+	cluster := servertest.Start(t, servertest.Options{Size: 1})
+	first, second := startHost(t, cluster, "a", nil), startHost(t, cluster, "b", nil)
+	first.createMain(t)
+	acquire := func(h *host, requestID string) error {
+		_, err := h.Acquire(t.Context(), &controlv1.AcquireRequest{RequestId: requestID, Name: "main", Force: true, Purpose: controlv1.Purpose_PURPOSE_MOUNT})
+		return err
+	}
+	takeOver := func() { require.NoError(t, acquire(second, "takeover")) }
+	first.service.beforeAcquireRetry.Store(&takeOver)
+
+	require.ErrorIs(t, acquire(first, "mount"), errcode.OutcomeUnknown)
+	require.ErrorIs(t, acquire(first, "mount"), errcode.LeaseHeld)
 }
 
 func TestTakeoverFencesTheHolder(t *testing.T) {

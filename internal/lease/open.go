@@ -42,7 +42,11 @@ func (k *Keeper) Acquire(ctx context.Context, request *controlv1.AcquireRequest)
 func (k *Keeper) holdOrAcquire(ctx context.Context, l *Lease, identity *controlv1.MountIdentity, workspace *controlv1.Workspace, purpose controlv1.Purpose, isReplayed bool) error {
 	if isReplayed {
 		response, err := k.config.Service.Acquire(ctx, &controlv1.AcquireRequest{Mount: identity, Name: workspace.GetName(), Purpose: purpose})
-		if err != nil {
+		if errcode.Classify(err) == errcode.InvalidArgument {
+			// The lease went to l itself, in a try whose reply was lost. A reconciliation releases its pin, and a repeated
+			// request has a new mount id.
+			return errcode.OutcomeUnknown.Errorf("another mount took workspace %q while this request was retried; repeat it with the same request id", workspace.GetName())
+		} else if err != nil {
 			return err
 		}
 		if response.GetWorkspace().GetId() != workspace.GetId() {
