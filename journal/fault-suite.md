@@ -99,6 +99,76 @@ The verdicts are model-labelled, by that second model, from the commits.
 | c752357: the disk is filled again before each try of a fork that must be refused | As strict: the test's own discards had freed space, so its premise did not hold. It still requires `no_space` | None |
 | 1b92a92, 730333b, f8de5a3 in `internal/consensus` | A use after free in a fixture, a new test, and a further assertion. No limit, timing or seed changed | None |
 
+## Third check
+
+A third model, which wrote none of the product, compared the rules with the promises again after the last changes, and ran the suite on separate machines.
+Its verdicts are model-labelled. Each row of "What holds" has a rule that reads the history, except for these parts, which only other tests cover: a write
+during its own checkpoint, a job's write during a restore (the conflict files), and a mapping that outlives the deadline.
+
+### A promise with no check that could fail
+
+"Writes stop whatever state the worker is in" was new. The suite passed on a build whose supervisor trusted every ready worker.
+
+| Try | Violations on that build | Why |
+|---|---|---|
+| SIGSTOP of the worker shortly before the deadline, no longer recorded as a stop of the daemon | 0 in 10 faults | The guess: the probe asks the worker for its status before each write, so it does not write while the worker is stopped |
+| A second probe that asks nothing | 0 in 10, at two different delays | True but not the cause. The supervisor replaces a stopped worker within 0.3 s, with no need for its guard |
+| `worker-hang-past-grace`: a partition, with the read-only switch blocked at a failpoint | 794 in 11 faults | Chosen. The real build had 0 in 16 |
+
+40808bb keeps the second probe. A stopped worker no longer excuses a late write or a failed read. A stopped daemon excused every later write of
+the same partition, and now excuses 2 s.
+
+### Findings
+
+| Finding | Cause | State |
+|---|---|---|
+| Twice in 66 local rounds, `mount` answered `invalid_argument`: "mount id has had a lease". No rule forbids that code; the report lists it as an example | Found by reading, since a round with no violation is not saved, and reproduced by a test. The reply to an Acquire was lost, and another host took the workspace before the retry. The host took the replayed result for another mount's, and asked again with the same mount id. The pin stayed until the next reconciliation | f674107 answers `outcome_unknown`, which also starts a reconciliation. The checker wrote that fix, and nobody else has reviewed it |
+| A silent leader pauses checkpoints for 1.8 s, against a target of 1 s, if there was an election in the last 30 s | The long election timeout of d9dde6d; [full-size-run.md](full-size-run.md) chose that price. Two documents still had the earlier figures | The figures are corrected. The target is missed in that case |
+
+Reading the other changes showed no broken promise.
+
+| Change | Why the promises hold |
+|---|---|
+| The long election timeout | Reads and renewals are confirmed by a quorum, so a deposed leader that steps down later answers nothing |
+| Renewals that follow latency | The deadline counts from the send, and the pause is at most 1/8 of the grace window. A former holder learns of a takeover later, which is now a stated limit |
+| The 40 s call timeout, and the window of 4 | A call that is refused in the window has not been sent, so `unavailable` stays certain |
+| The supervisor's guard | It seals once for each deadline. That suffices, because a new worker's unconfirmed lease never gains write access |
+| Conflict files | A swap file is omitted only if a snapshot of the restore holds its content, or after a crash if it is a partial copy. One that is still in the mount also appears in a later restore's checkpoint, beside the target; that was read, not run |
+| A young layer after two power losses | A missing upper directory counts as empty only in a volume with no record, and the record precedes every write |
+| Allowances and masks | A grant is counted before its limit rises. Blocks are punched out of an image only once the mask holds them, and ext4 gives it a deleted file's blocks only after the commit |
+
+### Changes to tests
+
+| Change | Verdict |
+|---|---|
+| 4df4002: test clusters set `--max-layer-reserve` | As strict. The headroom's limit bounded the reserve before. 256 MiB is the whole reserve of 14 layers, and `TestFullHostDiskLosesNoAcceptedWrite` has three. The fault suite does not set it with up to four hosts |
+| 4df4002: `TestBudgetPromisesOnlyAllocatedBlocks` | Stricter: it sums the allowances of all layers, not of a burst, and deducts the reserves |
+| 4df4002: `TestBurstOfForksLeavesAnAllowance` asks for 512 KiB, not 8 MiB | Not comparable. It was arithmetic for a 200 GiB disk, and now makes 48 real forks on 2 GiB. It guards against a spurious `ENOSPC`, not against a loss |
+| 1df208d: `CallTimeout` of 120 s, not 30 s, in `internal/lease` | No assertion changed. The wait in an outage is now a quarter of that setting, so it is still 30 s. A call that was sent may take longer; `TestCallWaitsLongerForAnOverloadThanForAnOutage` covers the timeouts |
+| 80b3f1c: the fixture of 0.1.0 is regenerated | That version is unreleased. The earlier archive passed on 70f400c, but no archive with an unmasked volume stays in the tests |
+| 8fe6f5a, 588362b, 05ad20b, and the new tests | A further case, a changed signature, and an atomic counter. As strict or stricter |
+
+`TestChecksCatchBugs/skip-epoch-check` once failed on a loaded machine with no violation and "context deadline exceeded". The test is sound: it passes only on
+a `linearizable` violation, and a timeout is another rule. Of 12 runs of 6 s (seeds 20 to 31), 11 had that violation, and after a miss the test goes on to longer runs.
+The failure fits one miss followed by a cluster that did not start in time. Its log was not kept, so that is an inference. The test now logs each run's error.
+
+### On separate machines
+
+Five servers had one core each. Four Garage nodes (three copies, data and metadata fsync, `TCP_NODELAY`), eight hosts with six clients each, and the host for the read-back had two.
+The grace window was 8 s, and collections were 200 ms apart. Each machine drew its own kills, pauses, full disks, damaged caches and clock steps of up to an hour
+from the seed, and one server per round lost its disk. Partitions and power losses came from outside, on a schedule. A trial showed that such a power loss
+drops a mount's unsynced file and keeps a synced one. All hosts were stopped before the read-back, which began with an empty data directory.
+
+| Seed | Commit | Load | Faults | Checkpoints | Read back | Violations | From outside, beside power losses of single nodes and outages past the grace window |
+|---|---|---|---|---|---|---|---|
+| 1000 | 07a8de3 | 170 s | 126 | 12,684 | 8,043 | 0 | Power loss of all hosts, of all servers, and of all store nodes; a one-way partition; servers split 2 to 3 |
+| 2001 | 70f400c | 240 s | 213 | 12,835 | 8,248 | 0 | The same, and a partition across all roles, a pause of all servers for 12 s, and lost, repeated and reordered packets |
+| 2002 | 70f400c | 300 s | 260 | 14,942 | 9,145 | 0 | Power loss of all 17 nodes at once, and of all hosts twice within 8 s; servers split three ways; a split, one-way partition and pause of the store; slow server disks; packet loss |
+| 2001 | f674107 | 240 s | 213 | 13,943 | 8,945 | 0 | As 2001 above, on a new cluster |
+
+The count of faults leaves out the partitions that isolated no host past the grace window, the pauses of whole roles, and the slow disks and lossy links.
+These runs did not have the rule `collected`, a host's old or empty disk, a server's old disk, a store node's lost disk, or crashes at failpoints. The local runs have those.
+
 ## Long runs
 
 | Seeds | Commit | Cluster | Faults | Checkpoints | Note |
@@ -113,6 +183,11 @@ The verdicts are model-labelled, by that second model, from the commits.
 | 720 to 727, 740 to 743 | 2784873 | 3 servers, 3 hosts | 529 | 35,883 | After that fix, as are the rest. Seed 720 as above. From 740, only kills and disk faults of hosts |
 | 750 to 759, 760 to 767, 770 to 778 | aad3491, c740209, 45ac779 | 3 or 4 hosts | 1,357 | 120,918 | |
 | 810 to 813, 820 to 823 | aad3491, c740209 | Garage, 5 or 3 servers | 339 | 18,480 | |
+| 900 to 911, 930 to 937 | 07a8de3 | Both stores | 1,010 | 83,493 | The third check |
+| 1100 to 1107, 1130 to 1135 | 40808bb | Both stores | 678 | 43,692 | With the stricter grace rules |
+| 1200 to 1208, 1260 to 1267, 1300 to 1304 | 70f400c | 3 or 4 hosts | 739 | 100,708 | With masked volumes. From 1260 to 1267, only kills, disk faults and partitions of hosts |
+| 1230 to 1239 | 70f400c | Garage, 5 servers | 396 | 35,630 | These and the row above were ended by a signal between rounds. Once, power losses in four clusters took up to a minute together, as another test run began on the machine |
+| 1200 to 1203 | f674107 | 3 servers, 3 hosts | 206 | 30,600 | |
 
 A round that ends early is still drained, read back and validated.
 

@@ -38,3 +38,5 @@ They have no record of faults, so `served-reads` and `outage` are not either.
 | `progress` | 12 | The 6 clients each of the two hosts whose disks stayed unusable after a power loss. Their calls were sent while the store was down, and no daemon answered again |
 
 30 cold reads and 71 scans got `EIO`, each after 30 to 42 s, in the minutes in which the store was down. That is the documented bound. No read gave a wrong byte.
+
+Later runs on separate machines had both the read-back and a record of faults; see [the third check](fault-suite.md#on-separate-machines).
