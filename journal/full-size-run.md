@@ -53,7 +53,9 @@ refused 150 in one run and none in the others. I did not measure the window with
 | Slow start for the window | It overshoots in the second round trip of a backlog, and no host needs more than four commands in flight. Not built |
 | One call for all of a host's publications | It would cut the packets of a backlog by 30 times, but not those of a storm, and needs a second form of every command. Not built |
 
-The long timeout has a price. For 30 s after an election or a late heartbeat, a leader that goes silent is replaced after about 2 s instead of 0.6 s. A killed
+The window costs no throughput. On one idle 32-core machine, with 1,000 simulated hosts, saturation rose from 13,300 to about 16,000 publications a second.
+
+The long timeout has a price. For 30 s after an election or a late heartbeat, a leader that goes silent is replaced after 1.8 s instead of 0.5 s, which misses the target of 1 s. A killed
 leader closes its connections, and is replaced as fast as before.
 
 ## Not shown
