@@ -45,6 +45,8 @@ type Config struct {
 	// 0 selects the default.
 	CacheBytes, MaxLayerBytes int64
 	MaxMountCount             int
+	// MaxLayerInodeCount is layer.Config.InodeCount.
+	MaxLayerInodeCount int64
 	// MaxLayerHeadroomBytes is layer.Config.MaxHeadroomBytes.
 	MaxLayerHeadroomBytes int64
 	// MaxLayerReserveBytes is layer.Config.MaxReserveBytes.

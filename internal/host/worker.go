@@ -122,8 +122,8 @@ func (d *daemon) openState(ctx context.Context, credentials *pki.Credentials, re
 	d.metrics = newMetrics(d, registerer)
 	d.layers, err = layer.NewManager(ctx, layer.Config{
 		Directory: d.config.getLayerDirectory(), CapacityBytes: d.config.MaxLayerBytes, MaxHeadroomBytes: d.config.MaxLayerHeadroomBytes,
-		MaxReserveBytes: d.config.MaxLayerReserveBytes,
-		ReclaimSpace:    func(byteCount int64) { d.disk.Free(byteCount) }, ReportFreeze: d.worker.ReportFrozen, Logger: d.logger, Registerer: registerer,
+		MaxReserveBytes: d.config.MaxLayerReserveBytes, InodeCount: d.config.MaxLayerInodeCount,
+		ReclaimSpace: func(byteCount int64) { d.disk.Free(byteCount) }, ReportFreeze: d.worker.ReportFrozen, Logger: d.logger, Registerer: registerer,
 	})
 	if err != nil {
 		return err

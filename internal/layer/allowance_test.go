@@ -1,9 +1,11 @@
 package layer
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"os"
+	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -102,7 +104,7 @@ func TestGrantsOfUnopenedLayersAreKept(t *testing.T) {
 	for _, f := range fixtures {
 		totalBytes += f.getAvailableBytes()
 	}
-	require.LessOrEqual(t, totalBytes+3*layerReserveBytes, first.manager.backing.GetSpace().FreeBytes)
+	require.LessOrEqual(t, totalBytes+3*first.manager.guard.getReserve().layerBytes, first.manager.backing.GetSpace().FreeBytes)
 	requireAllowancesWritable(t, disk, fixtures[3:])
 }
 
@@ -127,12 +129,32 @@ func TestBurstOfForksLeavesAnAllowance(t *testing.T) {
 	require.Greater(t, smallestBytes, int64(512<<10))
 }
 
+// A frozen volume's limit cannot be lowered, and this disk is too small to add the reserves to it.
+func TestForkWaitsForReserveThatFrozenLayerHolds(t *testing.T) {
+	f, _ := startSmallDiskFixture(t, "256M")
+	f.waitUntilWritable(100 << 20)
+	require.NoError(t, f.layer.volume.Freeze())
+	thaw := sync.OnceValue(f.layer.volume.Thaw)
+	defer func() { require.NoError(t, thaw()) }()
+	var err error
+	for layerCount := int64(1); err == nil; layerCount++ {
+		require.LessOrEqual(t, f.getAvailableBytes()+layerCount*f.manager.guard.getReserve().layerBytes, f.manager.backing.GetSpace().FreeBytes)
+		ctx, cancel := context.WithTimeout(t.Context(), time.Second)
+		_, err = f.manager.Create(ctx, fmt.Sprint("fork", layerCount), CreateOptions{})
+		cancel()
+	}
+	require.ErrorIs(t, err, context.DeadlineExceeded)
+	require.NoError(t, thaw())
+	_, err = f.manager.Create(t.Context(), "later", CreateOptions{})
+	require.NoError(t, err)
+}
+
 func TestForkWithoutRoomForItsJournalIsRefused(t *testing.T) {
 	f, _ := startSmallDiskFixture(t, "256M")
 	var err error
 	layerCount := int64(0)
 	for ; err == nil; layerCount++ {
-		require.GreaterOrEqual(t, f.manager.backing.GetSpace().FreeBytes, (layerCount+1)*layerReserveBytes)
+		require.GreaterOrEqual(t, f.manager.backing.GetSpace().FreeBytes, (layerCount+1)*f.manager.guard.getReserve().layerBytes)
 		_, err = f.manager.Create(t.Context(), fmt.Sprint("fork", layerCount), CreateOptions{})
 	}
 	require.ErrorIs(t, err, errcode.NoSpace)

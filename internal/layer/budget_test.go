@@ -10,7 +10,7 @@ import (
 	"github.com/nuvola-labs/tine/internal/layer/backing"
 )
 
-var unboundedConfig = Config{MaxHeadroomBytes: math.MaxInt64, MaxReserveBytes: math.MaxInt64}
+var unboundedConfig = Config{PoolSize: DefaultPoolSize, MaxHeadroomBytes: math.MaxInt64, MaxReserveBytes: math.MaxInt64}
 
 func TestBudgetPromisesOnlyAllocatedBlocks(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
@@ -20,7 +20,8 @@ func TestBudgetPromisesOnlyAllocatedBlocks(t *testing.T) {
 			space.HostFreeBytes = rapid.Int64Range(0, space.HostTotalBytes-space.FreeBytes).Draw(t, "host free")
 		}
 		pendingBytes, layerCount := rapid.Int64Range(0, space.FreeBytes).Draw(t, "pending"), rapid.Int64Range(1, 1000).Draw(t, "layers")
-		planned := computeBudget(space, pendingBytes, layerCount, &unboundedConfig)
+		reserved := reserve{layerBytes: rapid.Int64Range(18, 1046).Draw(t, "reserve") << 20, excessBytes: rapid.Int64Range(0, 4<<30).Draw(t, "excess")}
+		planned := computeBudget(space, pendingBytes, layerCount, reserved, &unboundedConfig)
 
 		weights := rapid.SliceOfN(rapid.SampledFrom([]int64{0, activeWeight, heavyWeight}), int(layerCount), int(layerCount)).Draw(t, "weights")
 		var totalWeight, totalBytes int64
@@ -30,9 +31,9 @@ func TestBudgetPromisesOnlyAllocatedBlocks(t *testing.T) {
 		for _, weight := range weights {
 			totalBytes += planned.getAllowance(weight, totalWeight)
 		}
-		remainingBytes := space.FreeBytes + min(planned.resizeBytes, 0) - pendingBytes - layerCount*layerReserveBytes
+		remainingBytes := space.FreeBytes + min(planned.resizeBytes, 0) - pendingBytes - layerCount*reserved.layerBytes - reserved.excessBytes
 		require.LessOrEqual(t, totalBytes, max(remainingBytes, 0))
-		require.LessOrEqual(t, planned.admissibleCount*layerReserveBytes, max(planned.spareBytes, 0))
+		require.LessOrEqual(t, planned.admissibleCount*reserved.layerBytes, max(planned.spareBytes, 0))
 		require.LessOrEqual(t, planned.resizeBytes, space.HostFreeBytes)
 	})
 }

@@ -31,6 +31,9 @@ type spaceGuard struct {
 	isAllocated atomic.Bool
 	// imageCount includes layers that are not open, whose overlays may have survived an earlier Manager.
 	imageCount atomic.Int64
+	// excessBytes is reserve.excessBytes of those images.
+	excessBytes atomic.Int64
+	images      imageTable
 	// arrivingCount is the number of admitted layers that are not open yet.
 	arrivingCount atomic.Int64
 	// wasExhausted asks for a check of the volumes, after any time without space.
@@ -110,7 +113,7 @@ func (g *spaceGuard) updateLimitsLocked() {
 	}
 	layerCount := max(int64(len(layers))+arrivingCount, g.imageCount.Load())
 	space := g.manager.backing.GetSpace()
-	current, previous := computeBudget(space, pendingBytes, layerCount, &g.manager.config), g.budget.Load()
+	current, previous := computeBudget(space, pendingBytes, layerCount, g.getReserve(), &g.manager.config), g.budget.Load()
 	if !g.isAllocated.Load() {
 		current.sharedBytes, current.admissibleCount = 0, 0
 	} else if space.IsShrinking { // Lowering the limits would be spurious, and unassignedBytes bounds their rise.
@@ -206,15 +209,20 @@ func (g *spaceGuard) shrinkBacking() error {
 }
 
 // prepareSpace does at once what the periodic calls would do, for a start-up or a fork that finds no space.
-func (g *spaceGuard) prepareSpace() {
+func (g *spaceGuard) prepareSpace() (hasGrown bool) {
 	g.countImages()
 	g.updateLimits()
-	g.resizeBacking()
+	return g.resizeBacking()
+}
+
+func (g *spaceGuard) getReserve() reserve {
+	return reserve{layerBytes: g.manager.template.Geometry.GetMetadataBytes(), excessBytes: g.excessBytes.Load()}
 }
 
 func (g *spaceGuard) countImages() {
 	if ids, err := g.manager.List(); err == nil { // The open layers are counted anyway.
 		g.imageCount.Store(int64(len(ids)))
+		g.excessBytes.Store(g.images.sumExcessBytes(ids, g.getReserve().layerBytes, g.manager.getImagePath))
 		g.forgetUnmountedVolumes(ids)
 	}
 }

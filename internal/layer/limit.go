@@ -8,8 +8,12 @@ import (
 	"github.com/nuvola-labs/tine/internal/layer/volume"
 )
 
-// refuseAllBytes is the limit on a full disk, where a block that replaces a freed one can still be new to the image.
-const refuseAllBytes = 1
+const (
+	// refuseAllBytes is the limit on a full disk, where a block that replaces a freed one can still be new to the image.
+	refuseAllBytes = 1
+	// temporaryInodeCount exceeds the temporary files that a writer such as a restore deletes after ENOSPC.
+	temporaryInodeCount = 256
+)
 
 // getLimit returns the limit that lets the layer grow by eighths/8 of allowanceBytes, within its quota.
 func (s *layerSpace) getLimit(allowanceBytes, eighths int64) int64 {
@@ -149,8 +153,17 @@ func (l *Layer) adoptLimit() error {
 	return l.readLimit()
 }
 
-// IsLimitedByQuota is true if the layer's MaxBytes sets its limit. Otherwise an ENOSPC ends once the host has space.
+// IsLimitedByQuota is true if the layer's MaxBytes sets its limit, or if it has almost no free inode.
+// Otherwise an ENOSPC ends once the host has space.
 func (l *Layer) IsLimitedByQuota() bool {
+	var usage volume.Usage
+	err := l.useVolume(func() (err error) {
+		usage, err = l.volume.GetUsage()
+		return err
+	})
+	if err == nil && usage.FreeInodeCount < temporaryInodeCount {
+		return true
+	}
 	l.space.mutex.Lock()
 	defer l.space.mutex.Unlock()
 	return l.space.maxBytes != 0 && l.space.limitBytes >= l.space.maxBytes
@@ -163,7 +176,8 @@ func (l *Layer) hasAllowance() bool {
 	return l.space.limitBytes > refuseAllBytes && l.space.limitBytes+volume.BlockSize > l.space.getLimit(l.space.allowanceBytes, 4)
 }
 
-// withoutLimit lets use allocate every unmasked block, at least 1 MiB, and then restores the limit. No job may be writing.
+// withoutLimit lets use allocate every unmasked block, at least 1 MiB, and the spare inodes. It then restores the limit.
+// No job may be writing.
 func (l *Layer) withoutLimit(use func() error) error {
 	l.manager.guard.grantFirstAllowance(l)
 	space := &l.space
@@ -172,5 +186,5 @@ func (l *Layer) withoutLimit(use func() error) error {
 	if err := l.volume.SetReserve(0); err != nil {
 		return err
 	}
-	return errors.Join(use(), l.setLimit(max(space.limitBytes, refuseAllBytes)))
+	return errors.Join(l.withSpareInodes(use), l.setLimit(max(space.limitBytes, refuseAllBytes)))
 }

@@ -57,10 +57,13 @@ type Config struct {
 	PoolSize int
 	// CapacityBytes is the size of each sparse image unless the disk is smaller, and so the most that a layer can hold.
 	CapacityBytes int64
+	// InodeCount is the most files and directories that a new layer can hold. Their table, 256 bytes each, is reserved
+	// for the life of the layer. With 0 it follows the disk's free space.
+	InodeCount int64
 	// MaxHeadroomBytes bounds the space that is allocated ahead of the layers' use.
 	// With 0, only the size and the free space of the disk bound them.
 	MaxHeadroomBytes int64
-	// MaxReserveBytes bounds the space that is allocated for the layers' journals, 18 MiB each. It is off (0) by default,
+	// MaxReserveBytes bounds the space that is allocated for the layers' journals and inode tables. It is off (0) by default,
 	// because a layer without its reserve can lose accepted writes on a full disk. Set it only to fit many test hosts
 	// on one disk. See journal/full-host-disk.md.
 	MaxReserveBytes int64
@@ -110,6 +113,9 @@ func NewManager(ctx context.Context, config Config) (*Manager, error) {
 	if min(config.MaxHeadroomBytes, config.MaxReserveBytes) < minHeadroomBytes {
 		return nil, errcode.InvalidArgument.Errorf("layer headroom or reserve of %d bytes: expected 0 or at least %d",
 			min(config.MaxHeadroomBytes, config.MaxReserveBytes), minHeadroomBytes)
+	}
+	if config.InodeCount != 0 && config.InodeCount < minInodeCount {
+		return nil, errcode.InvalidArgument.Errorf("layer inode count %d: expected 0 or at least %d", config.InodeCount, minInodeCount)
 	}
 	if os.Geteuid() != 0 {
 		return nil, errcode.PermissionDenied.Errorf("layers need loop devices and overlay mounts, and user %d is not root; run the host daemon as root", os.Geteuid())
@@ -211,6 +217,9 @@ func (m *Manager) Create(ctx context.Context, id string, options CreateOptions) 
 		return nil, err
 	}
 	defer m.guard.finishAdmission()
+	if err := m.guard.waitForReserve(ctx); err != nil {
+		return nil, err
+	}
 	return m.registerLayer(id, func() (*Layer, error) {
 		ready, err := m.takeReadyVolume(ctx)
 		if err != nil {

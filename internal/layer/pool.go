@@ -147,7 +147,7 @@ func (m *Manager) recoverPoolImage(ctx context.Context, path string) error {
 		}
 		return unix.Renameat2(unix.AT_FDCWD, path, unix.AT_FDCWD, m.getImagePath(stored.ID), unix.RENAME_NOREPLACE)
 	}
-	if info, err := os.Stat(path); err == nil && info.Size() == m.template.CapacityBytes() {
+	if geometry, err := volume.ReadGeometry(path); err == nil && geometry == m.template.Geometry {
 		select {
 		case m.pool <- &readyVolume{opened, path}:
 			return nil

@@ -46,7 +46,12 @@ func (m *Manager) probeKernel(ctx context.Context) (err error) {
 	); err != nil {
 		return describeMissingFeature(fmt.Errorf("prepare the volume template: %w", err))
 	}
-	if m.template, err = volume.NewTemplate(ctx, memoryPath, seed, m.config.getVolumeBytes(), getTargetHeadroom(1)); err != nil {
+	for index := range spareInodeCount {
+		if err := os.WriteFile(seed+getSpareName(index), nil, 0o600); err != nil {
+			return err
+		}
+	}
+	if m.template, err = volume.NewTemplate(ctx, memoryPath, seed, m.config.getGeometry(), getTargetHeadroom(1)); err != nil {
 		return describeMissingFeature(err)
 	}
 	path := memoryPath + "/" + rand.Text()

@@ -55,7 +55,6 @@ func TestRepeatedRewritesSurviveStalledGuard(t *testing.T) {
 	f.requireFilledFile("output", fileBytes)
 }
 
-// Inode tables are outside the limit. They fit here because a volume on a small disk has few inodes.
 func TestEmptyFilesOnSmallDiskSurviveStalledGuard(t *testing.T) {
 	f, _ := startSmallDiskFixture(t, "128M")
 	f.waitUntilWritable(16 << 20)

@@ -81,6 +81,18 @@ func TestRestoreWithNoSpaceForTheExchangeLeavesNoTemporaryFile(t *testing.T) {
 	require.Equal(t, "large\n", h.runScript(mount.Path, "ls -A"))
 }
 
+func TestRestoreBeyondTheInodeLimitIsRefused(t *testing.T) {
+	t.Parallel()
+	h, _ := startHosts(t, devcluster.Options{ServerCount: 1, HostArguments: []string{"--max-layer-inodes=16384"}})
+	h.importScript("main", "true")
+	h.importScript("target", "mkdir new; cd new; seq 30000 | xargs touch")
+	mount := h.runTine("fork", "main", "--name", "job")
+	h.requireError("no_space", "new/", "restore", "job", "target")
+	h.runTine("checkpoint", "job")
+	h.runScript(mount.Path, "rm -r new; echo data > later; tine checkpoint")
+	requireEqualTrees(t, mount.Path, h.runTine("fork", "job").Path)
+}
+
 // startPausedRestore returns a restore of the workspace "job" that has added the file a, and holds b's old version under a temporary name.
 func (h host) startPausedRestore() (path string, step pausedStep, waitForReply func() reply) {
 	h.Helper()

@@ -17,7 +17,8 @@ type Usage struct {
 	// UsedBytes includes data that is not yet written back.
 	UsedBytes  int64
 	TotalBytes int64
-	InodeCount int64
+	// InodeCount is the number of inodes in use.
+	InodeCount, FreeInodeCount int64
 }
 
 // GetUsage returns the current usage.
@@ -40,7 +41,7 @@ func (v *Volume) getUsageLocked() (usage Usage, maskBytes int64, err error) {
 	maskBytes = mask.Blocks * 512
 	return Usage{
 		UsedBytes: int64(stat.Blocks-stat.Bfree)*BlockSize - maskBytes, TotalBytes: int64(stat.Blocks) * BlockSize,
-		InodeCount: int64(stat.Files - stat.Ffree),
+		InodeCount: int64(stat.Files - stat.Ffree), FreeInodeCount: int64(stat.Ffree),
 	}, maskBytes, nil
 }
 

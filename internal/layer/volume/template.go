@@ -18,8 +18,7 @@ import (
 
 const (
 	// JournalBytes is the size of a layer's journal.
-	JournalBytes  = 16 << 20
-	bytesPerInode = 16384
+	JournalBytes = 16 << 20
 
 	// Offsets in struct ext4_super_block.
 	superblockOffset = 1024
@@ -32,8 +31,9 @@ const (
 
 // Template holds the nonzero blocks of an empty volume.
 type Template struct {
-	capacityBytes int64
-	runs          []run
+	// Geometry is that of each image, after the rounding of mkfs.ext4.
+	Geometry Geometry
+	runs     []run
 }
 
 type run struct {
@@ -43,23 +43,26 @@ type run struct {
 
 // NewTemplate runs mkfs.ext4 once, in scratchDirectory. Volumes start as copies of seedDirectory, with unmaskedBytes
 // outside the mask.
-func NewTemplate(ctx context.Context, scratchDirectory, seedDirectory string, capacityBytes, unmaskedBytes int64) (*Template, error) {
+func NewTemplate(ctx context.Context, scratchDirectory, seedDirectory string, geometry Geometry, unmaskedBytes int64) (*Template, error) {
 	image, err := os.CreateTemp(scratchDirectory, "template-")
 	if err != nil {
 		return nil, err
 	}
 	defer func() { _, _ = image.Close(), os.Remove(image.Name()) }() // A leftover does no harm.
-	if err := image.Truncate(capacityBytes); err != nil {
+	if err := image.Truncate(geometry.CapacityBytes); err != nil {
 		return nil, err
 	}
-	format := Format{SeedDirectory: seedDirectory, InodeCount: capacityBytes / bytesPerInode, JournalBytes: JournalBytes}
+	format := Format{SeedDirectory: seedDirectory, InodeCount: geometry.InodeCount, JournalBytes: JournalBytes}
 	if err := FormatImage(ctx, image.Name(), format); err != nil {
 		return nil, err
 	}
 	if err := maskImage(ctx, image, unmaskedBytes); err != nil {
 		return nil, fmt.Errorf("mask the volume template: %w", err)
 	}
-	template := &Template{capacityBytes: capacityBytes}
+	template := &Template{}
+	if template.Geometry, err = ReadGeometry(image.Name()); err != nil {
+		return nil, err
+	}
 	return template, template.readRuns(image)
 }
 
@@ -114,9 +117,6 @@ func (t *Template) readRuns(image *os.File) error {
 	}
 }
 
-// CapacityBytes returns the size of each image.
-func (t *Template) CapacityBytes() int64 { return t.capacityBytes }
-
 // WriteImage creates a sparse image at path. Each gets its own UUID, by which fanotify tells filesystems apart.
 func (t *Template) WriteImage(path string) (err error) {
 	image, err := os.OpenFile(path, os.O_RDWR|os.O_CREATE|os.O_EXCL, 0o600)
@@ -128,7 +128,7 @@ func (t *Template) WriteImage(path string) (err error) {
 			err = errors.Join(err, os.Remove(path))
 		}
 	}()
-	if err := image.Truncate(t.capacityBytes); err != nil {
+	if err := image.Truncate(t.Geometry.CapacityBytes); err != nil {
 		return err
 	}
 	for _, run := range t.runs {
