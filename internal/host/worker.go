@@ -148,18 +148,20 @@ func (d *daemon) serveAPI(ctx context.Context, gatherer prometheus.Gatherer) err
 	if listener := d.worker.Listeners[metricsListenerName]; listener != nil {
 		servers[newSocketServer(d.newMonitoringMux(gatherer))] = listener
 	}
+	// The supervisor refuses an upgrade until it has this report, so the first request must come after it.
+	if err := d.worker.ReportReady(); err != nil {
+		return err
+	}
 	failures := make(chan error, len(servers))
 	for server, listener := range servers {
 		go func() { failures <- fmt.Errorf("serve %s: %w", listener.Addr(), server.Serve(listener)) }()
 	}
-	if err = d.worker.ReportReady(); err == nil {
-		d.logger.Info("host is serving", "name", d.identity.Name, "host_id", d.getHost().ID, "generation", d.worker.Generation, "mount_count", len(d.mounts.list()))
-		select {
-		case <-ctx.Done():
-		case err = <-failures:
-		case <-d.lifetime.Done():
-			err = fmt.Errorf("the connection to the kernel or the supervisor ended: %w", context.Cause(d.lifetime))
-		}
+	d.logger.Info("host is serving", "name", d.identity.Name, "host_id", d.getHost().ID, "generation", d.worker.Generation, "mount_count", len(d.mounts.list()))
+	select {
+	case <-ctx.Done():
+	case err = <-failures:
+	case <-d.lifetime.Done():
+		err = fmt.Errorf("the connection to the kernel or the supervisor ended: %w", context.Cause(d.lifetime))
 	}
 	shutdownCtx, cancel := context.WithTimeout(context.WithoutCancel(ctx), shutdownTimeout)
 	defer cancel()
