@@ -72,6 +72,9 @@ func Start(ctx context.Context, config Config) (c *Cluster, err error) {
 	if c.writer, _, err = history.OpenWriter(config.HistoryPath, faultShard); err != nil {
 		return c, err
 	}
+	if err := trackConnections(); err != nil {
+		return c, err
+	}
 	options, setupErr := config.Options, error(nil)
 	options.CustomizeNode = func(node *devcluster.Node) { setupErr = errors.Join(setupErr, c.addNode(node)) }
 	if options.Store != devcluster.StoreGarage {

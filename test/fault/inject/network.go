@@ -22,6 +22,13 @@ func allocateGroupID() int { return firstGroupID + int(groupCount.Add(1)) }
 
 func getPort(address string) string { return address[strings.LastIndexByte(address, ':')+1:] }
 
+// trackConnections must precede the nodes' first connection. The kernel tracks connections only while a rule uses that,
+// and takes the next sender on an older connection for its dialer. No rule matches one whose listener sent first.
+func trackConnections() error {
+	_, err := addTable("output", []string{"ct state new accept"})
+	return err
+}
+
 func (c *Cluster) markConnections() error {
 	var rules []string
 	for _, node := range c.listAllNodes() {
