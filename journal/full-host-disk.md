@@ -195,8 +195,8 @@ A minute of `tine-fault run --faults host-full-disk` had 33 faults, 10,978 check
 
 ## What remains
 
-- **Inode tables** are outside the limit and the mask. With the guard stalled on a 128 MiB disk, creating up to 350,000 empty files stopped the volume in 3 of 3 runs
-  (`TestEmptyFilesOnSmallDiskSurviveStalledGuard`). That test passes now only because such a disk's volumes have 65,536 inodes. There is still no general bound:
+- **Inode tables** were outside the limit and the mask until [inode-reserve.md](inode-reserve.md), which builds two of the rejected options together. With the guard stalled on a 128 MiB disk, creating up to 350,000 empty files stopped the volume in 3 of 3 runs
+  (`TestEmptyFilesOnSmallDiskSurviveStalledGuard`). That test then passed only because such a disk's volumes had 65,536 inodes. There was no general bound:
 
   | Option, none built | Why not |
   |---|---|
