@@ -169,6 +169,88 @@ drops a mount's unsynced file and keeps a synced one. All hosts were stopped bef
 The count of faults leaves out the partitions that isolated no host past the grace window, the pauses of whole roles, and the slow disks and lossy links.
 These runs did not have the rule `collected`, a host's old or empty disk, a server's old disk, a store node's lost disk, or crashes at failpoints. The local runs have those.
 
+## Fourth check
+
+A fourth model, which wrote none of the product, reviewed 1dd3663, 53861a4 and 12b7c88 against the promises, and ran everything below on 12b7c88.
+Its verdicts are model-labelled. The suite found no violation. Two tests through the CLI found bugs.
+
+### Findings
+
+| Finding | Cause | State on 12b7c88 |
+|---|---|---|
+| **Accepted writes are lost in a very fragmented file**, with the daemon running and the disk nearly empty. A mount with `--max-bytes 2000MiB` writes every second block of a file, 179,200 in all, calls `fallocate` on another file until `ENOSPC`, and then `fsync`. That fails with `ENOSPC`, `status` fails with `internal`, and 273 blocks read wrong after a restart | ext4 reserves no extent tree blocks for delayed data, and a volume at its limit keeps 1 MiB for them. That holds 256 leaves of 340 extents, and the file needs 527. The kernel logs "Delayed block allocation failed" and drops the pages. The arithmetic fits the count; no fix has confirmed it | Open. 8e013f5 loses the same 273 blocks, so the inode reserve did not cause it |
+| Raising `max_layer_inodes` under existing mounts takes the whole disk. With 14 mounts on 1 GiB, a restart with 262,144 instead of 16,384 left 0 of 324 MiB free, and a write got `ENOSPC` | Every layer is charged at least the reserve of a new one, though an older image cannot use it. A deficit is made up even from the margin | Open. Checkpoints worked, and lowering the setting returned the space |
+| `host upgrade` was refused just after a worker's restart. `TestMountSurvivesCrashesOfItsDaemon` hit that once | The worker served requests before it reported that it was ready | Fixed by 53861a4. Both messages use one ordered channel, and the supervisor accepts a pending report before it answers an upgrade |
+| One CI run failed once in `TestShardsOnARealTreeMerge`: a local cluster's reserved port was in use 18 s after its reservation | Not found | Open. This check did not investigate it |
+
+The variants of the first finding, once each:
+
+| Variant | Blocks lost |
+|---|---|
+| As above, on 12b7c88 and on 8e013f5 | 273 and 273 |
+| No `--max-bytes`; the daemon is paused and the disk is full | 273 |
+| Ordinary writes in place of `fallocate`, which took 2 min | 0 |
+| The fragmented file alone, until `ENOSPC` | 0 of 510,490 |
+| No `fsync`, and the other file is deleted after 45 s or after 110 s | 0 and 0 |
+
+The suite has no such file, and no client of it uses up a layer's inodes.
+
+### The connection that escaped a partition
+
+`TestWritesStopAtGraceDeadlineWhileTheWorkerHangs` failed once with 75 `grace-deadline` violations on one host. The kernel tracks connections only while a rule
+needs that, and the suite added its first rule after the nodes had started. If the listener of an older connection then sent first, it was recorded as the dialer,
+and no partition matched. 12b7c88 enables tracking first.
+
+Verdict: the test was wrong, and the product was right to keep accepting writes.
+
+| Evidence | What it shows |
+|---|---|
+| The leader logged a lapse for the two other isolated hosts, about 5.2 s into their partitions, and none for this host in 6.0 s | Its renewals arrived |
+| The two others logged a failed renewal, and this host did not | The replies arrived |
+| Its `log` and `restore` in the partition answered `unavailable` | The rules were in force. Renewals have their own connection |
+| Two sockets in a private network namespace | Data escapes only if tracking starts late and the listener sends first |
+
+The connection table was not saved, so the reversed entry itself is an inference. Earlier local runs may have had such incomplete partitions.
+The runs on separate machines do not use these rules.
+
+### Changes to tests
+
+| Change | Verdict |
+|---|---|
+| 12b7c88: tracking starts before the nodes | Stricter. No rule, limit, timing or seed changed, and a partition now covers more connections |
+| 1dd3663: `TestGrantsOfUnopenedLayersAreKept`, `TestForkWithoutRoomForItsJournalIsRefused` | Stricter: they require the larger reserve to be free |
+| 1dd3663: `TestBudgetPromisesOnlyAllocatedBlocks` | The same assertions, over a range of reserves that includes the earlier one |
+
+### Out of inodes on a full disk
+
+One host had its own ext4 image. Its whole daemon was stopped and the disk filled. A job in each mount then created empty files, small files, long names or symlinks
+until `ENOSPC`, and wrote one large file until `ENOSPC`, with no `fsync`. The daemon came back 40 s later.
+
+| Disk | Daemon | Mounts | With no free inode | Entries accepted | Missing or wrong |
+|---|---|---|---|---|---|
+| 1 GiB | Paused with SIGSTOP | 4 | 4 | 65,440 | 0 |
+| 2 GiB | Killed | 12 | 9 | 337,758 | 0 |
+
+With the disk still full, every mount was compared, and half were checkpointed. After a restart that also unmounted the disk, all were compared again, fenced and rescued.
+Another host exported each checkpoint and rescue for the comparison.
+
+### Runs
+
+The separate machines were set up as in the third check, except that the hosts' machines were destroyed before the read-back. From outside came power losses of one node
+of each role, of each whole role and of all nodes at once; an outage, a one-way partition and a minority partition, each past the grace window; and servers split 2 to 3.
+The same omissions apply, and there were no lossy links or slow disks.
+
+| Seeds | Cluster | Load | Kinds of fault | Faults | Checkpoints | Read back | Violations |
+|---|---|---|---|---|---|---|---|
+| 4001 | 18 separate machines | 240 s | As above | 205 | 14,360 | 9,621 | 0 |
+| 4100 to 4102 | Embedded store, 3 servers | 3 min | Full disks (10), kills, pauses and power losses of hosts | 122 | 23,853 | 14,800 | 0 |
+| 4200 to 4202 | Embedded store, 3 servers | 3 min | `worker-hang-past-grace` | 60 | 15,075 | 9,295 | 0 |
+| 4300 to 4303 | Garage, 5 servers | 4 min | All | 224 | 23,499 | 15,118 | 0 |
+| 4400 to 4403 | Embedded store, 3 servers | 4 min | All | 211 | 34,108 | 21,667 | 0 |
+| 4500 | Garage, 5 servers | 1 min | As 4100, with one full disk | 37 | 1,373 | 802 | 0 |
+
+On the separate machines 1,011 calls answered `no_space`, each during one of the 27 full disks of its host or within 1 s of it.
+
 ## Long runs
 
 | Seeds | Commit | Cluster | Faults | Checkpoints | Note |
