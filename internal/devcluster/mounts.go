@@ -15,6 +15,7 @@ import (
 
 	"github.com/nuvola-labs/tine/internal/errcode"
 	"github.com/nuvola-labs/tine/internal/layer/fd"
+	"github.com/nuvola-labs/tine/internal/layer/volume"
 	"github.com/nuvola-labs/tine/internal/lowerfs/fusedev"
 )
 
@@ -94,9 +95,9 @@ type loopDevice struct {
 func findLoopDevices(node *Node) []loopDevice {
 	var devices, detached []loopDevice
 	isOwnNumber := map[uint64]bool{}
-	paths, _ := filepath.Glob("/sys/block/loop*/loop/backing_file") // The pattern is valid.
-	for _, path := range paths {
-		device := readLoopDevice(strings.Split(path, "/")[3])
+	names, _ := volume.ListAttachedDevices() // Without the list, nothing can be released.
+	for _, name := range names {
+		device := readLoopDevice(name)
 		var stat unix.Stat_t
 		if strings.HasPrefix(device.imagePath, node.Directory+"/") && unix.Stat("/dev/"+device.name, &stat) == nil {
 			devices, isOwnNumber[stat.Rdev] = append(devices, device), true

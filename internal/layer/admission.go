@@ -17,7 +17,7 @@ const (
 
 func (m *Manager) newFullError() error {
 	return errcode.NoSpace.Errorf("the filesystem of %s is full, and a mount needs %d MiB; free space, discard mounts or lower max_layer_inodes",
-		m.config.Directory, m.guard.getReserve().layerBytes>>20)
+		m.config.Directory, m.getLayerReserveBytes()>>20)
 }
 
 // admitLayer sets aside the reserve of a new layer until finishAdmission. It waits while the backing filesystem grows,

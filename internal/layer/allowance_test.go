@@ -104,7 +104,7 @@ func TestGrantsOfUnopenedLayersAreKept(t *testing.T) {
 	for _, f := range fixtures {
 		totalBytes += f.getAvailableBytes()
 	}
-	require.LessOrEqual(t, totalBytes+3*first.manager.guard.getReserve().layerBytes, first.manager.backing.GetSpace().FreeBytes)
+	require.LessOrEqual(t, totalBytes+3*first.manager.getLayerReserveBytes(), first.manager.backing.GetSpace().FreeBytes)
 	requireAllowancesWritable(t, disk, fixtures[3:])
 }
 
@@ -138,7 +138,7 @@ func TestForkWaitsForReserveThatFrozenLayerHolds(t *testing.T) {
 	defer func() { require.NoError(t, thaw()) }()
 	var err error
 	for layerCount := int64(1); err == nil; layerCount++ {
-		require.LessOrEqual(t, f.getAvailableBytes()+layerCount*f.manager.guard.getReserve().layerBytes, f.manager.backing.GetSpace().FreeBytes)
+		require.LessOrEqual(t, f.getAvailableBytes()+layerCount*f.manager.getLayerReserveBytes(), f.manager.backing.GetSpace().FreeBytes)
 		ctx, cancel := context.WithTimeout(t.Context(), time.Second)
 		_, err = f.manager.Create(ctx, fmt.Sprint("fork", layerCount), CreateOptions{})
 		cancel()
@@ -154,7 +154,7 @@ func TestForkWithoutRoomForItsJournalIsRefused(t *testing.T) {
 	var err error
 	layerCount := int64(0)
 	for ; err == nil; layerCount++ {
-		require.GreaterOrEqual(t, f.manager.backing.GetSpace().FreeBytes, (layerCount+1)*f.manager.guard.getReserve().layerBytes)
+		require.GreaterOrEqual(t, f.manager.backing.GetSpace().FreeBytes, (layerCount+1)*f.manager.getLayerReserveBytes())
 		_, err = f.manager.Create(t.Context(), fmt.Sprint("fork", layerCount), CreateOptions{})
 	}
 	require.ErrorIs(t, err, errcode.NoSpace)

@@ -60,8 +60,8 @@ func getLargestShare(byteCount int64) int64 { return byteCount * 3 / 4 }
 // computeBudget plans for layerCount layers that have accepted pendingBytes which their images do not hold yet.
 func computeBudget(space backing.Space, pendingBytes, layerCount int64, reserved reserve, config *Config) budget {
 	marginBytes := getMarginBytes(space.HostTotalBytes)
-	reserveBytes := reserved.getBytes(layerCount, config)
-	getAddedBytes := func(addedCount int64) int64 { return reserved.getBytes(layerCount+addedCount, config) - reserveBytes }
+	reserveBytes := reserved.getBytes(0, config)
+	getAddedBytes := func(addedCount int64) int64 { return reserved.getBytes(addedCount, config) - reserveBytes }
 	result := budget{spareBytes: space.FreeBytes - pendingBytes - reserveBytes, layerCount: max(layerCount, 1), admissionBytes: getAddedBytes(1)}
 	totalFreeBytes := result.spareBytes + space.HostFreeBytes
 	result.freeBytes = max(totalFreeBytes-marginBytes, 0)

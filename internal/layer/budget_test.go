@@ -20,7 +20,7 @@ func TestBudgetPromisesOnlyAllocatedBlocks(t *testing.T) {
 			space.HostFreeBytes = rapid.Int64Range(0, space.HostTotalBytes-space.FreeBytes).Draw(t, "host free")
 		}
 		pendingBytes, layerCount := rapid.Int64Range(0, space.FreeBytes).Draw(t, "pending"), rapid.Int64Range(1, 1000).Draw(t, "layers")
-		reserved := reserve{layerBytes: rapid.Int64Range(18, 1046).Draw(t, "reserve") << 20, excessBytes: rapid.Int64Range(0, 4<<30).Draw(t, "excess")}
+		reserved := reserve{layerBytes: rapid.Int64Range(18, 1046).Draw(t, "reserve") << 20, totalBytes: layerCount * rapid.Int64Range(18, 1046).Draw(t, "mean reserve") << 20}
 		planned := computeBudget(space, pendingBytes, layerCount, reserved, &unboundedConfig)
 
 		weights := rapid.SliceOfN(rapid.SampledFrom([]int64{0, activeWeight, heavyWeight}), int(layerCount), int(layerCount)).Draw(t, "weights")
@@ -31,7 +31,7 @@ func TestBudgetPromisesOnlyAllocatedBlocks(t *testing.T) {
 		for _, weight := range weights {
 			totalBytes += planned.getAllowance(weight, totalWeight)
 		}
-		remainingBytes := space.FreeBytes + min(planned.resizeBytes, 0) - pendingBytes - layerCount*reserved.layerBytes - reserved.excessBytes
+		remainingBytes := space.FreeBytes + min(planned.resizeBytes, 0) - pendingBytes - reserved.totalBytes
 		require.LessOrEqual(t, totalBytes, max(remainingBytes, 0))
 		require.LessOrEqual(t, planned.admissibleCount*reserved.layerBytes, max(planned.spareBytes, 0))
 		require.LessOrEqual(t, planned.resizeBytes, space.HostFreeBytes)

@@ -71,7 +71,7 @@ func (m *Manager) hasUnguardedVolume() bool {
 // releaseHeadroom returns the free space beyond the reserve to the host, unless an overlay may still write to it.
 func (m *Manager) releaseHeadroom() {
 	m.guard.countImages()
-	excessBytes := computeBudget(m.backing.GetSpace(), 0, m.guard.imageCount.Load(), m.guard.getReserve(), &m.config).spareBytes
+	excessBytes := computeBudget(m.backing.GetSpace(), 0, m.guard.imageCount.Load(), m.guard.getReserve(nil, 0), &m.config).spareBytes
 	if excessBytes <= 0 || !m.backing.IsNested() || m.hasUnguardedVolume() {
 		return
 	}

@@ -31,9 +31,7 @@ type spaceGuard struct {
 	isAllocated atomic.Bool
 	// imageCount includes layers that are not open, whose overlays may have survived an earlier Manager.
 	imageCount atomic.Int64
-	// excessBytes is reserve.excessBytes of those images.
-	excessBytes atomic.Int64
-	images      imageTable
+	images     imageTable
 	// arrivingCount is the number of admitted layers that are not open yet.
 	arrivingCount atomic.Int64
 	// wasExhausted asks for a check of the volumes, after any time without space.
@@ -109,11 +107,11 @@ func (g *spaceGuard) updateLimitsLocked() {
 	})
 	pendingBytes, unguardedBytes := g.sumUnguardedVolumes(tick)
 	for _, layer := range layers {
-		pendingBytes += layer.space.pendingBytes.Load()
+		pendingBytes += layer.space.getOwedBytes()
 	}
 	layerCount := max(int64(len(layers))+arrivingCount, g.imageCount.Load())
 	space := g.manager.backing.GetSpace()
-	current, previous := computeBudget(space, pendingBytes, layerCount, g.getReserve(), &g.manager.config), g.budget.Load()
+	current, previous := computeBudget(space, pendingBytes, layerCount, g.getReserve(layers, arrivingCount), &g.manager.config), g.budget.Load()
 	if !g.isAllocated.Load() {
 		current.sharedBytes, current.admissibleCount = 0, 0
 	} else if space.IsShrinking { // Lowering the limits would be spurious, and unassignedBytes bounds their rise.
@@ -215,14 +213,9 @@ func (g *spaceGuard) prepareSpace() (hasGrown bool) {
 	return g.resizeBacking()
 }
 
-func (g *spaceGuard) getReserve() reserve {
-	return reserve{layerBytes: g.manager.template.Geometry.GetMetadataBytes(), excessBytes: g.excessBytes.Load()}
-}
-
 func (g *spaceGuard) countImages() {
-	if ids, err := g.manager.List(); err == nil { // The open layers are counted anyway.
+	if ids, err := g.images.update(g.manager); err == nil { // The open layers are counted anyway.
 		g.imageCount.Store(int64(len(ids)))
-		g.excessBytes.Store(g.images.sumExcessBytes(ids, g.getReserve().layerBytes, g.manager.getImagePath))
 		g.forgetUnmountedVolumes(ids)
 	}
 }

@@ -85,6 +85,21 @@ func TestInodeTablesStayReservedAfterSettingIsLowered(t *testing.T) {
 	requireInodesAndAllowancesWritable(t, disk, fixtures)
 }
 
+// Five reserves of the new size would exceed the disk.
+func TestRaisedSettingLeavesExistingLayersWritable(t *testing.T) {
+	f, _ := startSmallDiskFixture(t, "320M")
+	others := f.addLayers(4)
+	f.config.InodeCount = standardInodeCount
+	f.reopenLayer()
+	for _, other := range others {
+		_, err := f.manager.Open(t.Context(), other.id)
+		require.NoError(t, err)
+	}
+	f.manager.guard.prepareSpace()
+	require.Positive(t, f.manager.guard.budget.Load().sharedBytes)
+	f.writeFile("later", string(make([]byte, 4<<20)))
+}
+
 func TestLayerWithNoFreeInodeIsSavedAndMounted(t *testing.T) {
 	f := newMemoryFixture(t, map[string]string{"directory/file": "data"})
 	f.config.InodeCount = minInodeCount

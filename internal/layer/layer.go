@@ -164,8 +164,8 @@ func (l *Layer) ListPaths(ctx context.Context) (paths, mergedDirectories []strin
 // until the layer is unmounted, closed and opened again, which is then as after a power loss.
 func (l *Layer) Sync(attempt uint64) error { return l.SyncCapture(nil, attempt) }
 
-// SyncCapture is Sync for only the writes that captured holds. It takes one journal commit instead of two, and does
-// not wait for excluded files. Every committed capture must have been synced.
+// SyncCapture is Sync for only the writes that captured holds. It takes one journal commit instead of two.
+// Every committed capture must have been synced.
 func (l *Layer) SyncCapture(captured *Capture, attempt uint64) error {
 	return l.useVolume(func() error {
 		flush := l.volume.Sync
@@ -215,7 +215,7 @@ func (l *Layer) markClosed() bool {
 func (l *Layer) Close() {
 	if l.markClosed() {
 		if l.mayHaveOverlay {
-			l.manager.guard.addUnguardedVolume(l.id, unguardedVolume{pendingBytes: l.space.pendingBytes.Load(), grantedBytes: l.space.grantedBytes.Load()})
+			l.manager.guard.addUnguardedVolume(l.id, unguardedVolume{pendingBytes: l.space.getOwedBytes(), grantedBytes: l.space.grantedBytes.Load()})
 		}
 		l.mount.Close()
 		l.volume.Close()
@@ -250,6 +250,9 @@ func (l *Layer) Destroy() error {
 		l.volume.Close()
 		return fmt.Errorf("destroy layer %s: %w", l.id, err)
 	}
-	m.background.Go(func() { m.deleteVolume(l.volume, scratchPath) })
+	m.background.Go(func() {
+		m.deleteVolume(l.volume, scratchPath)
+		m.guard.countImages() // This releases the layer's reserve.
+	})
 	return fd.SyncDirectory(m.backing.GetPath(usedDirectory))
 }

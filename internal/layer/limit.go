@@ -72,7 +72,7 @@ func (l *Layer) readLimit() error {
 		space.limitBytes = refuseAllBytes
 	}
 	if space.usage.TotalBytes != 0 {
-		space.grantedBytes.Store(max(limit.UnmaskedBytes-space.usage.UsedBytes, 0))
+		space.recordGrant()
 	}
 	return nil
 }
@@ -149,6 +149,9 @@ func (l *Layer) removeDirtyLimit() {
 
 // adoptLimit reads the limit that an earlier Manager left on a volume that stayed mounted.
 func (l *Layer) adoptLimit() error {
+	if l.manager.isSealing {
+		return nil
+	}
 	l.space.dirtyLimitBytes = unknownDirtyLimit
 	return l.readLimit()
 }

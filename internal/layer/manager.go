@@ -83,8 +83,8 @@ type Manager struct {
 	features features
 	template *volume.Template
 	backing  *backing.Filesystem
-	// avoidsLower is true if a request to the lower filesystem might never be answered.
-	avoidsLower bool
+	// isSealing is true in SealMounted, which must wait neither for the lower filesystem nor for the lock of sysfs.
+	isSealing bool
 	// group is nil if the kernel does not report changes through an overlay.
 	group *watch.Group
 	// startupMounts are the overlays that existed before this Manager.

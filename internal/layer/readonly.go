@@ -85,11 +85,10 @@ func (l *Layer) IsReadOnly() (isReadOnly bool, err error) {
 func (l *Layer) EstimateReadOnlyDuration() time.Duration {
 	estimate := switchBaseCost
 	_ = l.useVolume(func() error { // A layer that cannot be examined has only the base cost.
-		usage, usageErr := l.volume.GetUsage()
-		delayedBytes, err := l.volume.GetDelayedBytes()
-		if err = errors.Join(err, usageErr); err == nil {
+		usage, err := l.volume.GetUsage()
+		if err == nil {
 			estimate += time.Duration(usage.InodeCount)*switchCostPerInode +
-				time.Duration(float64(delayedBytes)/writebackBytesPerSecond*float64(time.Second))
+				time.Duration(float64(l.space.pendingBytes.Load())/writebackBytesPerSecond*float64(time.Second))
 		}
 		return err
 	})
@@ -108,7 +107,7 @@ func (l *Layer) clearFlags(ctx context.Context) error {
 
 func (l *Layer) changeFlags(ctx context.Context, change func(context.Context, immutable.Layer) error) error {
 	target := immutable.Layer{VolumeRoot: l.volume.Root(), OverlayRoot: -1, ChangeFlags: l.tracker.ChangeFlags}
-	if l.mount.IsOpen() && !l.manager.avoidsLower {
+	if l.mount.IsOpen() && !l.manager.isSealing {
 		// This fails on a dead lower filesystem or a mount that somebody else detached. Set works without it,
 		// and no job can go on in such a mount after Clear.
 		if root, mount, err := l.mount.OpenRoot(); err == nil {

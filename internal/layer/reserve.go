@@ -3,6 +3,7 @@ package layer
 import (
 	"cmp"
 	"sync"
+	"sync/atomic"
 
 	"github.com/nuvola-labs/tine/internal/layer/backing"
 	"github.com/nuvola-labs/tine/internal/layer/volume"
@@ -38,37 +39,63 @@ func (c *Config) getGeometry() volume.Geometry {
 
 // reserve is the space that layers may need beyond their limits.
 type reserve struct {
-	// layerBytes are for each layer. excessBytes are what the layers of an earlier geometry need beyond that, in all.
-	layerBytes, excessBytes int64
+	// totalBytes are for the existing layers, and layerBytes for each new one.
+	totalBytes, layerBytes int64
 }
 
-func (r reserve) getBytes(layerCount int64, config *Config) int64 {
-	return baseReserveBytes + min(layerCount*r.layerBytes+r.excessBytes, config.MaxReserveBytes)
+// getBytes returns the reserve with addedCount more layers.
+func (r reserve) getBytes(addedCount int64, config *Config) int64 {
+	return baseReserveBytes + min(r.totalBytes+addedCount*r.layerBytes, config.MaxReserveBytes)
 }
 
 // imageTable has the metadata size of each layer's image, whether the layer is open or not.
+// An earlier Manager may have made an image with another geometry.
 type imageTable struct {
+	// mutex serializes update.
 	mutex             sync.Mutex
-	metadataBytesByID map[string]int64
+	metadataBytesByID atomic.Pointer[map[string]int64]
 }
 
-// sumExcessBytes returns what the images ids need beyond layerBytes each, and forgets all other images.
-func (t *imageTable) sumExcessBytes(ids []string, layerBytes int64, getPath func(id string) string) (excessBytes int64) {
+func (t *imageTable) load() map[string]int64 {
+	if loaded := t.metadataBytesByID.Load(); loaded != nil {
+		return *loaded
+	}
+	return nil
+}
+
+// update lists the images of m, and returns their IDs.
+func (t *imageTable) update(m *Manager) ([]string, error) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	updated := make(map[string]int64, len(ids))
-	for _, id := range ids {
-		metadataBytes, isKnown := t.metadataBytesByID[id]
-		if !isKnown {
-			geometry, err := volume.ReadGeometry(getPath(id))
-			if err != nil { // The image is gone, or cannot be mounted either.
-				continue
-			}
-			metadataBytes = geometry.GetMetadataBytes()
-		}
-		updated[id] = metadataBytes
-		excessBytes += max(metadataBytes-layerBytes, 0)
+	ids, err := m.List()
+	if err != nil {
+		return nil, err
 	}
-	t.metadataBytesByID = updated
-	return excessBytes
+	previous, updated := t.load(), make(map[string]int64, len(ids))
+	for _, id := range ids {
+		if metadataBytes, isKnown := previous[id]; isKnown {
+			updated[id] = metadataBytes
+		} else if geometry, err := volume.ReadGeometry(m.getImagePath(id)); err == nil { // Otherwise it cannot be mounted either.
+			updated[id] = geometry.GetMetadataBytes()
+		}
+	}
+	t.metadataBytesByID.Store(&updated)
+	return ids, nil
 }
+
+// getReserve returns the reserve of all images. The open layers that were not listed yet and the arriving ones are new.
+func (g *spaceGuard) getReserve(open []*Layer, arrivingCount int64) reserve {
+	layerBytes, listed := g.manager.getLayerReserveBytes(), g.images.load()
+	totalBytes := arrivingCount * layerBytes
+	for _, metadataBytes := range listed {
+		totalBytes += metadataBytes
+	}
+	for _, layer := range open {
+		if _, isListed := listed[layer.id]; !isListed {
+			totalBytes += layerBytes
+		}
+	}
+	return reserve{totalBytes: totalBytes, layerBytes: layerBytes}
+}
+
+func (m *Manager) getLayerReserveBytes() int64 { return m.template.Geometry.GetMetadataBytes() }

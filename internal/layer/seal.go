@@ -16,7 +16,7 @@ import (
 func SealMounted(ctx context.Context, directory string) (err error) {
 	m := &Manager{
 		config:  Config{Directory: directory, Logger: slog.New(slog.DiscardHandler)},
-		metrics: newMetrics(nil), layers: map[string]*Layer{}, avoidsLower: true,
+		metrics: newMetrics(nil), layers: map[string]*Layer{}, isSealing: true,
 	}
 	m.guard.manager = m
 	if m.backing, err = backing.Open(ctx, directory); err != nil {

@@ -18,10 +18,9 @@ const (
 	// A throttled writer takes less than throttledBytesPerTick, which sets how often a layer with a small grant is measured.
 	throttledBytesPerTick = 8 << 20
 	minIdleTickCount      = 2
-	// A layer is heavy for heavyTickCount ticks after it took heavyBytesPerTick, or had heavyDelayedBytes to write back.
+	// A layer is heavy for heavyTickCount ticks after it took heavyBytesPerTick.
 	heavyTickCount    = 250
 	heavyBytesPerTick = 256 << 10
-	heavyDelayedBytes = 8 << 20
 	unknownDirtyLimit = -1
 	// writebackTickCount is the period at which the pending bytes of a layer that is not growing are updated.
 	writebackTickCount = 10
@@ -44,7 +43,9 @@ type layerSpace struct {
 	// pendingBytes were accepted until usage was measured and are not in the image. grantedBytes is the most that can
 	// be accepted after that. Both are written under mutex.
 	pendingBytes, grantedBytes atomic.Int64
-	writtenBytes               int64
+	// treeBytes is volume.GetTreeBytes of the usage and the grant.
+	treeBytes    atomic.Int64
+	writtenBytes int64
 
 	// The ticks are guarded by spaceGuard.limitMutex. activeAtTick is that of the last event or change in usage,
 	// measuredAtTick that of the last look at usage, and writtenAtTick that of writtenBytes.
@@ -64,6 +65,9 @@ func (s *layerSpace) getWeight(tick int) int64 {
 	}
 	return 0
 }
+
+// getOwedBytes returns the space that the layer's image needs beyond its grant and its reserve.
+func (s *layerSpace) getOwedBytes() int64 { return s.pendingBytes.Load() + s.treeBytes.Load() }
 
 // updateSpace measures the layer, which is one of layerCount. It returns true if pendingBytes and grantedBytes are known.
 func (l *Layer) updateSpace(tick, layerCount int) (isMeasured bool, err error) {
@@ -101,11 +105,9 @@ func (l *Layer) recordUsage(tick int, usage volume.Usage) error {
 	if usage != space.usage {
 		space.activeAtTick = tick
 	}
-	path := l.manager.getImagePath(l.id)
-	delayedBytes, delayedErr := l.volume.GetDelayedBytes()
 	writtenBytes, writtenErr := l.volume.GetWrittenBytes()
-	allocatedBytes, err := volume.GetAllocatedBytes(path)
-	if err = errors.Join(err, delayedErr, writtenErr); err != nil {
+	unbackedBytes, err := volume.GetUnbackedBytes(l.manager.getImagePath(l.id), usage)
+	if err = errors.Join(err, writtenErr); err != nil {
 		return err
 	}
 	var grownBytes, newlyWrittenBytes int64
@@ -116,16 +118,21 @@ func (l *Layer) recordUsage(tick int, usage volume.Usage) error {
 	if space.dirtyLimitBytes > 0 { // A writer that waits at its dirty limit can be slower than heavyBytesPerTick.
 		heavyBytes = min(heavyBytes, space.dirtyLimitBytes/2)
 	}
-	if max(grownBytes, newlyWrittenBytes) >= heavyBytes || delayedBytes >= heavyDelayedBytes {
+	if max(grownBytes, newlyWrittenBytes) >= heavyBytes {
 		space.heavyUntilTick = tick + heavyTickCount
 	}
-	// Data under writeback is no longer delayed, but has been neither written nor allocated.
-	// Nor have the blocks that fallocate takes in the volume.
+	// The image's journal and its blocks of deleted files can hide new data from unbackedBytes.
 	unwrittenBytes := space.pendingBytes.Load() + grownBytes - newlyWrittenBytes
-	space.pendingBytes.Store(max(delayedBytes, unwrittenBytes, usage.UsedBytes+usage.InodeCount*volume.InodeSize-allocatedBytes))
-	space.grantedBytes.Store(max(space.unmaskedBytes-usage.UsedBytes, 0))
+	space.pendingBytes.Store(max(unwrittenBytes, unbackedBytes))
 	space.usage, space.writtenBytes, space.writtenAtTick = usage, writtenBytes, tick
+	space.recordGrant()
 	return nil
+}
+
+// recordGrant updates what follows from usage and unmaskedBytes. The caller holds mutex.
+func (s *layerSpace) recordGrant() {
+	s.grantedBytes.Store(max(s.unmaskedBytes-s.usage.UsedBytes, 0))
+	s.treeBytes.Store(volume.GetTreeBytes(max(s.unmaskedBytes, s.usage.UsedBytes)))
 }
 
 // trimImage punches the volume's free blocks out of its image, if there are many.

@@ -49,11 +49,12 @@ func measureUnguardedVolume(ctx context.Context, path string) (unguardedVolume, 
 	defer opened.Close()
 	usage, usageErr := opened.GetUsage()
 	limit, limitErr := opened.GetLimit()
-	delayedBytes, delayedErr := opened.GetDelayedBytes()
-	if err := errors.Join(usageErr, limitErr, delayedErr); err != nil || !opened.WasAttached {
+	unbackedBytes, unbackedErr := volume.GetUnbackedBytes(path, usage)
+	if err := errors.Join(usageErr, limitErr, unbackedErr); err != nil || !opened.WasAttached {
 		return unguardedVolume{}, err
 	}
-	return unguardedVolume{pendingBytes: delayedBytes, grantedBytes: max(limit.Bytes-usage.UsedBytes, 0)}, nil
+	treeBytes := volume.GetTreeBytes(max(limit.UnmaskedBytes, usage.UsedBytes))
+	return unguardedVolume{pendingBytes: unbackedBytes + treeBytes, grantedBytes: max(limit.Bytes-usage.UsedBytes, 0)}, nil
 }
 
 func (g *spaceGuard) addUnguardedVolume(id string, added unguardedVolume) {

@@ -69,7 +69,10 @@ func openImage(ctx context.Context, directory, path string) (*Filesystem, error)
 	}
 	f := &Filesystem{directory: directory, volume: opened}
 	f.image, err = os.OpenFile(path, os.O_RDWR, 0)
-	if err = errors.Join(err, opened.SetReserve(reserveBytes)); err == nil {
+	if err == nil && !opened.WasAttached {
+		err = opened.SetReserve(reserveBytes)
+	}
+	if err == nil {
 		f.mask, err = os.OpenFile(f.GetPath(maskName), os.O_RDWR|os.O_CREATE, 0o600)
 	}
 	if errors.Is(err, unix.EROFS) { // The filesystem has failed, and its layers must still be made read-only.

@@ -10,7 +10,7 @@ import (
 const (
 	// groupBytes is the size of a block group, which has one bitmap of blocks and one of inodes.
 	groupBytes = 8 * BlockSize * BlockSize
-	// extentTreeBytes are for the extent trees that writeback adds, in the volume and in the filesystem of its image.
+	// extentTreeBytes are for slackBytes and the mask's tolerance, and for the image's extents of this metadata.
 	extentTreeBytes = 2 << 20
 )
 

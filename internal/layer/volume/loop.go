@@ -6,7 +6,7 @@ import (
 	"fmt"
 	"io/fs"
 	"os"
-	"path/filepath"
+	"slices"
 	"strings"
 	"time"
 
@@ -107,13 +107,20 @@ func findLoop(image *os.File) (*os.File, error) {
 			return device, nil
 		}
 	}
-	attached, err := filepath.Glob("/sys/block/loop*/loop")
-	for _, path := range attached {
-		if device := openIfBackedBy(filepath.Base(filepath.Dir(path)), &stat); device != nil {
+	names, err := ListAttachedDevices()
+	for _, name := range names {
+		if device := openIfBackedBy(name, &stat); device != nil {
 			return device, nil
 		}
 	}
 	return nil, err
+}
+
+// ListAttachedDevices returns the names of the machine's loop devices that have an image.
+// It avoids sysfs, where listing every device holds a lock for which each mount and unmount of ext4 waits.
+func ListAttachedDevices() ([]string, error) {
+	table, err := os.ReadFile("/proc/partitions") // It omits a device of size 0.
+	return slices.DeleteFunc(strings.Fields(string(table)), func(field string) bool { return !strings.HasPrefix(field, "loop") }), err
 }
 
 func openIfBackedBy(name string, image *unix.Stat_t) *os.File {

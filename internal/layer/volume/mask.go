@@ -14,7 +14,7 @@ const (
 	// MaskName is a file that occupies the blocks beyond the limit. ext4 counts a deleted file's blocks as free at once,
 	// and reuses them only after a commit. Without the mask, writeback would take other blocks, which are new to the image.
 	MaskName = "mask"
-	// slackBytes are outside both the mask and the limit, for extent trees at writeback.
+	// slackBytes are outside both the mask and the limit, for the extent trees that a truncation or a punched hole adds.
 	slackBytes = 1 << 20
 	// MaskToleranceBytes is the largest extension of the mask that SetLimit omits.
 	MaskToleranceBytes = 128 << 10

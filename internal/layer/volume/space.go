@@ -67,15 +67,9 @@ func (v *Volume) getWritebackPath(name string) string {
 	return "/sys/block/" + v.deviceName + "/bdi/" + name
 }
 
-// SetReserve keeps byteCount free bytes for extent trees at writeback, until the filesystem is unmounted.
+// SetReserve keeps byteCount free bytes from all but ext4's own extent trees, until the filesystem is unmounted.
 func (v *Volume) SetReserve(byteCount int64) error {
 	return v.writeSetting("reserved_clusters", byteCount/BlockSize)
-}
-
-// GetDelayedBytes returns the size of the accepted data that has no blocks yet.
-func (v *Volume) GetDelayedBytes() (int64, error) {
-	blockCount, err := v.readSetting("delayed_allocation_blocks")
-	return blockCount * BlockSize, err
 }
 
 // GetWrittenBytes returns the size of the completed writes to the image since the volume was mounted.
@@ -107,6 +101,16 @@ func (v *Volume) Trim() error {
 	}
 	return nil
 }
+
+// GetUnbackedBytes returns the space that the image at path still needs for usage, apart from Geometry.GetMetadataBytes.
+func GetUnbackedBytes(path string, usage Usage) (int64, error) {
+	allocatedBytes, err := GetAllocatedBytes(path)
+	return max(usage.UsedBytes+usage.InodeCount*InodeSize-allocatedBytes, 0), err
+}
+
+// GetTreeBytes returns the space for the extent tree of an image with dataBytes, in the filesystem that holds it.
+// It allows for an extent of 12 bytes for each block, in leaves that are less than half full.
+func GetTreeBytes(dataBytes int64) int64 { return dataBytes / 128 }
 
 // GetAllocatedBytes returns the host space that the image at path occupies.
 func GetAllocatedBytes(path string) (int64, error) {

@@ -46,7 +46,9 @@ type Volume struct {
 // Open mounts the image of a layer at path, or shares its filesystem if that is already mounted.
 func Open(ctx context.Context, path string) (*Volume, error) {
 	// The first option keeps the image from outgrowing the volume's usage, and the second keeps it compact.
-	opened, err := OpenWithOptions(ctx, path, "discard", "mb_optimize_scan=0")
+	// With delayed allocation, ext4 accepts a write without the blocks for its extent tree, and drops the data if the
+	// volume is at its limit by writeback. See journal/delayed-allocation.md.
+	opened, err := OpenWithOptions(ctx, path, "discard", "mb_optimize_scan=0", "nodelalloc")
 	if err != nil || opened.WasAttached {
 		return opened, err
 	}
@@ -71,11 +73,14 @@ func OpenWithOptions(ctx context.Context, path string, options ...string) (*Volu
 	if volume.mount, err = volume.CreateMount(); err != nil {
 		return nil, fmt.Errorf("mount %s: %w", path, err)
 	}
-	if err = errors.Join(
-		volume.writeSetting("mb_group_prealloc", 0),     // Small files are then not spread over one range per CPU.
-		volume.writeSetting("mb_prefetch", 1),           // The first allocation would initialize the bitmaps of a whole flex group.
-		volume.writeSetting("extent_max_zeroout_kb", 0), // A loop device writes zeros by punching a hole in its image.
-	); err == nil {
+	if isNew { // Sealing a mounted volume must not wait for the lock of sysfs.
+		err = errors.Join(
+			volume.writeSetting("mb_group_prealloc", 0),     // Small files are then not spread over one range per CPU.
+			volume.writeSetting("mb_prefetch", 1),           // The first allocation would initialize the bitmaps of a whole flex group.
+			volume.writeSetting("extent_max_zeroout_kb", 0), // A loop device writes zeros by punching a hole in its image.
+		)
+	}
+	if err == nil {
 		volume.root, err = fd.OpenDirectory(volume.mount, ".")
 	}
 	if err != nil {

@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"os"
-	"path/filepath"
 	"slices"
 	"strings"
 	"sync"
@@ -13,6 +12,8 @@ import (
 
 	"github.com/moby/sys/mountinfo"
 	"golang.org/x/sys/unix"
+
+	"github.com/nuvola-labs/tine/internal/layer/volume"
 )
 
 const (
@@ -53,9 +54,9 @@ func (d *disk) unmount() error {
 }
 
 func (d *disk) isAttached() bool {
-	paths, _ := filepath.Glob("/sys/block/loop*/loop/backing_file") // The pattern is valid.
-	return slices.ContainsFunc(paths, func(path string) bool {
-		image, _ := os.ReadFile(path) // The device may have been detached meanwhile.
+	names, err := volume.ListAttachedDevices()
+	return err != nil || slices.ContainsFunc(names, func(name string) bool {
+		image, _ := os.ReadFile("/sys/block/" + name + "/loop/backing_file") // The device may have been detached meanwhile.
 		return strings.TrimSpace(string(image)) == d.image
 	})
 }
