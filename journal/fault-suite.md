@@ -176,10 +176,10 @@ Its verdicts are model-labelled. The suite found no violation. Two tests through
 
 ### Findings
 
-| Finding | Cause | State on 12b7c88 |
+| Finding | Cause | State |
 |---|---|---|
-| **Accepted writes are lost in a very fragmented file**, with the daemon running and the disk nearly empty. A mount with `--max-bytes 2000MiB` writes every second block of a file, 179,200 in all, calls `fallocate` on another file until `ENOSPC`, and then `fsync`. That fails with `ENOSPC`, `status` fails with `internal`, and 273 blocks read wrong after a restart | ext4 reserves no extent tree blocks for delayed data, and a volume at its limit keeps 1 MiB for them. That holds 256 leaves of 340 extents, and the file needs 527. The kernel logs "Delayed block allocation failed" and drops the pages. The arithmetic fits the count; no fix has confirmed it | Open. 8e013f5 loses the same 273 blocks, so the inode reserve did not cause it |
-| Raising `max_layer_inodes` under existing mounts takes the whole disk. With 14 mounts on 1 GiB, a restart with 262,144 instead of 16,384 left 0 of 324 MiB free, and a write got `ENOSPC` | Every layer is charged at least the reserve of a new one, though an older image cannot use it. A deficit is made up even from the margin | Open. Checkpoints worked, and lowering the setting returned the space |
+| **Accepted writes are lost in a very fragmented file**, with the daemon running and the disk nearly empty. A mount with `--max-bytes 2000MiB` writes every second block of a file, 179,200 in all, calls `fallocate` on another file until `ENOSPC`, and then `fsync`. That fails with `ENOSPC`, `status` fails with `internal`, and 273 blocks read wrong after a restart | ext4 reserves no extent tree blocks for delayed data, and a volume at its limit keeps 1 MiB for them. That holds 256 leaves of 340 extents, and the file needs 527. The kernel logs "Delayed block allocation failed" and drops the pages. The arithmetic fits the count | Fixed by 1486b0e, as the [fifth check](#fifth-check) confirms. 8e013f5 loses the same 273 blocks, so the inode reserve did not cause it |
+| Raising `max_layer_inodes` under existing mounts takes the whole disk. With 14 mounts on 1 GiB, a restart with 262,144 instead of 16,384 left 0 of 324 MiB free, and a write got `ENOSPC` | Every layer is charged at least the reserve of a new one, though an older image cannot use it. A deficit is made up even from the margin | Fixed by 1486b0e, confirmed likewise. Before it, checkpoints worked, and lowering the setting returned the space |
 | `host upgrade` was refused just after a worker's restart. `TestMountSurvivesCrashesOfItsDaemon` hit that once | The worker served requests before it reported that it was ready | Fixed by 53861a4. Both messages use one ordered channel, and the supervisor accepts a pending report before it answers an upgrade |
 | One CI run failed once in `TestShardsOnARealTreeMerge`: a local cluster's reserved port was in use 18 s after its reservation | Not found | Open. This check did not investigate it |
 
@@ -250,6 +250,53 @@ The same omissions apply, and there were no lossy links or slow disks.
 | 4500 | Garage, 5 servers | 1 min | As 4100, with one full disk | 37 | 1,373 | 802 | 0 |
 
 On the separate machines 1,011 calls answered `no_space`, each during one of the 27 full disks of its host or within 1 s of it.
+
+## Fifth check
+
+A fifth model, which wrote none of the product, reviewed 1486b0e ([delayed-allocation.md](delayed-allocation.md)) and ran everything below on it.
+Its verdicts are model-labelled. It found no violation and no loss.
+
+| Scenario through the CLI, once each | 12b7c88 | 1486b0e |
+|---|---|---|
+| The fragmented file at `--max-bytes`: blocks lost of 179,200 | 273 | 0 |
+| The same with a paused daemon and a full disk | 273 | 0 |
+| Stores through mappings into 2,000 sparse files, then `fallocate` to the limit, with a paused daemon and a full disk: blocks lost of 10,000 | 1,453 | 0 |
+| `max_layer_inodes` raised under 14 mounts | 0 MiB free, and `ENOSPC` | 203 MiB free, and the write succeeds |
+| Out of inodes on a full disk of 1 GiB: entries missing or wrong of 65,440 | 0 | 0 |
+
+In three outages with a grace window of 6 s, a writer of about 900 MiB had its last write accepted after 2.6 to 2.8 s. Three bursts of 4,000 MiB got no `ENOSPC`.
+
+### Findings
+
+| Finding | Cause | State on 1486b0e |
+|---|---|---|
+| If another process has the backing loop device open across a restart, the filesystem gets ext4's defaults: `extent_max_zeroout_kb` 32 instead of 0, `mb_group_prealloc` 512 instead of 0, and a reserve of 16 MiB instead of 4. 12b7c88 sets all three | The settings are now written only for a newly attached device, but one that stayed attached can get a new superblock. Layer volumes use the same code | Open. No loss followed: the inode scenario passed in that state too |
+| Before 1486b0e, one CI run had 15 writes up to 0.63 s past the grace deadline | Probably the lock of sysfs. Both supervisors began to seal before the deadline, but the blocked stacks are from another run | Not reproduced, so the fix is unconfirmed. By reading, the seal no longer uses sysfs. With a file open for writing, it still waits for the volume's writeback |
+
+### Changes to tests
+
+| Change | Verdict |
+|---|---|
+| `isAttached` of the suite's disks lists `/proc/partitions` | As strict. It compares the same `backing_file`, an attached image never has size 0, and an unreadable list counts as attached. No rule, limit, timing or seed changed |
+| `TestBudgetPromisesOnlyAllocatedBlocks` | The same assertions. The existing layers' reserve may now also be below that of new ones |
+| Three tests of `allowance_test.go` | A renamed accessor, with the same value |
+
+No test covers the budget's new term of 1/128 for an image's extent tree.
+
+### Runs
+
+The separate machines and their faults were as in the fourth check, but only hosts lost power singly. One host had Linux 6.18, and the rest 7.3.
+
+| Seeds | Cluster | Load | Kinds of fault | Faults | Checkpoints | Read back | Violations |
+|---|---|---|---|---|---|---|---|
+| 5001 | 18 separate machines | 240 s | As above, with 13 full disks of hosts | 213 | 13,243 | 8,869 | 0 |
+| 5100, 5101 | Embedded store, 3 servers | 2 min | `host-full-disk` | 70 | 23,818 | 15,159 | 0 |
+| 5200, 5201 | Embedded store, 3 servers | 2 min | `worker-hang-past-grace` | 38 | 12,423 | 8,362 | 0 |
+| 5300, 5301 | Garage, 5 servers | 2 min | All | 112 | 9,938 | 6,614 | 0 |
+| 5400, 5401 | Embedded store, 3 servers | 2 min | All | 114 | 23,447 | 14,924 | 0 |
+| 5500 | Garage, 5 servers | 1 min | `host-full-disk` | 34 | 7,598 | 4,597 | 0 |
+
+On the separate machines each of the 592 `no_space` answers came during a full disk of its host, or within 1 s of it. A power loss interrupted one such fault, which is not in the count.
 
 ## Long runs
 
