@@ -52,6 +52,8 @@ Its subject names only the last of these.
 - **The seal uses no sysfs.** One CI run stalled for about two minutes: killed processes did not exit, and 15 writes succeeded up to 0.63 s past the grace deadline while the
   supervisor was sealing. The kernel's log had wrapped, so the cause is inferred from the next run, in which threads waiting in a `readdir` of sysfs were among the two largest groups of blocked
   threads in at least 29 of 50 samples. The seal wrote three settings there for each volume. `TestSealNeedsNoSysfs` seals with `/sys` hidden.
+  That commit skipped the settings for every attached device, which was wrong: a device that another process holds outlives its filesystem, and the next mount had ext4's defaults.
+  Now only the seal skips them (`TestSettingsAreAppliedToDevicesThatStayedAttached`).
 - **Loop devices are listed from `/proc/partitions`.** The readers were the local cluster and the fault suite. They polled a glob, which lists the directory of every
   loop device, and the machine had about 960. Afterwards 0 of 49 samples showed that wait, and `test/fault` took 102 s.
 

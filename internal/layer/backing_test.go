@@ -3,6 +3,7 @@ package layer
 import (
 	"context"
 	"errors"
+	"fmt"
 	"math/rand/v2"
 	"os"
 	"path/filepath"
@@ -15,6 +16,7 @@ import (
 
 	"github.com/nuvola-labs/tine/internal/errcode"
 	"github.com/nuvola-labs/tine/internal/layer/backing"
+	"github.com/nuvola-labs/tine/internal/layer/fd"
 	"github.com/nuvola-labs/tine/internal/layer/volume"
 )
 
@@ -70,4 +72,26 @@ func TestLayersMovedOffTheirOwnFilesystemAreNotHidden(t *testing.T) {
 	require.NoError(t, unix.Mkdir(filepath.Join(directory, usedDirectory), 0o700))
 	_, err := NewManager(t.Context(), Config{Directory: directory})
 	require.ErrorIs(t, err, errcode.FailedPrecondition)
+}
+
+// A process that holds a loop device keeps it attached, but not its filesystem mounted.
+func TestSettingsAreAppliedToDevicesThatStayedAttached(t *testing.T) {
+	f := startFixture(t, nil)
+	var names []string
+	for _, path := range []string{f.manager.backing.GetPath(), fd.GetPath(f.layer.volume.Root())} {
+		var stat unix.Stat_t
+		require.NoError(t, unix.Stat(path, &stat))
+		target, err := os.Readlink(fmt.Sprintf("/sys/dev/block/%d:%d", unix.Major(stat.Dev), unix.Minor(stat.Dev)))
+		require.NoError(t, err)
+		name := filepath.Base(target)
+		// This is the default of a new superblock.
+		require.NoError(t, os.WriteFile("/sys/fs/ext4/"+name+"/extent_max_zeroout_kb", []byte("32"), 0))
+		names = append(names, name)
+	}
+	f.reopenLayer()
+	for _, name := range names {
+		text, err := os.ReadFile("/sys/fs/ext4/" + name + "/extent_max_zeroout_kb")
+		require.NoError(t, err)
+		require.Equal(t, "0\n", string(text), name)
+	}
 }

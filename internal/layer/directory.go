@@ -43,6 +43,10 @@ func (m *Manager) openBacking(ctx context.Context) (err error) {
 	if err != nil {
 		return err
 	}
+	if err := m.backing.Configure(); err != nil {
+		m.backing.Close()
+		return err
+	}
 	m.guard.findUnguardedVolumes(ctx)
 	m.guard.prepareSpace() // The first call allocates what is outside the mask, and the others add the headroom.
 	for hasGrown := m.guard.prepareSpace(); hasGrown && m.guard.imageCount.Load() == 0; {

@@ -248,7 +248,11 @@ func (m *Manager) Create(ctx context.Context, id string, options CreateOptions) 
 // disturbing its users. The first capture is relative to the base.
 func (m *Manager) Open(ctx context.Context, id string) (*Layer, error) {
 	return m.registerLayer(id, func() (*Layer, error) {
-		opened, err := volume.Open(ctx, m.getImagePath(id))
+		openVolume := volume.Open
+		if m.isSealing {
+			openVolume = volume.OpenUnconfigured
+		}
+		opened, err := openVolume(ctx, m.getImagePath(id))
 		if errors.Is(err, fs.ErrNotExist) {
 			return nil, errcode.NotFound.Errorf("layer %s does not exist: %w", id, err)
 		} else if err != nil {

@@ -69,9 +69,6 @@ func openImage(ctx context.Context, directory, path string) (*Filesystem, error)
 	}
 	f := &Filesystem{directory: directory, volume: opened}
 	f.image, err = os.OpenFile(path, os.O_RDWR, 0)
-	if err == nil && !opened.WasAttached {
-		err = opened.SetReserve(reserveBytes)
-	}
 	if err == nil {
 		f.mask, err = os.OpenFile(f.GetPath(maskName), os.O_RDWR|os.O_CREATE, 0o600)
 	}
@@ -83,6 +80,14 @@ func openImage(ctx context.Context, directory, path string) (*Filesystem, error)
 		return nil, fmt.Errorf("open %s: %w", path, err)
 	}
 	return f, nil
+}
+
+// Configure must precede any allocation in the filesystem. Open leaves it out, because it waits for the lock of sysfs.
+func (f *Filesystem) Configure() error {
+	if !f.IsNested() {
+		return nil
+	}
+	return errors.Join(f.volume.Configure(), f.volume.SetReserve(reserveBytes))
 }
 
 // Close drops this reference. The filesystem is unmounted once no loop device has an image in it.

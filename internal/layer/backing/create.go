@@ -42,7 +42,10 @@ func Create(ctx context.Context, directory string) (*Filesystem, error) {
 	if err != nil {
 		return nil, err
 	}
-	if err = f.extendMask(0, f.GetSpace().FreeBytes-initialFreeBytes); err == nil {
+	if err = f.Configure(); err == nil {
+		err = f.extendMask(0, f.GetSpace().FreeBytes-initialFreeBytes)
+	}
+	if err == nil {
 		err = os.Rename(temporaryPath, path)
 	}
 	if err = errors.Join(err, fd.SyncDirectory(directory)); err != nil {

@@ -45,21 +45,39 @@ type Volume struct {
 
 // Open mounts the image of a layer at path, or shares its filesystem if that is already mounted.
 func Open(ctx context.Context, path string) (*Volume, error) {
-	// The first option keeps the image from outgrowing the volume's usage, and the second keeps it compact.
-	// With delayed allocation, ext4 accepts a write without the blocks for its extent tree, and drops the data if the
-	// volume is at its limit by writeback. See journal/delayed-allocation.md.
-	opened, err := OpenWithOptions(ctx, path, "discard", "mb_optimize_scan=0", "nodelalloc")
-	if err != nil || opened.WasAttached {
-		return opened, err
-	}
-	if err := opened.SetReserve(0); err != nil { // ext4's default can exceed the unmasked blocks.
-		opened.Close()
+	opened, err := OpenUnconfigured(ctx, path)
+	if err != nil {
 		return nil, err
+	}
+	if err = opened.Configure(); err == nil && !opened.WasAttached {
+		err = opened.SetReserve(0) // ext4's default can exceed the unmasked blocks.
+	}
+	if err != nil {
+		opened.Close()
+		return nil, fmt.Errorf("open %s: %w", path, err)
 	}
 	return opened, nil
 }
 
-// OpenWithOptions is Open for any image, with further mount options of ext4.
+// OpenUnconfigured is Open without Configure, so it does not wait for the lock of sysfs if the image is mounted.
+func OpenUnconfigured(ctx context.Context, path string) (*Volume, error) {
+	// The first option keeps the image from outgrowing the volume's usage, and the second keeps it compact.
+	// With delayed allocation, ext4 accepts a write without the blocks for its extent tree, and drops the data if the
+	// volume is at its limit by writeback. See journal/delayed-allocation.md.
+	return OpenWithOptions(ctx, path, "discard", "mb_optimize_scan=0", "nodelalloc")
+}
+
+// Configure applies the settings that have no mount option. WasAttached does not mean that they are in force,
+// because a loop device outlives its filesystem while another process has it open.
+func (v *Volume) Configure() error {
+	return errors.Join(
+		v.writeSetting("mb_group_prealloc", 0),     // Small files are then not spread over one range per CPU.
+		v.writeSetting("mb_prefetch", 1),           // The first allocation would initialize the bitmaps of a whole flex group.
+		v.writeSetting("extent_max_zeroout_kb", 0), // A loop device writes zeros by punching a hole in its image.
+	)
+}
+
+// OpenWithOptions is OpenUnconfigured for any image, with further mount options of ext4.
 func OpenWithOptions(ctx context.Context, path string, options ...string) (*Volume, error) {
 	device, isNew, err := openLoop(ctx, path)
 	if err != nil {
@@ -73,17 +91,7 @@ func OpenWithOptions(ctx context.Context, path string, options ...string) (*Volu
 	if volume.mount, err = volume.CreateMount(); err != nil {
 		return nil, fmt.Errorf("mount %s: %w", path, err)
 	}
-	if isNew { // Sealing a mounted volume must not wait for the lock of sysfs.
-		err = errors.Join(
-			volume.writeSetting("mb_group_prealloc", 0),     // Small files are then not spread over one range per CPU.
-			volume.writeSetting("mb_prefetch", 1),           // The first allocation would initialize the bitmaps of a whole flex group.
-			volume.writeSetting("extent_max_zeroout_kb", 0), // A loop device writes zeros by punching a hole in its image.
-		)
-	}
-	if err == nil {
-		volume.root, err = fd.OpenDirectory(volume.mount, ".")
-	}
-	if err != nil {
+	if volume.root, err = fd.OpenDirectory(volume.mount, "."); err != nil {
 		fd.Close(volume.mount)
 		return nil, fmt.Errorf("open %s: %w", path, err)
 	}
