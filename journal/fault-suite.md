@@ -270,7 +270,7 @@ In three outages with a grace window of 6 s, a writer of about 900 MiB had its l
 
 | Finding | Cause | State on 1486b0e |
 |---|---|---|
-| If another process has the backing loop device open across a restart, the filesystem gets ext4's defaults: `extent_max_zeroout_kb` 32 instead of 0, `mb_group_prealloc` 512 instead of 0, and a reserve of 16 MiB instead of 4. 12b7c88 sets all three | The settings are now written only for a newly attached device, but one that stayed attached can get a new superblock. Layer volumes use the same code | Open. No loss followed: the inode scenario passed in that state too |
+| If another process has the backing loop device open across a restart, the filesystem gets ext4's defaults: `extent_max_zeroout_kb` 32 instead of 0, `mb_group_prealloc` 512 instead of 0, and a reserve of 16 MiB instead of 4. 12b7c88 sets all three | The settings are now written only for a newly attached device, but one that stayed attached can get a new superblock. Layer volumes use the same code | Present, and fixed by a537919, as the [sixth check](#sixth-check) confirms. No loss followed: the inode scenario passed in that state too |
 | Before 1486b0e, one CI run had 15 writes up to 0.63 s past the grace deadline | Probably the lock of sysfs. Both supervisors began to seal before the deadline, but the blocked stacks are from another run | Not reproduced, so the fix is unconfirmed. By reading, the seal no longer uses sysfs. With a file open for writing, it still waits for the volume's writeback |
 
 ### Changes to tests
@@ -297,6 +297,31 @@ The separate machines and their faults were as in the fourth check, but only hos
 | 5500 | Garage, 5 servers | 1 min | `host-full-disk` | 34 | 7,598 | 4,597 | 0 |
 
 On the separate machines each of the 592 `no_space` answers came during a full disk of its host, or within 1 s of it. A power loss interrupted one such fault, which is not in the count.
+
+## Sixth check
+
+A sixth model, which wrote none of the product, reviewed a537919 and ran everything below on it. Its verdicts are model-labelled. It found no violation and no loss.
+
+The fifth check's regression is fixed. With the backing loop device held across a restart, `extent_max_zeroout_kb` and `mb_group_prealloc` are 0 and the reserve is 4 MiB.
+With the layers' devices held, a mount keeps its settings, its reserve and an unsaved file, and accepts another 100 MiB. Each scenario ran once.
+A first version of the second found no mount, with or without held devices: it did not mount the host's data disk again after `dev down`.
+
+| Finding, by reading only | State on a537919 |
+|---|---|
+| The supervisor's `layer.Thaw` calls `volume.Open`, so it again writes three settings to sysfs before it thaws. A stall or an error there keeps a dead or hung worker's volume frozen for longer. The seal thaws without sysfs | Open. `OpenUnconfigured` would avoid it |
+| `volume.Open` still skips `SetReserve(0)` for an attached device, so a new superblock on a held one has ext4's default reserve until the layer's limit is set | Open. The second scenario showed no effect |
+| `TestSettingsAreAppliedToDevicesThatStayedAttached` resets one setting by hand. It holds no device, and does not check the backing filesystem's reserve | Only the first scenario covers that |
+
+| Seeds | Cluster | Load | Kinds of fault | Faults | Checkpoints | Read back | Violations |
+|---|---|---|---|---|---|---|---|
+| 6002 | 18 separate machines, all with Linux 7.3 | 240 s | As in the fifth check, with 12 full disks of hosts | 203 | 13,045 | 8,598 | 0 |
+| 6100, 6101 | Embedded store, 3 servers | 2 min | `host-full-disk` | 70 | 18,463 | 10,930 | 0 |
+| 6200, 6201 | Embedded store, 3 servers | 2 min | `worker-hang-past-grace` | 43 | 7,185 | 4,480 | 0 |
+| 6300, 6301 | Garage, 5 servers | 2 min | All | 116 | 9,837 | 6,520 | 0 |
+| 6400, 6401 | Embedded store, 3 servers | 2 min | All | 102 | 19,788 | 12,182 | 0 |
+
+Seed 6001 on the separate machines was abandoned and not validated: its setup omitted `cluster bootstrap`, so the servers never elected a leader.
+The earlier omissions apply. This check did not match the `no_space` answers to full disks, or repeat the fifth check's other scenarios.
 
 ## Long runs
 
