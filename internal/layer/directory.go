@@ -49,7 +49,7 @@ func (m *Manager) openBacking(ctx context.Context) (err error) {
 	}
 	m.guard.findUnguardedVolumes(ctx)
 	m.guard.prepareSpace() // The first call allocates what is outside the mask, and the others add the headroom.
-	for hasGrown := m.guard.prepareSpace(); hasGrown && m.guard.imageCount.Load() == 0; {
+	for hasGrown := m.guard.prepareSpace(); hasGrown && m.guard.images.getCount() == 0; {
 		hasGrown = m.guard.prepareSpace() // Existing layers do not wait for more than one step.
 	}
 	m.guard.wasExhausted.Store(false) // Open checks each volume.
@@ -75,7 +75,7 @@ func (m *Manager) hasUnguardedVolume() bool {
 // releaseHeadroom returns the free space beyond the reserve to the host, unless an overlay may still write to it.
 func (m *Manager) releaseHeadroom() {
 	m.guard.countImages()
-	excessBytes := computeBudget(m.backing.GetSpace(), 0, m.guard.imageCount.Load(), m.guard.getReserve(nil, 0), &m.config).spareBytes
+	excessBytes := computeBudget(m.backing.GetSpace(), 0, m.guard.images.getCount(), m.guard.getReserve(nil, 0), &m.config).spareBytes
 	if excessBytes <= 0 || !m.backing.IsNested() || m.hasUnguardedVolume() {
 		return
 	}

@@ -29,9 +29,8 @@ type spaceGuard struct {
 	budget atomic.Pointer[budget]
 	// isAllocated is true once backing.Filesystem.AllocateUnmasked has succeeded.
 	isAllocated atomic.Bool
-	// imageCount includes layers that are not open, whose overlays may have survived an earlier Manager.
-	imageCount atomic.Int64
-	images     imageTable
+	// images includes layers that are not open, whose overlays may have survived an earlier Manager.
+	images imageTable
 	// arrivingCount is the number of admitted layers that are not open yet.
 	arrivingCount atomic.Int64
 	// wasExhausted asks for a check of the volumes, after any time without space.
@@ -109,7 +108,7 @@ func (g *spaceGuard) updateLimitsLocked() {
 	for _, layer := range layers {
 		pendingBytes += layer.space.getOwedBytes()
 	}
-	layerCount := max(int64(len(layers))+arrivingCount, g.imageCount.Load())
+	layerCount := max(int64(len(layers))+arrivingCount, g.images.getCount())
 	space := g.manager.backing.GetSpace()
 	current, previous := computeBudget(space, pendingBytes, layerCount, g.getReserve(layers, arrivingCount), &g.manager.config), g.budget.Load()
 	if !g.isAllocated.Load() {
@@ -215,7 +214,6 @@ func (g *spaceGuard) prepareSpace() (hasGrown bool) {
 
 func (g *spaceGuard) countImages() {
 	if ids, err := g.images.update(g.manager); err == nil { // The open layers are counted anyway.
-		g.imageCount.Store(int64(len(ids)))
 		g.forgetUnmountedVolumes(ids)
 	}
 }

@@ -48,7 +48,7 @@ func (r reserve) getBytes(addedCount int64, config *Config) int64 {
 	return baseReserveBytes + min(r.totalBytes+addedCount*r.layerBytes, config.MaxReserveBytes)
 }
 
-// imageTable has the metadata size of each layer's image, whether the layer is open or not.
+// imageTable has the metadata size of each layer's image, whether the layer is open or not, or 0 if it is unreadable.
 // An earlier Manager may have made an image with another geometry.
 type imageTable struct {
 	// mutex serializes update.
@@ -63,6 +63,8 @@ func (t *imageTable) load() map[string]int64 {
 	return nil
 }
 
+func (t *imageTable) getCount() int64 { return int64(len(t.load())) }
+
 // update lists the images of m, and returns their IDs.
 func (t *imageTable) update(m *Manager) ([]string, error) {
 	t.mutex.Lock()
@@ -73,9 +75,10 @@ func (t *imageTable) update(m *Manager) ([]string, error) {
 	}
 	previous, updated := t.load(), make(map[string]int64, len(ids))
 	for _, id := range ids {
-		if metadataBytes, isKnown := previous[id]; isKnown {
-			updated[id] = metadataBytes
-		} else if geometry, err := volume.ReadGeometry(m.getImagePath(id)); err == nil { // Otherwise it cannot be mounted either.
+		if updated[id] = previous[id]; updated[id] != 0 {
+			continue
+		}
+		if geometry, err := volume.ReadGeometry(m.getImagePath(id)); err == nil { // Otherwise it cannot be mounted either.
 			updated[id] = geometry.GetMetadataBytes()
 		}
 	}
@@ -91,7 +94,7 @@ func (g *spaceGuard) getReserve(open []*Layer, arrivingCount int64) reserve {
 		totalBytes += metadataBytes
 	}
 	for _, layer := range open {
-		if _, isListed := listed[layer.id]; !isListed {
+		if listed[layer.id] == 0 {
 			totalBytes += layerBytes
 		}
 	}
