@@ -108,7 +108,7 @@ func Thaw(ctx context.Context, path string) error {
 		return err
 	}
 	defer filesystem.Close()
-	opened, err := volume.Open(ctx, getImagePath(filesystem, filepath.Base(path)))
+	opened, err := volume.OpenUnconfigured(ctx, getImagePath(filesystem, filepath.Base(path)))
 	if err != nil {
 		return err
 	}
