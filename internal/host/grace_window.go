@@ -55,7 +55,7 @@ func (d *daemon) updateGraceWindow() {
 	}
 }
 
-// runSwitchEstimator is apart from the enforcer because an estimate reads sysfs, which can block for longer than the lead.
+// runSwitchEstimator is apart from the enforcer because an estimate can wait for a resize of a volume's mask for longer than the lead.
 func (d *daemon) runSwitchEstimator(ctx context.Context) {
 	for sleep(ctx, enforceInterval) {
 		d.updateSwitchEstimate()

@@ -12,7 +12,7 @@ const (
 	// minTotalWeight keeps space unassigned while only a few layers are active.
 	minTotalWeight = 4
 
-	// A writer fills the page cache at 3 GB/s. Under this allowance it could reach its limit while the guard is late.
+	// A writer fills the page cache at about 1 GB/s. Under this allowance it could reach its limit while the guard is late.
 	minUnthrottledBytes = 256 << 20
 	minDirtyLimitBytes  = 256 << 10
 	// The dirty limit is this fraction of the allowance. A heavy layer has a higher one, since every tick measures it.
