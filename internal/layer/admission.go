@@ -9,10 +9,10 @@ import (
 
 const (
 	firstAllowanceInterval = time.Millisecond
-	// firstAllowanceTimeout bounds the wait for space that a frozen or unopened layer holds.
+	// firstAllowanceTimeout bounds a mount's wait for space that a frozen or unopened layer holds.
 	firstAllowanceTimeout = 250 * time.Millisecond
-	// reserveTimeout bounds the wait for other layers to release a new layer's reserve.
-	reserveTimeout = 10 * time.Second
+	// admissionTimeout bounds each wait for other layers to release a new layer's reserve and its allowance.
+	admissionTimeout = 10 * time.Second
 )
 
 func (m *Manager) newFullError() error {
@@ -57,20 +57,30 @@ func (g *spaceGuard) tryAdmit(mayGrow bool) bool {
 	return true
 }
 
-// waitForReserve returns once no part of an admitted layer's reserve is granted to another layer.
-func (g *spaceGuard) waitForReserve(ctx context.Context) error {
-	isOvercommitted := func() bool {
-		g.limitMutex.Lock()
-		defer g.limitMutex.Unlock()
-		return g.unassignedBytes < 0
-	}
-	for deadline := time.Now().Add(reserveTimeout); isOvercommitted(); g.refreshLimits() {
-		if g.budget.Load().sharedBytes == 0 || time.Now().After(deadline) {
+// isReserveFree is true if no part of an admitted layer's reserve is granted to another layer.
+func (g *spaceGuard) isReserveFree() bool {
+	g.limitMutex.Lock()
+	defer g.limitMutex.Unlock()
+	return g.unassignedBytes >= 0
+}
+
+// waitForSpace updates the limits until hasSpace is true. The space may have to come from other layers, whose limits
+// are lowered in the background.
+func (g *spaceGuard) waitForSpace(ctx context.Context, timeout time.Duration, hasSpace func() bool) error {
+	for deadline := time.Now().Add(timeout); !hasSpace(); time.Sleep(firstAllowanceInterval) {
+		isOverdue := time.Now().After(deadline)
+		g.refreshLimits()
+		switch {
+		case hasSpace():
+			return nil
+		case g.budget.Load().sharedBytes == 0:
 			return g.manager.newFullError()
-		} else if err := ctx.Err(); err != nil {
-			return err
+		case isOverdue:
+			return errcode.NoSpace.Errorf("other mounts have not released space for a new one within %v, because the disk of %s is nearly full or stalled; "+
+				"free space or retry", timeout, g.manager.config.Directory)
+		case ctx.Err() != nil:
+			return ctx.Err()
 		}
-		time.Sleep(firstAllowanceInterval)
 	}
 	return nil
 }
@@ -87,16 +97,3 @@ func (g *spaceGuard) refreshLimits() {
 
 // finishAdmission follows a successful admitLayer, once the layer is open or has failed.
 func (g *spaceGuard) finishAdmission() { g.arrivingCount.Add(-1) }
-
-// grantFirstAllowance makes sure that the limits account for a layer that is about to be mounted. Its allowance may
-// have to come from other layers, whose limits are lowered in the background.
-func (g *spaceGuard) grantFirstAllowance(layer *Layer) {
-	deadline := time.Now().Add(firstAllowanceTimeout)
-	for isDone := layer.hasAllowance(); !isDone; {
-		startedAt := time.Now()
-		g.refreshLimits()
-		if isDone = layer.hasAllowance() || g.budget.Load().sharedBytes == 0 || startedAt.After(deadline); !isDone {
-			time.Sleep(firstAllowanceInterval)
-		}
-	}
-}

@@ -149,6 +149,45 @@ func TestForkWaitsForReserveThatFrozenLayerHolds(t *testing.T) {
 	require.NoError(t, err)
 }
 
+// The frozen layer keeps 7/8 of the space, so the rest cannot serve every fork. Their reserves cost nothing.
+func TestForksWaitForAllowanceThatFrozenLayerHolds(t *testing.T) {
+	first := newMemoryFixture(t, nil)
+	first.config.MaxReserveBytes, first.config.InodeCount = minHeadroomBytes, standardInodeCount
+	first.start(CreateOptions{})
+	require.NoError(t, first.layer.volume.Freeze())
+	thaw := sync.OnceValue(first.layer.volume.Thaw)
+	defer func() { require.NoError(t, thaw()) }()
+
+	ctx, cancel := context.WithTimeout(t.Context(), 8*firstAllowanceTimeout)
+	defer cancel()
+	layers, errs := make([]*Layer, 6), make([]error, 6)
+	var forks sync.WaitGroup
+	for index := range layers {
+		forks.Go(func() {
+			layers[index], errs[index] = first.manager.Create(ctx, fmt.Sprint("fork", index), CreateOptions{})
+		})
+	}
+	forks.Wait()
+	expectedIDs := []string{first.id}
+	for index, created := range layers {
+		if errs[index] != nil {
+			require.ErrorIs(t, errs[index], context.DeadlineExceeded)
+			continue
+		}
+		f := newFixture(t, nil)
+		f.layer, expectedIDs = created, append(expectedIDs, created.id)
+		require.NoError(t, f.mount(false))
+		t.Cleanup(func() { require.NoError(t, unix.Unmount(f.root, unix.MNT_DETACH)) })
+		f.writeFile("directory/file", "data")
+	}
+	require.Error(t, errors.Join(errs...))
+	ids, err := first.manager.List()
+	require.NoError(t, err)
+	require.ElementsMatch(t, expectedIDs, ids)
+	require.NoError(t, thaw())
+	first.addLayers(1)[0].writeFile("directory/file", "data")
+}
+
 func TestForkWithoutRoomForItsJournalIsRefused(t *testing.T) {
 	f, _ := startSmallDiskFixture(t, "256M")
 	var err error

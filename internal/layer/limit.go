@@ -2,6 +2,7 @@ package layer
 
 import (
 	"cmp"
+	"context"
 	"errors"
 	"math"
 
@@ -172,17 +173,19 @@ func (l *Layer) IsLimitedByQuota() bool {
 	return l.space.maxBytes != 0 && l.space.limitBytes >= l.space.maxBytes
 }
 
-// hasAllowance waits for a change of the limit, and reports whether the layer has half of its allowance or more.
+// hasAllowance waits for a change of the limit, and reports whether the layer has half of its allowance,
+// or enough to outlast a late guard.
 func (l *Layer) hasAllowance() bool {
 	l.space.mutex.Lock()
 	defer l.space.mutex.Unlock()
-	return l.space.limitBytes > refuseAllBytes && l.space.limitBytes+volume.BlockSize > l.space.getLimit(l.space.allowanceBytes, 4)
+	return l.space.limitBytes > refuseAllBytes && l.space.limitBytes+volume.BlockSize > l.space.getLimit(min(l.space.allowanceBytes, 2*minUnthrottledBytes), 4)
 }
 
 // withoutLimit lets use allocate every unmasked block, at least 1 MiB, and the spare inodes. It then restores the limit.
 // No job may be writing.
-func (l *Layer) withoutLimit(use func() error) error {
-	l.manager.guard.grantFirstAllowance(l)
+func (l *Layer) withoutLimit(ctx context.Context, use func() error) error {
+	// A new layer has its allowance from Create. An existing one must be mounted on a full disk too.
+	_ = l.manager.guard.waitForSpace(ctx, firstAllowanceTimeout, l.hasAllowance)
 	space := &l.space
 	space.mutex.Lock()
 	defer space.mutex.Unlock()

@@ -216,8 +216,20 @@ func (m *Manager) Create(ctx context.Context, id string, options CreateOptions) 
 	if err := m.guard.admitLayer(ctx); err != nil {
 		return nil, err
 	}
-	defer m.guard.finishAdmission()
-	if err := m.guard.waitForReserve(ctx); err != nil {
+	layer, err := m.createAdmittedLayer(ctx, id, options)
+	m.guard.finishAdmission()
+	if err != nil {
+		return nil, err
+	}
+	// Otherwise the job's first write could get ENOSPC on a disk with room.
+	if err := m.guard.waitForSpace(ctx, admissionTimeout, layer.hasAllowance); err != nil {
+		return nil, errors.Join(err, layer.Destroy())
+	}
+	return layer, nil
+}
+
+func (m *Manager) createAdmittedLayer(ctx context.Context, id string, options CreateOptions) (*Layer, error) {
+	if err := m.guard.waitForSpace(ctx, admissionTimeout, m.guard.isReserveFree); err != nil {
 		return nil, err
 	}
 	return m.registerLayer(id, func() (*Layer, error) {

@@ -60,7 +60,7 @@ func (l *Layer) Mount(ctx context.Context, lowerPath string, target *os.File, re
 			return err
 		}
 		// The kernel creates files in the work directory. If it cannot, it silently disables redirects or writes.
-		err := l.withoutLimit(func() (err error) {
+		err := l.withoutLimit(ctx, func() (err error) {
 			l.mayHaveOverlay = true
 			l.mount, err = l.manager.getUpper(l.volume).Create(l.getSource(), lowerPath, readOnly)
 			return err
