@@ -19,7 +19,7 @@ import (
 const (
 	// retryWindow bounds the retries after a broken connection. A killed worker is replaced well within it.
 	retryWindow = 5 * time.Second
-	// refusalWindow bounds the wait for a socket that has no listener, as a control socket has between two workers.
+	// refusalWindow bounds the wait for a socket that has no listener, as during a restart of the daemon.
 	refusalWindow   = 2 * time.Second
 	firstRetryDelay = 5 * time.Millisecond
 	maxRetryDelay   = 250 * time.Millisecond

@@ -34,7 +34,7 @@ Writing the examples found two more:
 | Finding | Change |
 |---|---|
 | The JSON API ignored unknown fields: `{"chekpoint": true}` returned 200. By the same rule a `Delete` with a misspelled `selector` and an age would take every workspace of that age. Replies were in camelCase, unlike the CLI's, and a fork's `sequence` of 0 was absent | The daemon has its own JSON codec |
-| A control socket has no listener between two workers, and the client gave up on a refused connection at once | It retries for 2 s. The cost is that a dead daemon is reported 2 s later |
+| A control socket has no listener between two workers, and the client gave up on a refused connection at once | It retries for 2 s. The cost is that a dead daemon is reported 2 s later. That was [not enough](control-socket-handover.md) |
 
 ## Left alone
 

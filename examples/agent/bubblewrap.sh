@@ -5,7 +5,7 @@
 set -eu
 ref=$1 name=$2
 shift 2
-# The container gets the socket's directory, because the daemon creates the socket again when its worker is replaced.
+# The container gets the socket's directory, because the daemon can create the socket again.
 control_directory=$(mktemp -d)
 trap 'rmdir "$control_directory"' EXIT
 chmod 755 "$control_directory"

@@ -85,11 +85,14 @@ func (i *interceptor) runUnary(ctx context.Context, request connect.AnyRequest, 
 	message := request.Any().(proto.Message).ProtoReflect()
 	field := message.Descriptor().Fields().ByName("request_id")
 	isTracked := field != nil && request.Spec().Procedure != tinev1connect.HostServiceGetProgressProcedure
+	// callerID lacks the suffix that authorize may add, so it is what a repeated request must carry.
+	var callerID string
 	if isTracked {
-		if id := message.Get(field).String(); id == "" {
-			message.Set(field, protoreflect.ValueOfString(control.NewRequestID()))
-		} else if len(id) > maxRequestIDLength {
-			return nil, errcode.InvalidArgument.Errorf("the request id has %d bytes; the limit is %d", len(id), maxRequestIDLength)
+		if callerID = message.Get(field).String(); callerID == "" {
+			callerID = control.NewRequestID()
+			message.Set(field, protoreflect.ValueOfString(callerID))
+		} else if len(callerID) > maxRequestIDLength {
+			return nil, errcode.InvalidArgument.Errorf("the request id has %d bytes; the limit is %d", len(callerID), maxRequestIDLength)
 		}
 	}
 	identity, err := i.authorize(ctx, request.Any())
@@ -110,7 +113,7 @@ func (i *interceptor) runUnary(ctx context.Context, request connect.AnyRequest, 
 	switch code := errcode.Classify(err); {
 	case err == nil:
 	case code == errcode.OutcomeUnknown, code == errcode.Unavailable && c.mayHaveCommitted:
-		err = errcode.OutcomeUnknown.Errorf("request %q may have been committed; repeat it with that request id to find out: %w", c.requestID, err)
+		err = errcode.OutcomeUnknown.Errorf("request %q may have been committed; repeat it with that request id to find out: %w", callerID, err)
 	case !c.mayHaveCommitted:
 		i.daemon.requests.Remove(c.requestID)
 	}

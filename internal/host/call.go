@@ -85,7 +85,7 @@ func (t *callTable) enter(ctx context.Context, c *call) error {
 		select {
 		case <-running.(*call).isDone:
 		case <-ctx.Done():
-			return errcode.OutcomeUnknown.Errorf("an earlier call with request id %q is still running", c.requestID)
+			return errcode.OutcomeUnknown.Errorf("an earlier call with this request id is still running")
 		}
 	}
 }

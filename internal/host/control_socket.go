@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"io/fs"
+	"net"
 	"net/http"
 	"os"
 	"path/filepath"
@@ -14,7 +15,9 @@ import (
 	"github.com/nuvola-labs/tine/api/tinev1"
 	"github.com/nuvola-labs/tine/internal/caller"
 	"github.com/nuvola-labs/tine/internal/errcode"
+	"github.com/nuvola-labs/tine/internal/host/record"
 	"github.com/nuvola-labs/tine/internal/localdir"
+	"github.com/nuvola-labs/tine/internal/supervisor"
 )
 
 // maxJobConnectionCount keeps one job from using up the daemon's descriptors.
@@ -24,7 +27,7 @@ const maxJobConnectionCount = 16
 // so it works from any user namespace into which the socket is mounted.
 func (d *daemon) serveControlSocket(ctx context.Context, m *mount) (closeSocket func(), err error) {
 	owner := m.record.Owner
-	listener, err := listenUnix(ctx, m.record.ControlSocket, socketAccess{creator: m.record.Creator, uid: owner.UID, gid: owner.GID, mode: 0o600})
+	listener, err := d.listenForJob(ctx, m.record)
 	if err != nil {
 		return nil, err
 	}
@@ -34,10 +37,29 @@ func (d *daemon) serveControlSocket(ctx context.Context, m *mount) (closeSocket 
 	}))
 	server := newSocketServer(mux)
 	d.background.Go(func() {
-		defer context.AfterFunc(ctx, func() { _ = server.Close() })()
-		_ = server.Serve(netutil.LimitListener(listener, maxJobConnectionCount)) // It ends by Close.
+		_ = d.servers.serve(server, netutil.LimitListener(listener, maxJobConnectionCount)) // It ends by Close or Shutdown.
 	})
-	return func() { _, _ = listener.Close(), server.Close() }, nil
+	return func() {
+		supervisor.ReleaseListener(listener)
+		_ = server.Close()
+	}, nil
+}
+
+// listenForJob returns the control socket of an earlier worker if its path still accepts connections, or else a new one.
+func (d *daemon) listenForJob(ctx context.Context, saved *record.Mount) (*net.UnixListener, error) {
+	kept := d.worker.TakeKeptListener(saved.ID)
+	listener, err := listenUnix(ctx, saved.ControlSocket, socketAccess{creator: saved.Creator, uid: saved.Owner.UID, gid: saved.Owner.GID, mode: 0o600})
+	if kept != nil && errors.Is(err, errSocketInUse) {
+		return kept, nil
+	}
+	supervisor.ReleaseListener(kept)
+	if err != nil {
+		return nil, err
+	}
+	if err := d.worker.KeepListener(saved.ID, listener); err != nil {
+		return nil, errors.Join(err, listener.Close())
+	}
+	return listener, nil
 }
 
 func (d *daemon) removeControlSocket(m *mount) error {

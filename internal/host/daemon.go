@@ -39,6 +39,7 @@ type daemon struct {
 	// unrecovered maps a mount id to its *unrecoveredMount.
 	unrecovered sync.Map
 	calls       callTable
+	servers     serverGroup
 	// recentUploads holds the checkpoints that other mounts may share data with.
 	recentUploads  recentUploads
 	gitImportSlots *semaphore.Weighted

@@ -26,7 +26,7 @@ type socketAccess struct {
 
 // listenUnix creates a socket at path, and replaces one that nobody listens on. Closing the listener leaves the file.
 // path comes from localdir.ResolveParents: a job that can write to a parent would otherwise choose where root creates it.
-func listenUnix(ctx context.Context, path string, access socketAccess) (listener net.Listener, err error) {
+func listenUnix(ctx context.Context, path string, access socketAccess) (listener *net.UnixListener, err error) {
 	// A socket inherits the mode of its descriptor, so it is never more accessible than intended.
 	listenConfig := net.ListenConfig{Control: func(_, _ string, raw syscall.RawConn) (err error) {
 		controlErr := raw.Control(func(descriptor uintptr) { err = unix.Fchmod(int(descriptor), access.mode) })
@@ -36,12 +36,14 @@ func listenUnix(ctx context.Context, path string, access socketAccess) (listener
 		if err := removeStaleSocket(ctx, pinnedPath); err != nil {
 			return err
 		}
-		if listener, err = listenConfig.Listen(ctx, "unix", pinnedPath); errors.Is(err, unix.EADDRINUSE) {
+		opened, err := listenConfig.Listen(ctx, "unix", pinnedPath)
+		if errors.Is(err, unix.EADDRINUSE) {
 			return errSocketInUse
 		} else if err != nil {
 			return err
 		}
-		listener.(*net.UnixListener).SetUnlinkOnClose(false)
+		listener = opened.(*net.UnixListener)
+		listener.SetUnlinkOnClose(false)
 		if err := setSocketAccess(pinnedPath, access); err != nil {
 			return errors.Join(err, listener.Close())
 		}

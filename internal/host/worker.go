@@ -26,9 +26,6 @@ import (
 	"github.com/nuvola-labs/tine/internal/supervisor"
 )
 
-// shutdownTimeout is how long running calls may take to finish. A client repeats one that is cut off.
-const shutdownTimeout = time.Second
-
 // RunWorker is the process that RunSupervisor starts. The process must exit when it returns: until then it keeps
 // answering the lower filesystem, whose unanswered requests pass to the next worker.
 func RunWorker(ctx context.Context, config Config) error {
@@ -48,6 +45,7 @@ func RunWorker(ctx context.Context, config Config) error {
 	d := &daemon{
 		config: config, logger: config.Logger, identity: credentials.Identity(), worker: worker, lifetime: lifetime,
 		mounts: mountTable{byPath: map[string]*mount{}}, enforceSignal: make(chan struct{}, 1),
+		servers:        serverGroup{servers: map[*http.Server]struct{}{}},
 		gitImportSlots: semaphore.NewWeighted(maxGitImportCount),
 		builds:         newBuildBudget(bulkBuildBudgetBytes), previews: newBuildBudget(bulkPreviewBudgetBytes),
 	}
@@ -79,6 +77,7 @@ func RunWorker(ctx context.Context, config Config) error {
 	d.background.Go(func() { d.runEnforcer(lifetime) })
 	d.background.Go(func() { d.runSwitchEstimator(lifetime) })
 	err = d.serveAPI(ctx, registry)
+	d.servers.shutDown(untilExit)
 	if _, statErr := os.Stat(config.getRuntimePath(stoppingFileName)); statErr == nil {
 		err = errors.Join(err, d.detachAll(untilExit))
 		failpoint.Pause("stop-after-detach")
@@ -130,10 +129,11 @@ func (d *daemon) openState(ctx context.Context, credentials *pki.Credentials, re
 	}
 	d.openGitRelocator()
 	d.removeGitScratch()
+	defer d.worker.ReleaseUntakenListeners()
 	return d.recoverMounts(ctx)
 }
 
-// serveAPI returns when ctx ends, or a part of the worker fails.
+// serveAPI returns when ctx ends, or a part of the worker fails. Its servers run until d.servers is shut down.
 func (d *daemon) serveAPI(ctx context.Context, gatherer prometheus.Gatherer) error {
 	operatorGID, err := lookupOperatorGroup(d.config.OperatorGroup)
 	if err != nil {
@@ -154,7 +154,7 @@ func (d *daemon) serveAPI(ctx context.Context, gatherer prometheus.Gatherer) err
 	}
 	failures := make(chan error, len(servers))
 	for server, listener := range servers {
-		go func() { failures <- fmt.Errorf("serve %s: %w", listener.Addr(), server.Serve(listener)) }()
+		go func() { failures <- fmt.Errorf("serve %s: %w", listener.Addr(), d.servers.serve(server, listener)) }()
 	}
 	d.logger.Info("host is serving", "name", d.identity.Name, "host_id", d.getHost().ID, "generation", d.worker.Generation, "mount_count", len(d.mounts.list()))
 	select {
@@ -162,13 +162,6 @@ func (d *daemon) serveAPI(ctx context.Context, gatherer prometheus.Gatherer) err
 	case err = <-failures:
 	case <-d.lifetime.Done():
 		err = fmt.Errorf("the connection to the kernel or the supervisor ended: %w", context.Cause(d.lifetime))
-	}
-	shutdownCtx, cancel := context.WithTimeout(context.WithoutCancel(ctx), shutdownTimeout)
-	defer cancel()
-	for server := range servers {
-		if server.Shutdown(shutdownCtx) != nil {
-			_ = server.Close() // It only reports errors of the listener, which Shutdown has closed.
-		}
 	}
 	return err
 }

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"os"
 	"os/exec"
+	"slices"
 	"sync/atomic"
 	"syscall"
 	"time"
@@ -19,6 +20,8 @@ type process struct {
 	command *exec.Cmd
 	control *controlSocket
 	freezes freezeGuard
+	// holdListener takes ownership of a listener that the worker sent.
+	holdListener func(p *process, name string, file *os.File)
 
 	hasHeartbeat         atomic.Bool
 	hasConfirmedDeadline atomic.Bool
@@ -34,6 +37,10 @@ type process struct {
 
 // startProcess must run on a thread that lives as long as the supervisor, because Pdeathsig follows the thread.
 func (s *supervisor) startProcess(binary *executable) (*process, error) {
+	s.kept.mutex.Lock()
+	defer s.kept.mutex.Unlock()
+	var keptFiles []*os.File
+	s.parameters.KeptNames, keptFiles = s.kept.listLocked()
 	s.parameters.Generation++
 	parameters, err := json.Marshal(s.parameters)
 	if err != nil {
@@ -56,10 +63,10 @@ func (s *supervisor) startProcess(binary *executable) (*process, error) {
 			Env:         append(os.Environ(), "NOTIFY_SOCKET=", startupVariable+"="+string(parameters)),
 			Stdout:      os.Stdout,
 			Stderr:      os.Stderr,
-			ExtraFiles:  append([]*os.File{workerEnd, s.connection.Device, s.connection.InodeTable}, s.listeners...),
+			ExtraFiles:  slices.Concat([]*os.File{workerEnd, s.connection.Device, s.connection.InodeTable}, s.listeners, keptFiles),
 			SysProcAttr: &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL},
 		},
-		control: control,
+		control: control, holdListener: s.holdListener,
 		freezes: freezeGuard{
 			logger: s.Logger, thaw: s.Thaw, timeout: s.FreezeTimeout,
 			log: rate.Sometimes{First: 10, Interval: time.Second}, deadlines: map[string]time.Time{},
@@ -123,6 +130,10 @@ func (p *process) receiveMessages() {
 			p.freezes.recordFreeze(string(m.Path))
 		case thawedMessage:
 			p.freezes.recordThaw(string(m.Path))
+		case listenerMessage:
+			if m.file != nil {
+				p.holdListener(p, m.Name, m.file)
+			}
 		case upgradeMessage:
 			p.upgrades <- string(m.Path)
 		}

@@ -7,6 +7,8 @@ import (
 	"net"
 	"os"
 	"time"
+
+	"golang.org/x/sys/unix"
 )
 
 // The supervisor outlives upgrades, so a worker must understand every earlier protocolVersion that it may replace.
@@ -19,7 +21,7 @@ const (
 	maxMessageBytes   = 32 << 10
 )
 
-// Descriptors that a worker inherits. Listeners follow in the order of startupParameters.ListenerNames.
+// Descriptors that a worker inherits. Listeners follow in the order of startupParameters.ListenerNames and KeptNames.
 const (
 	controlDescriptor = 3 + iota
 	deviceDescriptor
@@ -32,6 +34,7 @@ type startupParameters struct {
 	DataDirectory string   `json:"data_directory"`
 	MountPoint    string   `json:"mount_point"`
 	ListenerNames []string `json:"listener_names"`
+	KeptNames     []string `json:"kept_names,omitempty"`
 	Generation    int      `json:"generation"`
 	UpgradeError  string   `json:"upgrade_error,omitempty"`
 }
@@ -43,6 +46,8 @@ const (
 	readyMessage     messageKind = "ready"
 	frozenMessage    messageKind = "frozen"
 	thawedMessage    messageKind = "thawed"
+	// listenerMessage carries the descriptor of a listener to keep.
+	listenerMessage messageKind = "listener"
 	// upgradeMessage is the only kind that the supervisor answers.
 	upgradeMessage messageKind = "upgrade"
 )
@@ -51,9 +56,13 @@ const (
 type message struct {
 	Kind  messageKind `json:"kind"`
 	Path  []byte      `json:"path,omitempty"`
+	Name  string      `json:"name,omitempty"`
 	Error string      `json:"error,omitempty"`
 	// KeepsDeadline, in a heartbeat, confirms that the worker needs no help from the Guard.
 	KeepsDeadline bool `json:"keeps_deadline,omitempty"`
+
+	// file is the descriptor that was received with the packet, or nil.
+	file *os.File
 }
 
 // controlSocket is one end of the SOCK_SEQPACKET pair between the supervisor and a worker.
@@ -78,21 +87,33 @@ func newControlSocket(descriptor int) (*controlSocket, error) {
 }
 
 // send is safe for concurrent use.
-func (s *controlSocket) send(m message) error {
+func (s *controlSocket) send(m message, descriptors ...int) error {
 	packet, err := json.Marshal(m)
 	if err != nil {
 		return err
 	}
-	_, err = s.Write(packet)
+	var rights []byte
+	if len(descriptors) > 0 {
+		rights = unix.UnixRights(descriptors...)
+	}
+	_, _, err = s.WriteMsgUnix(packet, rights, nil)
 	return err
 }
 
 // receive is not safe for concurrent use.
 func (s *controlSocket) receive() (message, error) {
 	var m message
-	length, err := s.Read(s.buffer)
-	if err == nil {
-		err = json.Unmarshal(s.buffer[:length], &m)
+	rights := make([]byte, unix.CmsgSpace(4))
+	length, rightsLength, _, _, err := s.ReadMsgUnix(s.buffer, rights)
+	if err != nil {
+		return m, err
 	}
+	// The kernel omits a descriptor that this process has no room for.
+	if controls, _ := unix.ParseSocketControlMessage(rights[:rightsLength]); len(controls) > 0 {
+		if descriptors, _ := unix.ParseUnixRights(&controls[0]); len(descriptors) > 0 {
+			m.file = os.NewFile(uintptr(descriptors[0]), "worker-listener")
+		}
+	}
+	err = json.Unmarshal(s.buffer[:length], &m)
 	return m, err
 }

@@ -55,6 +55,7 @@ type supervisor struct {
 	Config
 	connection *fusedev.Connection
 	listeners  []*os.File
+	kept       keptListeners
 	parameters startupParameters
 
 	// binary is what the next worker runs, unless upgrade is set. An upgrade becomes binary when its worker is ready.
@@ -80,7 +81,7 @@ func Run(ctx context.Context, config Config) (err error) {
 	config.StopTimeout = cmp.Or(config.StopTimeout, 10*time.Second)
 	s := &supervisor{Config: config, parameters: startupParameters{
 		Version: protocolVersion, DataDirectory: config.DataDirectory, MountPoint: config.MountPoint,
-	}}
+	}, kept: keptListeners{nameByFile: map[*os.File]string{}}}
 
 	lock, err := lockDataDirectory(s.DataDirectory)
 	if err != nil {
@@ -115,6 +116,7 @@ func Run(ctx context.Context, config Config) (err error) {
 	if err != nil {
 		return err
 	}
+	defer s.kept.closeAll()
 	runtime.LockOSThread()
 	defer runtime.UnlockOSThread()
 	return s.runWorkers(ctx)

@@ -8,6 +8,7 @@ import (
 	"net"
 	"os"
 	"path/filepath"
+	"slices"
 	"sync"
 	"time"
 
@@ -32,6 +33,8 @@ type Worker struct {
 	dataDirectory string
 	control       *controlSocket
 	upgradeMutex  sync.Mutex
+	// keptListeners maps a name of KeepListener to its inherited listener.
+	keptListeners sync.Map
 }
 
 // Inherit adopts the descriptors that Run passed to this process. Call it once.
@@ -68,11 +71,16 @@ func Inherit() (*Worker, error) {
 		dataDirectory: parameters.DataDirectory,
 		control:       control,
 	}
-	for index, name := range parameters.ListenerNames {
+	for index, name := range slices.Concat(parameters.ListenerNames, parameters.KeptNames) {
 		file := inheritFile(firstListenerDescriptor+index, name)
-		w.Listeners[name], err = net.FileListener(file)
+		listener, err := net.FileListener(file)
 		if err = errors.Join(err, file.Close()); err != nil {
 			return nil, fmt.Errorf("inherit listener %q: %w", name, err)
+		}
+		if index < len(parameters.ListenerNames) {
+			w.Listeners[name] = listener
+		} else {
+			w.keptListeners.Store(name, listener)
 		}
 	}
 	return w, nil

@@ -9,6 +9,7 @@ import (
 )
 
 // agentScript runs in each kind of container. It reports "ready", and continues when the file "upgraded" appears.
+// No tine command exits with its final status, so a failed one cannot pass for the end of the script.
 const agentScript = `
 set -eux
 wait_until() { for i in $(seq 1200); do "$@" && return; sleep 0.05; done; return 1; }
@@ -40,7 +41,7 @@ test "$(ls /run/tine)" = tine.sock
 if touch /run/tine/file; then exit 1; fi
 if grep -qs -a 'host.tom[l]' /proc/[0-9]*/cmdline; then exit 1; fi
 echo finished > result
-exit 3
+exit 42
 `
 
 // usePodman confines podman to the scratch directory, and imports an image that has only busybox.
@@ -73,7 +74,7 @@ func runAgent(t *testing.T, setupScript, launchScript string) {
 		tine fork main other --name other --owner 4242:4242
 		export AUTOSAVE=1s TMPDIR=$PWD
 		launch_agent() { ` + launchScript + `; }
-		expect_status 3 launch_agent $PWD/other &
+		expect_status 42 launch_agent $PWD/other &
 		is_ready() { path=$(tine status agent --json | jq -r .path) && test -e $path/ready; }
 		wait_until eval "is_ready || ! kill -0 $!"
 		is_ready

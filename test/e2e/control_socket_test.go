@@ -1,0 +1,93 @@
+package e2e
+
+import (
+	"net"
+	"os"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/nuvola-labs/tine/internal/devcluster"
+)
+
+// forkWithControlSocket forks the workspace "job", and returns its path and a host that calls its control socket.
+func (h host) forkWithControlSocket() (path string, job host) {
+	h.importScript("main", "true")
+	socket := h.newDirectory() + "/socket"
+	return h.runTine("fork", "main", "--name", "job", "--owner", jobOwner, "--control-socket", socket).Path, h.asUser(jobUser).withSocket(socket)
+}
+
+func TestControlSocketAcceptsCallsBetweenWorkers(t *testing.T) {
+	t.Parallel()
+	h, _ := startHosts(t, devcluster.Options{ServerCount: 1})
+	_, job := h.forkWithControlSocket()
+	h.runTine("host", "upgrade")
+	for range 2 {
+		recovery := h.pauseAt("worker-before-recovery")
+		h.killWorker()
+		recovery.waitUntilReached()
+		// Unlike the CLI, this connection has no retry.
+		connection, err := new(net.Dialer).DialContext(t.Context(), "unix", job.node.Socket)
+		require.NoError(t, err)
+		require.NoError(t, connection.Close())
+		waitForStatus := job.startTine("status", "job")
+		recovery.resume()
+		require.Equal(t, "job", waitForStatus().Workspace)
+	}
+}
+
+func TestUpgradeFailsNoRunningCallOfAJob(t *testing.T) {
+	t.Parallel()
+	h, _ := startHosts(t, devcluster.Options{ServerCount: 1})
+	path, job := h.forkWithControlSocket()
+	job.runScript(path, "echo edit > file")
+	capture := h.pauseAt("checkpoint-after-capture")
+	var calls []func() reply
+	for range 12 {
+		calls = append(calls, job.startTine("checkpoint", "job"))
+	}
+	capture.waitUntilReached()
+	h.runTine("host", "upgrade")
+	capture.resume()
+	for _, waitForReply := range calls {
+		result := waitForReply()
+		require.Zero(t, result.exitStatus, result.Error.Message)
+		require.EqualValues(t, 1, result.Sequence)
+	}
+}
+
+func TestControlSocketIsCreatedAgainAfterItsFileIsDeleted(t *testing.T) {
+	t.Parallel()
+	h, _ := startHosts(t, devcluster.Options{ServerCount: 1})
+	_, job := h.forkWithControlSocket()
+	require.NoError(t, os.Remove(job.node.Socket))
+	for range 2 {
+		h.runTine("host", "upgrade")
+		job.runTine("status", "job")
+	}
+}
+
+// The supervisor's copy of the socket must neither keep the mount busy nor block the socket that follows a refusal.
+func TestControlSocketInsideItsMountAllowsUnmount(t *testing.T) {
+	t.Parallel()
+	h, _ := startHosts(t, devcluster.Options{ServerCount: 1})
+	h.importScript("main", "true")
+	path := h.newDirectory()
+	h.runTine("fork", "main", path, "--name", "job", "--control-socket", path+"/socket")
+	h.runTine("host", "upgrade")
+	_, stop := h.startShell(path)
+	h.requireError("busy", "", "unmount", "job", "--checkpoint")
+	h.withSocket(path+"/socket").runTine("status", "job")
+	stop()
+	h.runTine("unmount", "job", "--checkpoint")
+}
+
+func TestControlSocketOfMountDiscardedBeforeCrashRefusesCalls(t *testing.T) {
+	t.Parallel()
+	h, _ := startHosts(t, devcluster.Options{ServerCount: 1})
+	_, job := h.forkWithControlSocket()
+	h.runTine("host", "upgrade")
+	h.runScript(h.node.Directory, "touch removal-after-record.crash")
+	h.runTine("discard", "job")
+	job.requireError("unavailable", "cannot reach", "status", "job")
+}
