@@ -13,6 +13,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"time"
 
 	"github.com/google/renameio/v2"
 
@@ -26,9 +27,15 @@ const (
 	stateVersion = 1
 )
 
+// DefaultRPCTimeout bounds the delay that a paused node causes.
+const DefaultRPCTimeout = 2 * time.Second
+
 // Cluster is a configured set of Garage nodes. Its identities and secrets are in its own directory,
 // so that a node whose data directory was wiped rejoins as the same node.
 type Cluster struct {
+	// RPCTimeout is how long a node waits for another, from its next start. With 0 it is DefaultRPCTimeout.
+	RPCTimeout time.Duration
+
 	directory string
 	program   string
 	state     clusterState

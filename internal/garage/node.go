@@ -1,6 +1,7 @@
 package garage
 
 import (
+	"cmp"
 	"fmt"
 	"os"
 	"path/filepath"
@@ -31,6 +32,7 @@ func (c *Cluster) PrepareNode(index int) ([]string, error) {
 	for _, peer := range c.state.Nodes {
 		peers = append(peers, peer.getID()+"@"+peer.RPCAddress)
 	}
+	timeoutMilliseconds := cmp.Or(c.RPCTimeout, DefaultRPCTimeout).Milliseconds()
 	encoded, err := toml.Marshal(map[string]any{
 		"metadata_dir": metadataDirectory,
 		"data_dir":     blockDirectory,
@@ -40,8 +42,8 @@ func (c *Cluster) PrepareNode(index int) ([]string, error) {
 		"data_fsync":            true,
 		"replication_factor":    min(3, len(c.state.Nodes)),
 		"compression_level":     "none", // Packs are already compressed.
-		"rpc_timeout_msec":      2000,
-		"rpc_ping_timeout_msec": 1000,
+		"rpc_timeout_msec":      timeoutMilliseconds,
+		"rpc_ping_timeout_msec": timeoutMilliseconds / 2,
 		"rpc_bind_addr":         node.RPCAddress,
 		"rpc_public_addr":       node.RPCAddress,
 		"rpc_secret":            c.state.RPCSecret,

@@ -33,7 +33,10 @@ type Cluster struct {
 }
 
 // Start returns an initialized cluster, which stops when the test ends.
-func Start(t testing.TB) *Cluster {
+func Start(t testing.TB) *Cluster { return StartWithRPCTimeout(t, garage.DefaultRPCTimeout) }
+
+// StartWithRPCTimeout is Start with the given garage.Cluster.RPCTimeout.
+func StartWithRPCTimeout(t testing.TB, rpcTimeout time.Duration) *Cluster {
 	root := t.TempDir()
 	c := &Cluster{t: t}
 	for index := range NodeCount {
@@ -52,6 +55,7 @@ func Start(t testing.TB) *Cluster {
 		return reserveAddresses(t, count)
 	})
 	require.NoError(t, err)
+	c.RPCTimeout = rpcTimeout
 	for index := range NodeCount {
 		c.StartNode(index)
 		t.Cleanup(func() { c.KillNode(index) })

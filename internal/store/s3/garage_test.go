@@ -32,8 +32,8 @@ func startGarage(t testing.TB) (*garagetest.Cluster, store.Store) {
 
 func TestConformanceWithGarage(t *testing.T) {
 	t.Parallel()
-	config := garagetest.Start(t).GetStoreConfig()
 	// The suite checks results, not latency, and its concurrent writes can saturate a slow disk for seconds.
+	config := garagetest.StartWithRPCTimeout(t, time.Minute).GetStoreConfig()
 	s, err := s3.Open(s3.Config{
 		Bucket: config.Bucket, Endpoints: config.Endpoints, Region: config.Region, CredentialsFile: config.CredentialsFile,
 		Timeout: 2 * time.Minute,
