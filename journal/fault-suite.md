@@ -323,6 +323,47 @@ A first version of the second found no mount, with or without held devices: it d
 Seed 6001 on the separate machines was abandoned and not validated: its setup omitted `cluster bootstrap`, so the servers never elected a leader.
 The earlier omissions apply. This check did not match the `no_space` answers to full disks, or repeat the fifth check's other scenarios.
 
+## Seventh check
+
+A seventh model, which wrote none of the product, reviewed 4239c37, b16865d and e200e14, and ran everything below on e200e14. Its verdicts are model-labelled.
+It found no violation and no loss. Tests through the CLI found four regressions from b16865d, so the run on separate machines was left for the check after their fix.
+
+| Finding | 3abc726 | e200e14 | Cause |
+|---|---|---|---|
+| **An `unmount` that overlaps `host upgrade` answers `busy`**, if the control socket is inside the mount. A retry succeeds | 0 of 40 | 39 of 40 | `Shutdown` has closed the worker's listener, so `ReleaseListener` does nothing and the supervisor's copy holds the mount. With the socket elsewhere, a correct `busy` gains the false text "a process is listening there" |
+| **After `host upgrade` back to 3abc726, calls on existing control sockets time out**, until a newer worker runs | Answered | No answer | The supervisor keeps the listeners. The older worker does not take them, and finds their paths in use |
+| **No worker can start** if the kept listeners fill the soft `RLIMIT_NOFILE` and the binary is dynamically linked. Reads then block. Tested with 150 mounts and a limit of 128 | Starts | Exits with 127 | The worker starts with the original soft limit, and the loader cannot open libc. A static binary starts. By arithmetic, a limit of 1,024 needs a `max_mounts` above the default |
+| While the supervisor is stopped, `unmount` answers `busy` if the socket is inside the mount | Succeeds | `busy` | A socket that is shut down still holds its mount until the last close |
+| A control socket inside its mount refuses calls after a restart of the daemon | The same | The same | Recovery creates it once, while the mount is still read-only |
+
+| Scenario, once each | 3abc726 | e200e14 |
+|---|---|---|
+| Failed calls on control sockets during upgrades: CLI; curl | 0 of 642; 1,444 of 2,784 | 0 of 681; 2 of 1,212 |
+| The same during worker kills | 0 of 708; 1,331 of 2,784 | 0 of 870; 25 of 1,404 |
+| The supervisor's descriptors before and after 800 forks and removals, half of them during kills and upgrades | 19, 19 | 19, 19 |
+| Failures in bursts of 4 to 100 forks that write at once | 0 of 466 | 0 of 466 |
+| 64 forks each with 599, 249, 99 and 0 MiB free: accepted; of those, `ENOSPC` in the first 100 kB | 29, 16, 11, 0; 0, 2, 1, 0 | 29, 16, 11, 0; 0, 0, 4, 0 |
+
+On e200e14 every failure of curl was a connection that closed with no reply, and all 1,373 checkpoints of those jobs had the right contents. No refused fork left a workspace or a directory.
+A supervisor of 3abc726 ran the new worker. In three outages with a grace window of 6 s and repeated kills or upgrades, the last write was accepted after 4.2 to 4.9 s.
+
+| Change to a test | Verdict |
+|---|---|
+| The agent's script exits with 42 | Stricter: `unavailable` no longer passes for its end |
+| `TestConformanceWithGarage` has an RPC timeout of 1 min | The same assertions, but a stall of Garage for over 2 s no longer fails it. The tests of node faults keep 2 s |
+| Six new tests | The three that the journal names fail on 3abc726, and all six pass 3 of 3 runs on e200e14. The other three pass on both, and were not tried against a deliberate bug |
+
+| Seeds | Cluster | Load | Kinds of fault | Faults | Checkpoints | Read back | Violations |
+|---|---|---|---|---|---|---|---|
+| 8100 to 8106 | Embedded store, 3 servers | 7 min | All | 357 | 59,642 | 39,011 | 0 |
+| 8200 to 8206 | Garage, 5 servers | 7 min | All | 386 | 30,736 | 19,993 | 0 |
+| 8300, 8301 | Embedded store, 3 servers | 2 min | `host-full-disk` | 73 | 28,635 | 17,501 | 0 |
+| 8400 | Embedded store, 3 servers | 1 min | `worker-hang-past-grace` | 21 | 6,293 | 3,665 | 0 |
+| 8500 | Garage, 5 servers | 1 min | `host-full-disk` | 38 | 9,069 | 5,441 | 0 |
+
+The suite's clients use no control socket. The CLI scenarios ran as root, with the host's disk in memory, so no fork reached the timeout of 10 s.
+This check had no separate machines, clock steps or slow disks, and at most 500 control sockets.
+
 ## Long runs
 
 | Seeds | Commit | Cluster | Faults | Checkpoints | Note |
