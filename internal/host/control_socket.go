@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"io/fs"
-	"net"
 	"net/http"
 	"os"
 	"path/filepath"
@@ -40,26 +39,23 @@ func (d *daemon) serveControlSocket(ctx context.Context, m *mount) (closeSocket 
 		_ = d.servers.serve(server, netutil.LimitListener(listener, maxJobConnectionCount)) // It ends by Close or Shutdown.
 	})
 	return func() {
-		supervisor.ReleaseListener(listener)
+		listener.Release()
 		_ = server.Close()
 	}, nil
 }
 
 // listenForJob returns the control socket of an earlier worker if its path still accepts connections, or else a new one.
-func (d *daemon) listenForJob(ctx context.Context, saved *record.Mount) (*net.UnixListener, error) {
+func (d *daemon) listenForJob(ctx context.Context, saved *record.Mount) (*supervisor.KeptListener, error) {
 	kept := d.worker.TakeKeptListener(saved.ID)
 	listener, err := listenUnix(ctx, saved.ControlSocket, socketAccess{creator: saved.Creator, uid: saved.Owner.UID, gid: saved.Owner.GID, mode: 0o600})
 	if kept != nil && errors.Is(err, errSocketInUse) {
 		return kept, nil
 	}
-	supervisor.ReleaseListener(kept)
+	kept.Release()
 	if err != nil {
 		return nil, err
 	}
-	if err := d.worker.KeepListener(saved.ID, listener); err != nil {
-		return nil, errors.Join(err, listener.Close())
-	}
-	return listener, nil
+	return d.worker.KeepListener(saved.ID, listener)
 }
 
 func (d *daemon) removeControlSocket(m *mount) error {

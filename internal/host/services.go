@@ -4,14 +4,15 @@ import (
 	"context"
 	"errors"
 	"math/rand/v2"
+	"syscall"
 	"time"
 
 	"github.com/nuvola-labs/tine/internal/caller"
 	"github.com/nuvola-labs/tine/internal/errcode"
 )
 
-// restoreRetryDelay is the pause between tries to finish a restore that a crash or an outage interrupted.
-const restoreRetryDelay = 250 * time.Millisecond
+// resumeDelay is the pause between tries of work that needs a writable mount, such as an interrupted restore.
+const resumeDelay = 250 * time.Millisecond
 
 // startServices starts what runs beside a mount: its autosave, an interrupted restore, and its control socket.
 func (d *daemon) startServices(m *mount) error {
@@ -26,14 +27,43 @@ func (d *daemon) startServices(m *mount) error {
 	if m.record.ControlSocket == "" {
 		return nil
 	}
+	err := d.startControlSocket(ctx, m)
+	if err != nil && m.getState() == stateReadOnly {
+		d.background.Go(func() { d.resumeControlSocket(ctx, m) })
+	}
+	return err
+}
+
+func (d *daemon) startControlSocket(ctx context.Context, m *mount) error {
 	closeSocket, err := d.serveControlSocket(ctx, m)
-	if err == nil {
+	if stopOthers := m.stopServices; err == nil {
 		m.stopServices = func() {
-			cancel()
+			stopOthers()
 			closeSocket()
 		}
 	}
 	return err
+}
+
+// resumeControlSocket creates a socket that lies inside its mount, once that is writable.
+func (d *daemon) resumeControlSocket(ctx context.Context, m *mount) {
+	for m.getState() != stateFenced && sleep(ctx, resumeDelay) {
+		if m.getState() != stateWritable {
+			continue
+		}
+		err := runOwnOperation(ctx, m, func(context.Context) error {
+			if ctx.Err() != nil { // The services ended before this call had the lock.
+				return nil
+			}
+			return d.startControlSocket(ctx, m)
+		})
+		if errors.Is(err, errcode.Unavailable) || errors.Is(err, syscall.EROFS) {
+			continue
+		} else if err != nil && ctx.Err() == nil {
+			d.logger.Error("cannot restart a mount's control socket", "workspace", m.getName(), "error", err)
+		}
+		return
+	}
 }
 
 // endServices does not wait for the goroutines, which may be waiting for the operation lock that the caller holds.
@@ -68,7 +98,7 @@ func (d *daemon) runAutosave(ctx context.Context, m *mount) {
 }
 
 func (d *daemon) resumeRestore(ctx context.Context, m *mount) {
-	for isPending := true; isPending && m.getState() != stateFenced && sleep(ctx, restoreRetryDelay); {
+	for isPending := true; isPending && m.getState() != stateFenced && sleep(ctx, resumeDelay); {
 		if m.getState() != stateWritable {
 			continue
 		}

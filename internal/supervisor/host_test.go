@@ -30,9 +30,11 @@ import (
 
 // host is a data directory with one snapshot, and the supervisor process that runs on it.
 type host struct {
-	t          testing.TB
-	directory  string
-	binary     string
+	t         testing.TB
+	directory string
+	binary    string
+	// prefix goes before the supervisor's command line.
+	prefix     []string
 	files      snapshottest.Files
 	paths      []string
 	supervisor *exec.Cmd
@@ -83,7 +85,10 @@ func (h *host) writeFile(name string, data []byte) {
 	require.NoError(h.t, os.WriteFile(h.getPath(name), data, 0o700))
 }
 
-func (h *host) buildCommand() *exec.Cmd { return exec.Command(h.binary, "supervisor", h.directory) }
+func (h *host) buildCommand() *exec.Cmd {
+	arguments := slices.Concat(h.prefix, []string{h.binary, "supervisor", h.directory})
+	return exec.Command(arguments[0], arguments[1:]...)
+}
 
 func (h *host) start(environment ...string) {
 	command := h.buildCommand()

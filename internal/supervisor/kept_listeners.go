@@ -2,6 +2,7 @@ package supervisor
 
 import (
 	"errors"
+	"fmt"
 	"net"
 	"os"
 	"sync"
@@ -65,52 +66,81 @@ func (k *keptListeners) closeAll() {
 	}
 }
 
-// KeepListener asks the supervisor to hold listener until ReleaseListener, so that connections queue on it while a
-// worker is replaced. It does not wait, because the supervisor may be stopped. If this worker dies first, or
-// maxKeptCount are held, the next worker finds no listener of that name.
-func (w *Worker) KeepListener(name string, listener *net.UnixListener) error {
-	var duplicate int
-	err := useDescriptor(listener, func(descriptor int) (err error) {
-		duplicate, err = unix.FcntlInt(uintptr(descriptor), unix.F_DUPFD_CLOEXEC, 0)
-		return os.NewSyscallError("fcntl", err)
-	})
-	if err == nil {
-		go func() {
-			_ = w.control.send(message{Kind: listenerMessage, Name: name}, duplicate) // RunHeartbeat reports a lost supervisor.
-			_ = unix.Close(duplicate)
-		}()
+// KeptListener is a listener of which the supervisor holds a copy, so that connections queue while a worker is replaced.
+// Close leaves the socket for the next worker.
+type KeptListener struct {
+	net.Listener
+	// file is a further descriptor of the socket, so that Release works after Close.
+	file *os.File
+}
+
+// Release closes the listener, which may be nil. Connections are refused at once, and the supervisor closes its copy.
+func (l *KeptListener) Release() {
+	if l == nil {
+		return
 	}
-	return err
+	if raw, err := l.file.SyscallConn(); err == nil {
+		_ = raw.Control(func(descriptor uintptr) { _ = unix.Shutdown(int(descriptor), unix.SHUT_RDWR) }) // It fails after Release.
+	}
+	_, _ = l.Close(), l.file.Close()
+}
+
+// KeepListener takes ownership of listener, and passes a copy to the supervisor. It does not wait, because the supervisor
+// may be stopped. If this worker dies first, or maxKeptCount are held, the next worker finds no listener of that name.
+func (w *Worker) KeepListener(name string, listener *net.UnixListener) (*KeptListener, error) {
+	file, err := listener.File()
+	if err != nil {
+		return nil, errors.Join(err, listener.Close())
+	}
+	sent, err := listener.File()
+	if err != nil {
+		return nil, errors.Join(err, listener.Close(), file.Close())
+	}
+	go func() {
+		// File.Fd would make the socket blocking. RunHeartbeat reports a lost supervisor.
+		if raw, err := sent.SyscallConn(); err == nil {
+			_ = raw.Control(func(descriptor uintptr) {
+				_ = w.control.send(message{Kind: listenerMessage, Name: name}, int(descriptor))
+			})
+		}
+		_ = sent.Close()
+	}()
+	return &KeptListener{Listener: listener, file: file}, nil
 }
 
 // TakeKeptListener returns, once, the listener that an earlier worker passed to KeepListener, or nil.
-func (w *Worker) TakeKeptListener(name string) *net.UnixListener {
+func (w *Worker) TakeKeptListener(name string) *KeptListener {
 	listener, _ := w.keptListeners.LoadAndDelete(name)
-	kept, _ := listener.(*net.UnixListener)
+	kept, _ := listener.(*KeptListener)
 	return kept
 }
 
 // ReleaseUntakenListeners releases every listener that TakeKeptListener has not returned.
 func (w *Worker) ReleaseUntakenListeners() {
 	for name := range w.keptListeners.Range {
-		ReleaseListener(w.TakeKeptListener(name.(string)))
+		w.TakeKeptListener(name.(string)).Release()
 	}
 }
 
-// ReleaseListener closes listener, which may be nil. Unlike Close, it also ends the supervisor's copy: connections
-// are refused at once. It has no effect after Close.
-func ReleaseListener(listener *net.UnixListener) {
-	if listener != nil {
-		_ = useDescriptor(listener, func(descriptor int) error { return unix.Shutdown(descriptor, unix.SHUT_RDWR) })
-		_ = listener.Close()
+// inheritKeptListeners adopts the descriptors from firstDescriptor on.
+func (w *Worker) inheritKeptListeners(firstDescriptor int, names []string) error {
+	for index, name := range names {
+		file := inheritFile(firstDescriptor+index, name)
+		listener, err := net.FileListener(file)
+		if err != nil {
+			return fmt.Errorf("inherit kept listener %q: %w", name, err)
+		}
+		w.keptListeners.Store(name, &KeptListener{Listener: listener, file: file})
 	}
+	return nil
 }
 
-func useDescriptor(listener *net.UnixListener, use func(descriptor int) error) error {
-	raw, err := listener.SyscallConn()
-	if err != nil {
-		return err
+// raiseWorkerFileLimit lets workers start with this process's RLIMIT_NOFILE, which the Go runtime has raised. They would
+// get the original soft limit, and the dynamic loader fails if the inherited descriptors fill that.
+func raiseWorkerFileLimit() error {
+	var limit unix.Rlimit
+	if err := unix.Getrlimit(unix.RLIMIT_NOFILE, &limit); err != nil {
+		return os.NewSyscallError("getrlimit", err)
 	}
-	controlErr := raw.Control(func(descriptor uintptr) { err = use(int(descriptor)) })
-	return errors.Join(controlErr, err)
+	return os.NewSyscallError("setrlimit", unix.Setrlimit(unix.RLIMIT_NOFILE, &limit))
 }

@@ -13,7 +13,8 @@ import (
 
 // The supervisor outlives upgrades, so a worker must understand every earlier protocolVersion that it may replace.
 const (
-	protocolVersion = 1
+	// Version 2 passes kept listeners, on which a worker of version 1 would never accept.
+	protocolVersion = 2
 	// startupVariable is the environment variable that holds a startupParameters as JSON.
 	startupVariable = "TINE_SUPERVISOR"
 

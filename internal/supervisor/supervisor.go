@@ -83,6 +83,9 @@ func Run(ctx context.Context, config Config) (err error) {
 		Version: protocolVersion, DataDirectory: config.DataDirectory, MountPoint: config.MountPoint,
 	}, kept: keptListeners{nameByFile: map[*os.File]string{}}}
 
+	if err := raiseWorkerFileLimit(); err != nil {
+		return err
+	}
 	lock, err := lockDataDirectory(s.DataDirectory)
 	if err != nil {
 		return err

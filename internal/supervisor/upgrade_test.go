@@ -50,6 +50,15 @@ func TestFailedUpgradeFallsBackToReplacedBinary(t *testing.T) {
 	require.NoError(t, h.checkFiles(fork, h.paths))
 }
 
+// A script shows the limit that the dynamic loader gets. A Go program would raise its own.
+func TestWorkerStartsWithRaisedFileLimit(t *testing.T) {
+	h := createHost(t)
+	h.prefix = []string{"prlimit", "--nofile=64:201"}
+	h.start()
+	h.writeFile("script", []byte("#!/bin/sh\nexit $(ulimit -Sn)\n"))
+	require.Regexp(t, "exited with status 20[01]", h.upgrade(h.getPath("script")).upgradeError)
+}
+
 func TestUpgradeRefusesBadPath(t *testing.T) {
 	h := startHost(t)
 	pid := h.waitForWorker(0).pid

@@ -8,7 +8,6 @@ import (
 	"net"
 	"os"
 	"path/filepath"
-	"slices"
 	"sync"
 	"time"
 
@@ -33,7 +32,7 @@ type Worker struct {
 	dataDirectory string
 	control       *controlSocket
 	upgradeMutex  sync.Mutex
-	// keptListeners maps a name of KeepListener to its inherited listener.
+	// keptListeners maps a name of KeepListener to its inherited *KeptListener.
 	keptListeners sync.Map
 }
 
@@ -43,8 +42,8 @@ func Inherit() (*Worker, error) {
 	if err := json.Unmarshal([]byte(os.Getenv(startupVariable)), &parameters); err != nil {
 		return nil, errcode.InvalidArgument.Errorf("a worker must be started by its supervisor: run `tine host`")
 	}
-	if parameters.Version != protocolVersion {
-		return nil, errcode.Unsupported.Errorf("supervisor protocol version %d, expected %d: drain and restart the host",
+	if parameters.Version > protocolVersion {
+		return nil, errcode.Unsupported.Errorf("supervisor protocol version %d, expected at most %d: drain and restart the host",
 			parameters.Version, protocolVersion)
 	}
 	if err := os.Unsetenv(startupVariable); err != nil {
@@ -71,17 +70,15 @@ func Inherit() (*Worker, error) {
 		dataDirectory: parameters.DataDirectory,
 		control:       control,
 	}
-	for index, name := range slices.Concat(parameters.ListenerNames, parameters.KeptNames) {
+	for index, name := range parameters.ListenerNames {
 		file := inheritFile(firstListenerDescriptor+index, name)
-		listener, err := net.FileListener(file)
+		w.Listeners[name], err = net.FileListener(file)
 		if err = errors.Join(err, file.Close()); err != nil {
 			return nil, fmt.Errorf("inherit listener %q: %w", name, err)
 		}
-		if index < len(parameters.ListenerNames) {
-			w.Listeners[name] = listener
-		} else {
-			w.keptListeners.Store(name, listener)
-		}
+	}
+	if err := w.inheritKeptListeners(firstListenerDescriptor+len(parameters.ListenerNames), parameters.KeptNames); err != nil {
+		return nil, err
 	}
 	return w, nil
 }

@@ -82,6 +82,39 @@ func TestControlSocketInsideItsMountAllowsUnmount(t *testing.T) {
 	h.runTine("unmount", "job", "--checkpoint")
 }
 
+// The old worker has closed its listeners by the time that its unmount releases the socket.
+func TestUnmountDuringUpgradeReleasesControlSocketInsideItsMount(t *testing.T) {
+	t.Parallel()
+	h, _ := startHosts(t, devcluster.Options{ServerCount: 1})
+	h.importScript("main", "true")
+	path := h.newDirectory()
+	h.runTine("fork", "main", path, "--name", "job", "--control-socket", path+"/socket")
+	detach := h.pauseAt("unmount-before-detach")
+	waitForUnmount := h.startTine("unmount", "job", "--checkpoint")
+	detach.waitUntilReached()
+	hasListener := func() bool {
+		return h.newCommand("", "curl", "-sf", "--max-time", "0.3", "--unix-socket", path+"/socket", "--json", "{}", "http://tine/tine.v1.HostService/GetStatus").Run() == nil
+	}
+	h.waitUntil("an answer on the control socket", hasListener)
+	waitForUpgrade := h.startTine("host", "upgrade")
+	h.waitUntil("the old worker's shutdown", func() bool { return !hasListener() })
+	detach.resume()
+	for _, result := range []reply{waitForUnmount(), waitForUpgrade()} {
+		require.Zero(t, result.exitStatus, result.Error.Message)
+	}
+}
+
+func TestControlSocketInsideItsMountReturnsAfterRestart(t *testing.T) {
+	t.Parallel()
+	h, _ := startHosts(t, devcluster.Options{ServerCount: 1})
+	h.importScript("main", "true")
+	path := h.newDirectory()
+	h.runTine("fork", "main", path, "--name", "job", "--control-socket", path+"/socket")
+	h.restartDaemon()
+	h.withSocket(path+"/socket").waitForState("job", "writable")
+	h.runTine("unmount", "job", "--checkpoint")
+}
+
 func TestControlSocketOfMountDiscardedBeforeCrashRefusesCalls(t *testing.T) {
 	t.Parallel()
 	h, _ := startHosts(t, devcluster.Options{ServerCount: 1})
