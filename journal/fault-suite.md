@@ -364,6 +364,51 @@ A supervisor of 3abc726 ran the new worker. In three outages with a grace window
 The suite's clients use no control socket. The CLI scenarios ran as root, with the host's disk in memory, so no fork reached the timeout of 10 s.
 This check had no separate machines, clock steps or slow disks, and at most 500 control sockets.
 
+## Eighth check
+
+An eighth model, which wrote none of the product, reviewed aa631bd and ran everything below on it. Its verdicts are model-labelled. It found no violation and no loss.
+
+| The seventh check's finding | aa631bd |
+|---|---|
+| An `unmount` that overlaps `host upgrade` answers `busy` | Fixed: 0 of 40. With the socket elsewhere, none of 20 correct refusals has the false text |
+| Control sockets time out after an upgrade to 3abc726 | Fixed: that upgrade is rolled back, and the socket answers. A supervisor of 3abc726 still runs both workers |
+| A dynamically linked worker cannot start | Fixed: it starts with 150 mounts and a limit of 128, and all 150 sockets answer |
+| A socket inside its mount refuses calls after a restart | Fixed for a mount that becomes writable, at its `--max-bytes` too. It still refuses them during an outage, and in a fenced mount |
+| `unmount` answers `busy` while the supervisor is stopped | Unchanged, as intended. A retry succeeds once the supervisor runs |
+
+The three new tests pass 3 of 3 runs on aa631bd, and fail 3 of 3 on e200e14 for the expected reasons. No test covers the protocol version.
+
+| Finding, none of which breaks a promise | On 3abc726 |
+|---|---|
+| After a restart, creating a socket inside its mount modifies that directory. A mount with no unsaved change then has one, and `unmount` needs `--checkpoint`, as it does after a new fork with such a socket | `unmount` succeeds, but the socket is dead |
+| After a worker kill, `fork` can return about 0.2 s before a socket inside its mount exists: 2 of 400 forks. Its first attempt logs an error, though the next succeeds | Absent too, in 2 of 400, and not created later by that worker |
+| During kills and upgrades, 10 of 266 removed mounts left their socket's file behind | 3 of 266, with half as many kills and upgrades |
+| `mount --read-only` with a socket inside the mount answers `internal` | The same |
+
+| Scenario, once each | Result |
+|---|---|
+| Failed calls on control sockets during upgrades: CLI; curl | 0 of 312; 2 of 498 |
+| The same during worker kills | 0 of 285; 24 of 489 |
+| Checkpoints of those jobs with wrong contents | 0 of 512 |
+| The supervisor's descriptors before and after 800 forks and removals; the worker's after 50 and 200 | 19, 19; 52, 52 |
+| Failures in bursts of 4 to 100 forks that write at once | 0 of 466 |
+| The last accepted write in three outages, with a grace window of 6 s and repeated kills or upgrades | After 3.8 to 4.6 s |
+
+| Seeds | Cluster | Load | Kinds of fault | Faults | Checkpoints | Read back | Violations |
+|---|---|---|---|---|---|---|---|
+| 9501001 | 18 separate machines; one host had Linux 6.18 | 240 s | As in the sixth check, with 20 full disks of hosts | 210 | 15,048 | 9,548 | 0 |
+| 9500 to 9508, 9950, 9951 | Embedded store, 3 servers | 11 min | All | 569 | 42,513 | 27,765 | 0 |
+| 9600 to 9608 | Garage, 5 servers | 9 min | All | 475 | 20,210 | 13,556 | 0 |
+| 9700, 9701 | Embedded store, 3 servers | 2 min | `host-full-disk` | 70 | 12,835 | 7,999 | 0 |
+| 9800 | Embedded store, 3 servers | 1 min | `worker-hang-past-grace` | 20 | 3,005 | 2,203 | 0 |
+| 9900 | Garage, 5 servers | 1 min | `host-full-disk` | 40 | 3,347 | 2,282 | 0 |
+
+The single machine had 20 to 27% of steal time in three samples, and made about half as many checkpoints a minute as in the seventh check.
+Run once beside seeds 9950 and 9951, e200e14 made 7,587 against their 6,777.
+
+The suite's clients use no control socket, so only the CLI scenarios cover those: as root, on one machine, with at most 500 sockets and no power loss.
+This check had no slow disks, and no lossy links between the separate machines. It did not match the `no_space` answers to full disks, or repeat the forks on a nearly full disk.
+
 ## Long runs
 
 | Seeds | Commit | Cluster | Faults | Checkpoints | Note |
