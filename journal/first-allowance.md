@@ -23,4 +23,11 @@ a mount of 252 ms and with 0 bytes available.
 The same stress test then had 0 failures in 848 forks. At the earlier rate about 6 were expected. `TestForksWaitForAllowanceThatFrozenLayerHolds` fails on 3abc726 in 3 of 3 runs.
 Its first version forked one at a time and passed on the old code, probably because the wait for the reserve caught that order.
 
-The price is that a slow disk delays a fork, instead of failing its job.
+The price is that a slow disk delays a fork, instead of failing its job. Four alternating pairs of storms had 300 jobs in 15 s on a local cluster of four hosts, with 25 ms added
+to the store, on a shared 32-core VM at a load of 15 to 40. No operation failed. The fork's tail is worse in three pairs, and was not profiled.
+
+| | 3abc726 | aa631bd |
+|---|---|---|
+| Fork p50 | 20, 23, 28, 24 ms | 33, 24, 18, 24 ms |
+| Fork p99 | 53, 83, 47, 62 ms | **120, 81, 54, 93 ms** |
+| Ready p99 | 483, 857, 607, 652 ms | 537, 684, 449, 687 ms |
