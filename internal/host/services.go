@@ -47,10 +47,7 @@ func (d *daemon) startControlSocket(ctx context.Context, m *mount) error {
 
 // resumeControlSocket creates a socket that lies inside its mount, once that is writable.
 func (d *daemon) resumeControlSocket(ctx context.Context, m *mount) {
-	for m.getState() != stateFenced && sleep(ctx, resumeDelay) {
-		if m.getState() != stateWritable {
-			continue
-		}
+	for m.waitUntilWritable(ctx) {
 		err := runOwnOperation(ctx, m, func(context.Context) error {
 			if ctx.Err() != nil { // The services ended before this call had the lock.
 				return nil
@@ -73,6 +70,16 @@ func (d *daemon) endServices(m *mount) {
 		m.stopServices()
 		m.stopServices = nil
 	}
+}
+
+// waitUntilWritable sleeps for at least resumeDelay, and reports false if m is fenced or ctx ends first.
+func (m *mount) waitUntilWritable(ctx context.Context) bool {
+	for m.getState() != stateFenced && sleep(ctx, resumeDelay) {
+		if m.getState() == stateWritable {
+			return true
+		}
+	}
+	return false
 }
 
 // runOwnOperation runs an operation that no client asked for.
@@ -98,10 +105,7 @@ func (d *daemon) runAutosave(ctx context.Context, m *mount) {
 }
 
 func (d *daemon) resumeRestore(ctx context.Context, m *mount) {
-	for isPending := true; isPending && m.getState() != stateFenced && sleep(ctx, resumeDelay); {
-		if m.getState() != stateWritable {
-			continue
-		}
+	for isPending := true; isPending && m.waitUntilWritable(ctx); {
 		err := runOwnOperation(ctx, m, func(ctx context.Context) (err error) {
 			if m.record.Restore != nil {
 				_, err = d.finishRestore(ctx, m)
