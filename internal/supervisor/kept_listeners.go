@@ -79,10 +79,16 @@ func (l *KeptListener) Release() {
 	if l == nil {
 		return
 	}
-	if raw, err := l.file.SyscallConn(); err == nil {
-		_ = raw.Control(func(descriptor uintptr) { _ = unix.Shutdown(int(descriptor), unix.SHUT_RDWR) }) // It fails after Release.
+	useAndClose(l.file, func(descriptor int) { _ = unix.Shutdown(descriptor, unix.SHUT_RDWR) })
+	_ = l.Close()
+}
+
+// useAndClose calls use unless file is closed already. It avoids File.Fd, which would make the socket blocking.
+func useAndClose(file *os.File, use func(descriptor int)) {
+	if raw, err := file.SyscallConn(); err == nil {
+		_ = raw.Control(func(descriptor uintptr) { use(int(descriptor)) })
 	}
-	_, _ = l.Close(), l.file.Close()
+	_ = file.Close() // A listening socket has nothing to flush.
 }
 
 // KeepListener takes ownership of listener, and passes a copy to the supervisor. It does not wait, because the supervisor
@@ -96,15 +102,9 @@ func (w *Worker) KeepListener(name string, listener *net.UnixListener) (*KeptLis
 	if err != nil {
 		return nil, errors.Join(err, listener.Close(), file.Close())
 	}
-	go func() {
-		// File.Fd would make the socket blocking. RunHeartbeat reports a lost supervisor.
-		if raw, err := sent.SyscallConn(); err == nil {
-			_ = raw.Control(func(descriptor uintptr) {
-				_ = w.control.send(message{Kind: listenerMessage, Name: name}, int(descriptor))
-			})
-		}
-		_ = sent.Close()
-	}()
+	go useAndClose(sent, func(descriptor int) {
+		_ = w.control.send(message{Kind: listenerMessage, Name: name}, descriptor) // RunHeartbeat reports a lost supervisor.
+	})
 	return &KeptListener{Listener: listener, file: file}, nil
 }
 
