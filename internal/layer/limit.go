@@ -2,7 +2,6 @@ package layer
 
 import (
 	"cmp"
-	"context"
 	"errors"
 	"math"
 
@@ -183,9 +182,7 @@ func (l *Layer) hasAllowance() bool {
 
 // withoutLimit lets use allocate every unmasked block, at least 1 MiB, and the spare inodes. It then restores the limit.
 // No job may be writing.
-func (l *Layer) withoutLimit(ctx context.Context, use func() error) error {
-	// A new layer has its allowance from Create. An existing one must be mounted on a full disk too.
-	_ = l.manager.guard.waitForSpace(ctx, firstAllowanceTimeout, l.hasAllowance)
+func (l *Layer) withoutLimit(use func() error) error {
 	space := &l.space
 	space.mutex.Lock()
 	defer space.mutex.Unlock()

@@ -59,8 +59,10 @@ func (l *Layer) Mount(ctx context.Context, lowerPath string, target *os.File, re
 		if err := l.clearFlags(ctx); err != nil {
 			return err
 		}
+		// A new layer has its allowance from Create. An existing one must be mounted on a full disk too.
+		_ = l.manager.guard.waitForSpace(ctx, firstAllowanceTimeout, l.hasAllowance)
 		// The kernel creates files in the work directory. If it cannot, it silently disables redirects or writes.
-		err := l.withoutLimit(ctx, func() (err error) {
+		err := l.withoutLimit(func() (err error) {
 			l.mayHaveOverlay = true
 			l.mount, err = l.manager.getUpper(l.volume).Create(l.getSource(), lowerPath, readOnly)
 			return err
