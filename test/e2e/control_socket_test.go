@@ -17,6 +17,14 @@ func (h host) forkWithControlSocket() (path string, job host) {
 	return h.runTine("fork", "main", "--name", "job", "--owner", jobOwner, "--control-socket", socket).Path, h.asUser(jobUser).withSocket(socket)
 }
 
+// forkWithSocketInside forks the workspace "job" with the control socket "socket" in its root, and returns its path.
+func (h host) forkWithSocketInside() (path string) {
+	h.importScript("main", "true")
+	path = h.newDirectory()
+	h.runTine("fork", "main", path, "--name", "job", "--control-socket", path+"/socket")
+	return path
+}
+
 func TestControlSocketAcceptsCallsBetweenWorkers(t *testing.T) {
 	t.Parallel()
 	h, _ := startHosts(t, devcluster.Options{ServerCount: 1})
@@ -71,9 +79,7 @@ func TestControlSocketIsCreatedAgainAfterItsFileIsDeleted(t *testing.T) {
 func TestControlSocketInsideItsMountAllowsUnmount(t *testing.T) {
 	t.Parallel()
 	h, _ := startHosts(t, devcluster.Options{ServerCount: 1})
-	h.importScript("main", "true")
-	path := h.newDirectory()
-	h.runTine("fork", "main", path, "--name", "job", "--control-socket", path+"/socket")
+	path := h.forkWithSocketInside()
 	h.runTine("host", "upgrade")
 	_, stop := h.startShell(path)
 	h.requireError("busy", "", "unmount", "job", "--checkpoint")
@@ -86,9 +92,7 @@ func TestControlSocketInsideItsMountAllowsUnmount(t *testing.T) {
 func TestUnmountDuringUpgradeReleasesControlSocketInsideItsMount(t *testing.T) {
 	t.Parallel()
 	h, _ := startHosts(t, devcluster.Options{ServerCount: 1})
-	h.importScript("main", "true")
-	path := h.newDirectory()
-	h.runTine("fork", "main", path, "--name", "job", "--control-socket", path+"/socket")
+	path := h.forkWithSocketInside()
 	detach := h.pauseAt("unmount-before-detach")
 	waitForUnmount := h.startTine("unmount", "job", "--checkpoint")
 	detach.waitUntilReached()
@@ -107,9 +111,7 @@ func TestUnmountDuringUpgradeReleasesControlSocketInsideItsMount(t *testing.T) {
 func TestControlSocketInsideItsMountReturnsAfterRestart(t *testing.T) {
 	t.Parallel()
 	h, _ := startHosts(t, devcluster.Options{ServerCount: 1})
-	h.importScript("main", "true")
-	path := h.newDirectory()
-	h.runTine("fork", "main", path, "--name", "job", "--control-socket", path+"/socket")
+	path := h.forkWithSocketInside()
 	h.restartDaemon()
 	h.withSocket(path+"/socket").waitForState("job", "writable")
 	h.runTine("unmount", "job", "--checkpoint")
