@@ -18,6 +18,7 @@ import (
 
 	"github.com/nuvola-labs/tine/client"
 	"github.com/nuvola-labs/tine/internal/devcluster"
+	"github.com/nuvola-labs/tine/internal/knownbug"
 )
 
 const (
@@ -46,6 +47,9 @@ func RunTests(m interface{ Run() int }) {
 	if err == nil {
 		binary = filepath.Join(directory, "tine")
 		err = errors.Join(os.Chmod(directory, 0o755), BuildPrograms(directory, "github.com/nuvola-labs/tine/cmd/tine"))
+	}
+	if err == nil {
+		err = os.Setenv(BinaryVariable, binary) // For the child processes of knownbug.ExpectFailure.
 	}
 	status := 1
 	if err != nil {
@@ -98,7 +102,7 @@ func Start(t testing.TB, options devcluster.Options) *Cluster {
 	t.Cleanup(func() {
 		logPaths, _ := filepath.Glob(filepath.Join(directory, "cluster/nodes/*/log")) // The pattern is valid.
 		assert.NoError(t, FindRaces(logPaths...))
-		if t.Failed() {
+		if t.Failed() && !knownbug.IsFailureExpected() {
 			t.Logf("the nodes' logs are in %s/cluster/nodes/*/log", directory)
 		} else {
 			logPaths = nil
