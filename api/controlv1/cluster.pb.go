@@ -439,7 +439,10 @@ type ConfirmPackRequest struct {
 	Data []byte `protobuf:"bytes,2,opt,name=data,proto3" json:"data,omitempty"`
 	// A read has missed the pack, so the leader tests the key that the catalog records, if any.
 	// Otherwise a store has acknowledged the caller's PUT, and the leader tests that key.
-	IsReadMiss    bool `protobuf:"varint,3,opt,name=is_read_miss,json=isReadMiss,proto3" json:"is_read_miss,omitempty"`
+	IsReadMiss bool `protobuf:"varint,3,opt,name=is_read_miss,json=isReadMiss,proto3" json:"is_read_miss,omitempty"`
+	// The caller has read the whole pack and the marker from one endpoint. The leader then only tests that the key exists
+	// in its own store, which fails if the caller's is a copy.
+	IsReadBack    bool `protobuf:"varint,4,opt,name=is_read_back,json=isReadBack,proto3" json:"is_read_back,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -491,6 +494,13 @@ func (x *ConfirmPackRequest) GetData() []byte {
 func (x *ConfirmPackRequest) GetIsReadMiss() bool {
 	if x != nil {
 		return x.IsReadMiss
+	}
+	return false
+}
+
+func (x *ConfirmPackRequest) GetIsReadBack() bool {
+	if x != nil {
+		return x.IsReadBack
 	}
 	return false
 }
@@ -1474,12 +1484,14 @@ const file_tine_control_v1_cluster_proto_rawDesc = "" +
 	"\x10FindProbeRequest\x12\x19\n" +
 	"\bprobe_id\x18\x01 \x01(\tR\aprobeId\".\n" +
 	"\x11FindProbeResponse\x12\x19\n" +
-	"\bis_found\x18\x01 \x01(\bR\aisFound\"s\n" +
+	"\bis_found\x18\x01 \x01(\bR\aisFound\"\x95\x01\n" +
 	"\x12ConfirmPackRequest\x12'\n" +
 	"\x02id\x18\x01 \x01(\v2\x17.tine.control.v1.PackIDR\x02id\x12\x12\n" +
 	"\x04data\x18\x02 \x01(\fR\x04data\x12 \n" +
 	"\fis_read_miss\x18\x03 \x01(\bR\n" +
-	"isReadMiss\"G\n" +
+	"isReadMiss\x12 \n" +
+	"\fis_read_back\x18\x04 \x01(\bR\n" +
+	"isReadBack\"G\n" +
 	"\x13ConfirmPackResponse\x120\n" +
 	"\x05state\x18\x01 \x01(\x0e2\x1a.tine.control.v1.PackStateR\x05state\"E\n" +
 	"\x10GetLeaderRequest\x12\x12\n" +
