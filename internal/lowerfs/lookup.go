@@ -46,7 +46,7 @@ func (h *handler) Lookup(_ <-chan struct{}, header *fuse.InHeader, name string, 
 	if status, isHandled := h.lookUpInView(header, &key, name, out); isHandled {
 		return status
 	}
-	if child, isMoved := h.inodes.FindMovedDirectory(inode.ID(header.NodeId), key.Path.Join(name)); isMoved {
+	if child, isShared := h.inodes.FindSharedChild(inode.ID(header.NodeId), key.Path.Join(name)); isShared {
 		return h.fillEntry(header, &child, out)
 	}
 

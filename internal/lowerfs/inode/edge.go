@@ -6,12 +6,13 @@ import (
 	"github.com/nuvola-labs/tine/internal/tree"
 )
 
-// edgeType is the Type of a record that is no inode, but maps a parent's ID and a path to a subdirectory.
-// Its key has the parent's ID in Snapshot, and its parent field has the subdirectory's ID.
+// edgeType is the Type of a record that is no inode, but maps a parent's ID and a path to a child.
+// Its key has the parent's ID in Snapshot, and its parent field has the child's ID.
 //
 // The kernel keeps one dentry for a directory, and moves it to the parent of the latest lookup. An overlay of another
 // snapshot then revalidates the dentry by a lookup in that parent, whose stored node may have been collected.
-// So a directory that has had several parents has an edge from each, which serves that lookup without a read.
+// A file has a dentry in each parent, and overlayfs may decode the origin of its modified copy to any of them.
+// So an inode that has had several parents has an edge from each, which serves that lookup without a read.
 const edgeType tree.Type = 0xff
 
 func newEdgeKey(parent ID, path PathHash) *Key {
@@ -20,7 +21,7 @@ func newEdgeKey(parent ID, path PathHash) *Key {
 	return key
 }
 
-// addEdge records that parent contains the directory child. The caller holds the mutex.
+// addEdge records that parent contains child. The caller holds the mutex.
 func (t *Table) addEdge(parent ID, child *record) error {
 	edge, err := t.findOrInsert(newEdgeKey(parent, child.key.Path))
 	if err != nil {
@@ -36,8 +37,8 @@ func (t *Table) isEdgeLive(edge *record) bool {
 	return t.getRecord(parent) != nil && t.getRecord(edge.parent) != nil
 }
 
-// FindMovedDirectory returns the key of the subdirectory of parent at path, if it has had another parent too.
-func (t *Table) FindMovedDirectory(parent ID, path PathHash) (Key, bool) {
+// FindSharedChild returns the key of the child of parent at path, if it has had another parent too.
+func (t *Table) FindSharedChild(parent ID, path PathHash) (Key, bool) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	key := newEdgeKey(parent, path)

@@ -16,7 +16,6 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/nuvola-labs/tine/internal/errcode"
-	"github.com/nuvola-labs/tine/internal/tree"
 )
 
 const (
@@ -147,7 +146,8 @@ func (t *Table) Acquire(key *Key, parent ID) (ID, error) {
 	if err != nil {
 		return 0, err
 	}
-	if key.Type == tree.Directory && r.lookupCount.Load() > 0 && r.parent != parent {
+	// The parents of a hard link are all in its own snapshot.
+	if key.LinkCount == 0 && r.lookupCount.Load() > 0 && r.parent != parent {
 		if err := errors.Join(t.addEdge(r.parent, r), t.addEdge(parent, r)); err != nil {
 			return 0, err
 		}
