@@ -95,6 +95,7 @@ type Keeper struct {
 	renewalError   error
 	deadline       Instant
 	grace          time.Duration
+	renewalLatency time.Duration
 	// connected is closed and replaced whenever calls may have become possible.
 	connected chan struct{}
 }
@@ -132,6 +133,8 @@ type Status struct {
 	// Deadline is when writes must have stopped. It is 0 if no renewal has been acknowledged.
 	Deadline Instant
 	Grace    time.Duration
+	// RenewalLatency is the part of Grace that had passed when the reply that gave Deadline arrived.
+	RenewalLatency time.Duration
 	// Err is nil if the host has a session and its last renewal was acknowledged.
 	Err error
 	// IsReachable is false while renewals fail. Unlike Err, it ignores a pending reconciliation.
@@ -142,7 +145,10 @@ type Status struct {
 func (k *Keeper) GetStatus() Status {
 	k.mutex.Lock()
 	defer k.mutex.Unlock()
-	return Status{Deadline: k.deadline, Grace: k.grace, Err: k.checkConnected(), IsReachable: k.renewalError == nil}
+	return Status{
+		Deadline: k.deadline, Grace: k.grace, RenewalLatency: k.renewalLatency,
+		Err: k.checkConnected(), IsReachable: k.renewalError == nil,
+	}
 }
 
 var (

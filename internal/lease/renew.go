@@ -142,6 +142,7 @@ func (k *Keeper) extendDeadline(sentAt Instant, graceNanoseconds int64) {
 	}
 	k.grace = time.Duration(graceNanoseconds)
 	k.deadline = sentAt + Instant(k.grace)
+	k.renewalLatency = time.Duration(Now() - sentAt)
 	if k.config.OnRenewal != nil {
 		k.config.OnRenewal(k.deadline, k.grace)
 	}

@@ -16,6 +16,7 @@ import (
 // graceWindow decides when writes must stop so that every mount is read-only by the deadline.
 type graceWindow struct {
 	// closedDeadline is the deadline for which the switch has begun. It keeps a shrinking estimate from reversing that.
+	// It is 0 once the window has opened again.
 	closedDeadline atomic.Int64
 	// switchEstimate is the time.Duration that making every mount read-only would take.
 	switchEstimate atomic.Int64
@@ -57,20 +58,26 @@ func (g *Manager) IsKeepingDeadline() bool {
 		!slices.ContainsFunc(mounts, func(m *Mount) bool { return m.getLifecycle().IsWritable })
 }
 
-// isOpen reports whether mounts may be writable. A late renewal whose deadline is already within the lead does not
-// open the window.
+// isOpen reports whether mounts may be writable. A renewal opens a closed window only if the next one may take as long
+// and still arrive before the lead. One that has waited for the service to return would open it for an instant.
 func (w *graceWindow) isOpen(status lease.Status) bool {
 	lead, _ := w.getLeads(status.Grace)
-	return status.Deadline.GetRemaining() > lead && w.closedDeadline.Load() != int64(status.Deadline)
+	if closed := lease.Instant(w.closedDeadline.Load()); closed != 0 {
+		if closed == status.Deadline || 2*status.RenewalLatency >= status.Grace-lead {
+			return false
+		}
+	}
+	return status.Deadline.GetRemaining() > lead
 }
 
 // updateGraceWindow makes no system call that can block.
 func (g *Manager) updateGraceWindow() {
 	status := g.Leases.GetStatus()
 	if g.grace.isOpen(status) {
+		g.grace.closedDeadline.Store(0)
 		return
 	}
-	isNew := g.grace.closedDeadline.Swap(int64(status.Deadline)) != int64(status.Deadline)
+	isNew := g.grace.closedDeadline.Swap(int64(status.Deadline)) == 0
 	if remaining := status.Deadline.GetRemaining(); isNew && remaining > 0 {
 		g.Logger.Warn("the grace window is ending, so mounts turn read-only", "remaining", remaining)
 	}

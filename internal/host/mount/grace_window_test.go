@@ -38,3 +38,17 @@ func TestOnlyADeadlineBeyondTheLeadOpensTheWindow(t *testing.T) {
 	window.closedDeadline.Store(int64(timely.Deadline))
 	require.False(t, window.isOpen(timely))
 }
+
+func TestRenewalThatWaitedForTheServiceDoesNotReopenTheWindow(t *testing.T) {
+	const grace = time.Hour
+	renew := func(latency time.Duration) lease.Status {
+		return lease.Status{Deadline: lease.Now() + lease.Instant(grace-latency), Grace: grace, RenewalLatency: latency}
+	}
+	var window graceWindow
+	lead, _ := window.getLeads(grace)
+	late := renew(grace - lead - time.Minute)
+	require.True(t, window.isOpen(late), "a late renewal keeps an open window open")
+	window.closedDeadline.Store(int64(lease.Now()))
+	require.False(t, window.isOpen(late))
+	require.True(t, window.isOpen(renew(grace/3)))
+}
