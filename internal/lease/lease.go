@@ -45,9 +45,13 @@ type State struct {
 }
 
 // CheckHeld returns errcode.Fenced if the lease is lost, and errcode.FailedPrecondition if it is only a pin.
+// A workspace with no checkpoint disappears with its lease, and no other writer has it: that is errcode.Unavailable.
 func (s State) CheckHeld() error {
 	switch s.Phase {
 	case Lost:
+		if s.WorkspaceID != 0 && s.Head == nil {
+			return errcode.Unavailable.Errorf("workspace %q was not created: %s; retry", s.Name, s.Reason)
+		}
 		return errcode.Fenced.Errorf(
 			"this host has lost workspace %q: %s; keep its local changes with `tine rescue`, "+
 				"or remove them with `tine discard`",
