@@ -42,6 +42,8 @@ func TestFlagsReachRequest(t *testing.T) {
 			`{"older_than":"3600s","page_size":5,"selector":"a=b"}`,
 		"export job out":                         `Export {"path":"$DIR/out","ref":"job"}`,
 		"delete --selector a=b":                  `Delete {"selector":"a=b"}`,
+		"delete --selector a=b -l c=d":           `Delete {"selector":"a=b,c=d"}`,
+		"delete --older-than 2h --older-than 1h": `Delete {"older_than":"7200s"}`,
 		"set main --protect=false --keep-last 0": `UpdateWorkspace {"keep_last":"0","name":"main","protected":false}`,
 		"verify --all":                           `Verify {"all":true}`,
 		"gc --dry-run":                           `CollectGarbage {"dry_run":true}`,

@@ -49,11 +49,24 @@ func addLabelFlag(command *cobra.Command, labels *map[string]string) {
 	})
 }
 
+// addSelectionFlags makes each repetition of a flag narrow the selection. If the last value won, it could widen it.
 func addSelectionFlags(command *cobra.Command, selector *string, olderThan **durationpb.Duration) {
-	command.Flags().StringVarP(
-		selector, "selector", "l", "", "only workspaces with all of these `KEY=VALUE,...` labels",
-	)
-	addDurationFlag(command, olderThan, "older-than", "only workspaces older than this `duration`, such as 12h or 7d")
+	var selectors []string
+	const selectorUsage = "only workspaces with all of these `KEY=VALUE,...` labels; repeatable"
+	command.Flags().FuncP("selector", "l", selectorUsage, func(text string) error {
+		selectors = append(selectors, text)
+		*selector = strings.Join(selectors, ",")
+		return nil
+	})
+	const olderThanUsage = "only workspaces older than this `duration`, such as 12h or 7d"
+	command.Flags().Func("older-than", olderThanUsage, func(text string) error {
+		var age config.Duration
+		err := age.Set(text)
+		if *olderThan == nil || time.Duration(age) > (*olderThan).AsDuration() {
+			*olderThan = durationpb.New(time.Duration(age))
+		}
+		return err
+	})
 }
 
 const (
