@@ -1,9 +1,12 @@
 package cli
 
 import (
+	"errors"
+
 	"github.com/spf13/cobra"
 
 	"github.com/nuvola-labs/tine/api/tinev1"
+	"github.com/nuvola-labs/tine/internal/errcode"
 )
 
 func newRestoreCommand(a *application) *cobra.Command {
@@ -20,7 +23,9 @@ Working directories and bind mounts stay valid.`,
 			last := len(arguments) - 1
 			request.Ref = arguments[last]
 			restore := func() (*tinev1.RestoreResponse, error) {
-				if err := a.expandRefs(command.Context(), request.Mount, &request.Ref); err != nil {
+				// If the mount is gone, the daemon may still have the result of the request id.
+				err := a.expandRefs(command.Context(), request.Mount, &request.Ref)
+				if err != nil && (request.RequestId == "" || !errors.Is(err, errcode.NotFound)) {
 					return nil, err
 				}
 				return callWithProgress(command.Context(), a, "Restoring", a.getClient().Restore, request)

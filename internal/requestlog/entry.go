@@ -21,9 +21,10 @@ func hashID(id string) key {
 type state byte
 
 const (
-	// stateForgotten hides the earlier entries of a request that certainly had no effect.
+	// stateForgotten hides the earlier entries of a request that certainly had no effect. If it has a target, that
+	// and its result still apply to a repetition of the same call.
 	stateForgotten state = iota
-	// statePending precedes the first step that cannot be undone.
+	// statePending precedes the first step that cannot be undone. The result is that of RecordResolution, if any.
 	statePending
 	// stateRemoving precedes the removal of the target. The result is valid once the target is gone.
 	stateRemoving

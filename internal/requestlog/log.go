@@ -188,7 +188,7 @@ func (l *Log) sumBytes() int64 {
 	return total
 }
 
-// find returns the latest entry of k, or nil if there is none or it has expired.
+// find returns the latest entry of k, which may be forgotten, or nil if there is none or it has expired.
 func (l *Log) find(k key) (*entry, error) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
@@ -199,7 +199,7 @@ func (l *Log) find(k key) (*entry, error) {
 	if err != nil {
 		return nil, fmt.Errorf("read the request log: %w", err)
 	}
-	if found == nil || found.state == stateForgotten || l.getTime()-found.time > Retention {
+	if found == nil || l.getTime()-found.time > Retention {
 		return nil, nil
 	}
 	return found, nil
@@ -209,10 +209,19 @@ var errNoSpare = errors.New("the next segment does not exist yet")
 
 // put appends an entry. With shouldFlush it returns once that is durable.
 func (l *Log) put(added entry, shouldFlush bool) error {
+	flush, err := l.appendEntry(added)
+	if err != nil || !shouldFlush {
+		return err
+	}
+	return flush()
+}
+
+// appendEntry returns once the entry would survive the death of this process, and flush once it is durable.
+func (l *Log) appendEntry(added entry) (flush func() error, err error) {
 	added.time = l.getTime()
 	record := added.encode()
 	if len(record) > maxRecordBytes {
-		return errcode.LimitExceeded.Errorf("a request log record has %d bytes; the limit is %d",
+		return nil, errcode.LimitExceeded.Errorf("a request log record has %d bytes; the limit is %d",
 			len(record), maxRecordBytes)
 	}
 	written, end, err := l.appendRecord(&added, record)
@@ -222,13 +231,15 @@ func (l *Log) put(added entry, shouldFlush bool) error {
 			written, end, err = l.appendRecord(&added, record)
 		}
 	}
-	if err == nil && shouldFlush {
-		err = written.flush(end)
-	}
 	if err != nil {
-		return fmt.Errorf("write the request log: %w", err)
+		return nil, fmt.Errorf("write the request log: %w", err)
 	}
-	return nil
+	return func() error {
+		if err := written.flush(end); err != nil {
+			return fmt.Errorf("flush the request log: %w", err)
+		}
+		return nil
+	}, nil
 }
 
 func (l *Log) appendRecord(added *entry, record []byte) (written *openSegment, end int64, err error) {

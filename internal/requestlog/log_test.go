@@ -264,3 +264,25 @@ func BenchmarkCheckpoint(b *testing.B) {
 		})
 	}
 }
+
+func TestTargetAndResolutionOutlastAFailedTry(t *testing.T) {
+	t.Parallel()
+	l := openLog(t, Config{Directory: t.TempDir()})
+	beginRequest(t, l, "killed").RecordTarget()
+	failed := beginRequest(t, l, "failed")
+	require.NoError(t, failed.RecordResolution([]byte("job@1")))
+	failed.Forget()
+	l = reopenLog(t, l)
+
+	for id, expectedResolution := range map[string]string{"killed": "", "failed": "job@1"} {
+		repeated, err := l.Begin(id, testBinding)
+		require.NoError(t, err)
+		repeated.SetTarget(Target{MountID: "second"})
+		require.Equal(t, testTarget.MountID, repeated.GetMountID())
+		require.Equal(t, expectedResolution, string(repeated.GetResolution()))
+	}
+	other, err := l.Begin("failed", Binding{Fingerprint: 2})
+	require.NoError(t, err)
+	require.Empty(t, other.GetMountID())
+	require.Empty(t, other.GetResolution())
+}

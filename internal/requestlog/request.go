@@ -30,6 +30,8 @@ type Request struct {
 	isRepeated bool
 	// isResolvable is true if a repetition can find the outcome without the result.
 	isResolvable bool
+	// flushIntent is set while the log has entry as it is, in statePending.
+	flushIntent func() error
 }
 
 // NewReuseError returns the error for a request id that is bound to another call.
@@ -47,6 +49,12 @@ func (l *Log) Begin(id string, binding Binding) (*Request, error) {
 		return nil, err
 	case earlier == nil:
 		r.isRepeated = l.config.Ring.contains(id)
+	case earlier.state == stateForgotten:
+		r.isRepeated = l.config.Ring.contains(id)
+		if earlier.accepts(binding) {
+			r.entry.target = earlier.target
+			r.entry.result = earlier.result
+		}
 	case !earlier.accepts(binding):
 		return nil, NewReuseError(id)
 	default:
@@ -54,6 +62,15 @@ func (l *Log) Begin(id string, binding Binding) (*Request, error) {
 		r.isRepeated = true
 	}
 	return r, nil
+}
+
+// FindTarget returns the mount that a try of the request id has chosen, or the zero Target.
+func (l *Log) FindTarget(id string) (Target, error) {
+	earlier, err := l.find(hashID(id))
+	if earlier == nil {
+		return Target{}, err
+	}
+	return earlier.target, nil
 }
 
 func (e *entry) accepts(repeated Binding) bool {
@@ -67,7 +84,8 @@ func (e *entry) accepts(repeated Binding) bool {
 		return true
 	}
 	isInside := strings.HasPrefix(filepath.Clean(repeated.Selector)+"/", e.target.Path+"/")
-	return e.target.Path != "" && (isInside || repeated.Selector == e.target.Workspace)
+	isNamed := repeated.Selector == e.target.Workspace || repeated.Selector == e.target.MountID
+	return e.target.Path != "" && (isInside || isNamed)
 }
 
 // IsRepeated reports whether an earlier try may have taken effect.
@@ -91,6 +109,39 @@ func (r *Request) SetTarget(target Target) {
 	if r != nil && r.entry.target.MountID == "" {
 		r.entry.target = target
 	}
+}
+
+// RecordTarget makes the target outlast a failure of this try or of this process. It waits for no flush.
+func (r *Request) RecordTarget() {
+	if r != nil && r.entry.state == stateForgotten {
+		_ = r.appendIntent() // RecordIntent tries again, and a call that changes nothing must work on a full disk.
+	}
+}
+
+// GetMountID returns that of the target, or "" if no try has chosen one.
+func (r *Request) GetMountID() string {
+	if r == nil {
+		return ""
+	}
+	return r.entry.target.MountID
+}
+
+// RecordResolution is RecordIntent, and also keeps what this try has resolved the request's ref to.
+func (r *Request) RecordResolution(resolution []byte) error {
+	if r == nil {
+		return nil
+	}
+	r.entry.result = resolution
+	r.flushIntent = nil
+	return r.RecordIntent()
+}
+
+// GetResolution returns what any try has given to RecordResolution.
+func (r *Request) GetResolution() []byte {
+	if r == nil {
+		return nil
+	}
+	return r.entry.result
 }
 
 // Removal is what an earlier try of an unmount or a discard recorded.
@@ -124,8 +175,18 @@ func (r *Request) RecordIntent() error {
 	if r == nil || r.entry.state == stateRemoving {
 		return nil
 	}
+	if r.flushIntent == nil {
+		if err := r.appendIntent(); err != nil {
+			return err
+		}
+	}
+	return r.flushIntent()
+}
+
+func (r *Request) appendIntent() (err error) {
 	r.entry.state = statePending
-	return r.log.put(r.entry, true)
+	r.flushIntent, err = r.log.appendEntry(r.entry)
+	return err
 }
 
 // RecordRemoval is RecordIntent for the removal of the target. It works on a full disk for longer than other calls do.
@@ -154,8 +215,14 @@ func (r *Request) Finish(response []byte) error {
 }
 
 // Forget frees the id of a request that certainly had no effect. A power loss may undo that, which is harmless.
+// The same call keeps its target and resolution, since its names may have another meaning by its next try.
 func (r *Request) Forget() {
-	if r.entry.state != stateForgotten {
-		_ = r.log.put(entry{key: r.entry.key}, false)
+	if r.entry.state == stateForgotten {
+		return
 	}
+	if r.entry.state != statePending {
+		r.entry.result = nil
+	}
+	r.entry.state = stateForgotten
+	_ = r.log.put(r.entry, false)
 }

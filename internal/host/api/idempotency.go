@@ -4,6 +4,7 @@ import (
 	"crypto/sha256"
 	"encoding/binary"
 	"hash/crc32"
+	"strings"
 
 	"connectrpc.com/connect"
 	"google.golang.org/protobuf/proto"
@@ -31,6 +32,14 @@ var unboundFields = []protoreflect.Name{requestIDField, selectorField, messageFi
 func (i *interceptor) runOnce(
 	c *call.Call, request connect.AnyRequest, run func() (connect.AnyResponse, error),
 ) (connect.AnyResponse, error) {
+	if restore, isRestore := request.Any().(*tinev1.RestoreRequest); isRestore && strings.HasPrefix(restore.Ref, "@") {
+		// The caller could not expand the ref, since the mount is gone.
+		target, err := i.requests.FindTarget(c.RequestID)
+		if err != nil {
+			return nil, err
+		}
+		restore.Ref = target.Workspace + restore.Ref
+	}
 	binding, err := newBinding(request.Any().(proto.Message), c.Identity)
 	if err != nil {
 		return nil, err

@@ -25,7 +25,9 @@ func (g *Manager) Advance(
 		return result, err
 	}
 	// A wait or an import must not hold the mount's lock. The error counts only if the call is not a finished one's.
-	target, targetErr := g.resolveTarget(ctx, c, request.GetRef(), request.GetWait())
+	target, targetErr := resolveRefOnce(c, request.GetRef(), func(ref string) (*controlv1.Checkpoint, error) {
+		return g.resolveTarget(ctx, c, ref, request.GetWait())
+	})
 	return m.runRestoreCall(ctx, c, func(ctx context.Context) (*record.Restore, error) {
 		if targetErr != nil {
 			return nil, targetErr

@@ -19,6 +19,8 @@ func (g *Manager) Discard(ctx context.Context, c *call.Call, request *tinev1.Dis
 	m, removal, err := g.findMountToRemove(c, request.GetMount(), anyPhase)
 	u, isUnrecovered := errors.AsType[*unrecoveredMount](err)
 	switch {
+	case removal.IsGone && !removal.HasResult:
+		return newRemovedMountError(c)
 	case removal.IsGone:
 		return g.deleteDiscardedWorkspace(ctx, c, removal.Result)
 	case err != nil && (!isUnrecovered || request.GetDeleteWorkspace()):

@@ -31,7 +31,9 @@ func (g *Manager) Restore(
 	}
 	return m.runRestoreCall(ctx, c, func(ctx context.Context) (*record.Restore, error) {
 		// The ref is resolved before the save, so restoring a workspace's own name undoes its unsaved changes.
-		target, err := g.Catalog.AddPin(ctx, c, m.lease, request.GetRef())
+		target, err := resolveRefOnce(c, request.GetRef(), func(ref string) (*controlv1.Checkpoint, error) {
+			return g.Catalog.AddPin(ctx, c, m.lease, ref)
+		})
 		if err != nil {
 			return nil, err
 		}

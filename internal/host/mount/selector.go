@@ -15,13 +15,25 @@ import (
 // anyPhase makes findMount reject a name that several mounts have.
 const anyPhase lease.Phase = -1
 
-// findMount is selectMount, and binds the call's request id to the result.
+// findMount is selectMount, and binds the call's request id to the result. A repetition gets that mount or an error.
 func (g *Manager) findMount(c *call.Call, selector string, preferredPhase lease.Phase) (*Mount, error) {
+	if id := c.Request.GetMountID(); id != "" {
+		if !g.hasMount(id) {
+			return nil, newRemovedMountError(c)
+		}
+		selector = id
+	}
 	m, err := g.selectMount(c, selector, preferredPhase)
 	if err == nil {
 		c.Request.SetTarget(m.getTarget())
+		c.Request.RecordTarget()
 	}
 	return m, err
+}
+
+func newRemovedMountError(c *call.Call) error {
+	return errcode.NotFound.Errorf(
+		"another call has removed the mount that request %q chose: a later mount needs a new request id", c.RequestID)
 }
 
 func (m *Mount) getTarget() requestlog.Target {

@@ -29,6 +29,7 @@ func (g *Manager) Unmount(
 	case err != nil:
 		return checkpoint.Outcome{}, err
 	case !removal.IsGone:
+		c.Request.RecordTarget()
 		return m.unmount(ctx, c, request)
 	case len(removal.Result) > 0:
 		var result controlv1.PublishResponse
@@ -41,7 +42,7 @@ func (g *Manager) Unmount(
 		result, isPublished, err = g.Catalog.FindPublished(ctx, c, "")
 	}
 	if err == nil && !isPublished && !removal.HasResult {
-		err = errcode.NotFound.Errorf("another call has removed the mount that request %q chose", c.RequestID)
+		err = newRemovedMountError(c)
 	}
 	return result, err
 }
