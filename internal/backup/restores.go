@@ -1,6 +1,7 @@
 package backup
 
 import (
+	"cmp"
 	"context"
 	"crypto/rand"
 	"fmt"
@@ -8,33 +9,55 @@ import (
 	"strings"
 )
 
-// A backup knows nothing of the restores that came after it. So the store has one object for each restore or recovery,
-// named by the command index at which that one began, and the next one begins above all of them.
+// A catalog knows nothing of the restores and recoveries that came after it. So the store has one object for each, and
+// the next one begins above all of them. Only the catalog with the highest record may use the store.
 
 const restoreRecordText = "Tine restore record, format version 1.\n"
 
-func (r Repository) getRestorePrefix() string { return r.ClusterID + "/backups/restores/" }
-
-// FindLastRestore returns the highest index that RecordRestore has stored, or 0.
-func (r Repository) FindLastRestore(ctx context.Context) (commandIndex uint64, err error) {
-	for object, err := range r.Store.List(ctx, r.getRestorePrefix(), "") {
-		if err != nil {
-			return 0, fmt.Errorf("list the earlier restores: %w", err)
-		}
-		digits, _, _ := strings.Cut(strings.TrimPrefix(object.Key, r.getRestorePrefix()), "-")
-		if index, err := strconv.ParseUint(digits, 10, 63); err == nil {
-			commandIndex = max(commandIndex, index)
-		}
-	}
-	return commandIndex, nil
+// Restore identifies a restore or recovery. The zero value stands for a catalog that has had none.
+type Restore struct {
+	// CommandIndex is the index at which it began.
+	CommandIndex uint64
+	// Generation orders restores with one CommandIndex. It is 0 in a record of release 0.2.0.
+	Generation uint64
 }
 
-// RecordRestore stores commandIndex, unless one at least as high is stored. Every call writes a new key.
-func (r Repository) RecordRestore(ctx context.Context, commandIndex uint64) error {
-	last, err := r.FindLastRestore(ctx)
-	if err != nil || last >= commandIndex {
-		return err
+// Compare orders restores by age, oldest first.
+func (r Restore) Compare(other Restore) int {
+	return cmp.Or(cmp.Compare(r.CommandIndex, other.CommandIndex), cmp.Compare(r.Generation, other.Generation))
+}
+
+func (r Repository) getRestorePrefix() string { return r.ClusterID + "/backups/restores/" }
+
+// FindLastRestore returns the highest Restore that RecordRestore has stored, or the zero value.
+func (r Repository) FindLastRestore(ctx context.Context) (last Restore, err error) {
+	for object, err := range r.Store.List(ctx, r.getRestorePrefix(), "") {
+		if err != nil {
+			return Restore{}, fmt.Errorf("list the restores of the catalog: %w", err)
+		}
+		if listed := parseRestore(strings.TrimPrefix(object.Key, r.getRestorePrefix())); listed.Compare(last) > 0 {
+			last = listed
+		}
 	}
-	key := fmt.Sprintf("%s%d-%s", r.getRestorePrefix(), commandIndex, rand.Text()[:8])
+	return last, nil
+}
+
+// parseRestore reads INDEX-GENERATION-RANDOM or INDEX-RANDOM, and returns the zero value for any other name.
+func parseRestore(name string) Restore {
+	parts := strings.Split(name, "-")
+	index, err := strconv.ParseUint(parts[0], 10, 63)
+	var generation uint64
+	if err == nil && len(parts) > 2 {
+		generation, err = strconv.ParseUint(parts[1], 10, 63)
+	}
+	if err != nil {
+		return Restore{}
+	}
+	return Restore{CommandIndex: index, Generation: generation}
+}
+
+// RecordRestore stores restore. Every call writes a new key.
+func (r Repository) RecordRestore(ctx context.Context, restore Restore) error {
+	key := fmt.Sprintf("%s%d-%d-%s", r.getRestorePrefix(), restore.CommandIndex, restore.Generation, rand.Text()[:8])
 	return r.Store.Put(ctx, key, []byte(restoreRecordText))
 }

@@ -61,6 +61,10 @@ func (n *Node) addServerFlags(flags *pflag.FlagSet) {
 		(*ByteSize)(&settings.CacheBytes), "catalog-cache-size",
 		"memory for the catalog's block cache (default 512MiB)",
 	)
+	flags.BoolVar(
+		&settings.StartsAlone, "start-alone", false,
+		"as the only voter, lead before another server has responded; only for a disk that is known to be current",
+	)
 	flags.StringSliceVar(
 		&n.PeerAddresses, "peer-addresses", nil,
 		"reach these servers at `NAME=HOST:PORT,...` instead of their registered addresses",
@@ -87,6 +91,7 @@ func (n *Node) OpenServerConfig(
 	if err != nil {
 		return settings, nil, err
 	}
+	settings.ConfiguredMembers = members
 	settings.Peers, err = ParseMembers(n.PeerAddresses)
 	if err != nil {
 		return settings, nil, err

@@ -66,6 +66,11 @@ type Config struct {
 
 	// Peers override the stored addresses of members, this server included. They do not change the membership.
 	Peers []Member
+	// ConfiguredMembers are the servers that the operator lists. If they include this one and its disk says that it is
+	// the only voter, it waits for one of the others, as it does for a learner: the disk may predate their addition.
+	ConfiguredMembers []Member
+	// StartsAlone skips that wait.
+	StartsAlone bool
 	// TLS is the client configuration for connections to other servers. Nil means plain TCP, which is for tests.
 	TLS *tls.Config
 	// ElectionTimeout is how long a leader may be unresponsive; a follower waits between one and two times that. The
@@ -85,6 +90,9 @@ type Config struct {
 	// LastGenerationIndex is for Recover and Restore: the highest command index at which an earlier one is known
 	// to have started its generation.
 	LastGenerationIndex uint64
+	// CheckFormerMembers, unless nil, gets the members of the state that Recover or Restore continues.
+	// An error ends that call.
+	CheckFormerMembers func(members []Member) error
 }
 
 var namePattern = lazyregexp.New(`^[0-9A-Za-z][0-9A-Za-z._-]{0,252}$`)

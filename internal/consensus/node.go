@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"net/http"
+	"slices"
 	"sync"
 	"sync/atomic"
 
@@ -89,17 +90,20 @@ func (n *Node) start() error {
 		addresses[peer.Name] = peer.Address
 		peers = append(peers, replica.DeriveID(peer.Name))
 	}
+	configured := n.config.listAwaitedServers(applied.Cluster.Membership)
 	l := &loop{node: n, applied: applied.Position, snapshotSenders: map[replica.ID]context.CancelFunc{}}
 	l.replica, err = replica.New(replica.Config{
-		ID:               replica.DeriveID(n.config.Name),
-		Storage:          raftStorage{Log: n.directory.Log, loop: l, initial: applied.Cluster.Membership},
-		Applied:          applied.Position.Index,
-		Membership:       applied.Cluster.Membership,
-		Peers:            peers,
-		Incarnation:      incarnation,
-		Random:           rand.New(rand.NewPCG(incarnation, 0)), //nolint:gosec // It only spreads elections.
-		Logger:           n.config.Logger,
-		SkipsRejoinCheck: failpoint.Enabled("skip-rejoin-check"),
+		ID:                replica.DeriveID(n.config.Name),
+		Storage:           raftStorage{Log: n.directory.Log, loop: l, initial: applied.Cluster.Membership},
+		Applied:           applied.Position.Index,
+		Membership:        applied.Cluster.Membership,
+		Peers:             peers,
+		ConfiguredServers: replica.Membership{Servers: configured}.BuildConfState().GetVoters(),
+		StartsAlone:       n.config.StartsAlone,
+		Incarnation:       incarnation,
+		Random:            rand.New(rand.NewPCG(incarnation, 0)), //nolint:gosec // It only spreads elections.
+		Logger:            n.config.Logger,
+		SkipsRejoinCheck:  failpoint.Enabled("skip-rejoin-check"),
 	})
 	if err != nil {
 		return err
@@ -115,6 +119,7 @@ func (n *Node) start() error {
 		Receiver:    receiver{n},
 		Logger:      n.config.Logger,
 	})
+	n.transport.SetMembers(configured) // The membership's addresses replace these.
 	n.leadership.Store(&leadershipWatch{changed: make(chan struct{})})
 	n.status.Store(&Status{})
 	n.metrics, err = registerMetrics(n)
@@ -130,6 +135,18 @@ func (n *Node) start() error {
 	n.goroutines.Go(func() { n.runApplier(applies) })
 	n.goroutines.Go(func() { l.run(appends, applies) })
 	return nil
+}
+
+// listAwaitedServers returns ConfiguredMembers if they include this server, and membership has only one voter.
+func (c *Config) listAwaitedServers(membership replica.Membership) (servers []replica.Server) {
+	isConfigured := slices.ContainsFunc(c.ConfiguredMembers, func(member Member) bool { return member.Name == c.Name })
+	if !isConfigured || len(membership.BuildConfState().GetVoters()) != 1 {
+		return nil
+	}
+	for _, member := range c.ConfiguredMembers {
+		servers = append(servers, replica.Server{Name: member.Name, Address: member.Address})
+	}
+	return servers
 }
 
 // post runs event on the loop, unless the node stops first.
@@ -190,4 +207,8 @@ func (r receiver) HandleDisconnect(peer replica.ID) {
 
 func (r receiver) HandleUnreachable(peer replica.ID) {
 	r.post(func(l *loop) { l.replica.ReportUnreachable(peer) })
+}
+
+func (r receiver) HandleOtherGeneration(peer replica.ID) {
+	r.post(func(l *loop) { l.replica.ReportOtherGeneration(peer) })
 }

@@ -53,9 +53,9 @@ func Bootstrap(config Config, members []Member) error {
 // Recover forces a new cluster out of one stopped server, when too few are left to rejoin. Commands that only the
 // others held are lost. It applies this server's whole log and then command, so nothing is served before command.
 //
-// This server becomes the only voter. The other members start on empty directories, and each becomes a voter once it
-// has caught up. Servers with data from before the recovery are rejected. A failure or a crash leaves the directory
-// unchanged.
+// This server becomes the only voter, and leads once another member responds. Those start on empty directories, and
+// each becomes a voter once it has caught up. Servers with data from before the recovery are rejected. A failure or a
+// crash leaves the directory unchanged.
 func Recover(config Config, members []Member, command []byte) error {
 	servers, err := buildServers(config.Name, members)
 	if err != nil {
@@ -132,6 +132,9 @@ func replaceState(
 
 // startGeneration separates state from every history that continued without it, and applies command.
 func startGeneration(config Config, state *storage.State, servers []replica.Server, command []byte) (err error) {
+	if err := checkFormerMembers(config, state.GetApplied().Cluster.Membership); err != nil {
+		return err
+	}
 	for i := range servers {
 		servers[i].IsLearner = servers[i].Name != config.Name
 	}
@@ -150,6 +153,17 @@ func startGeneration(config Config, state *storage.State, servers []replica.Serv
 		return err
 	}
 	return state.Commit(batch, applied)
+}
+
+func checkFormerMembers(config Config, membership replica.Membership) error {
+	if config.CheckFormerMembers == nil {
+		return nil
+	}
+	var members []Member
+	for _, server := range membership.Servers {
+		members = append(members, Member{Name: server.Name, Address: server.Address})
+	}
+	return config.CheckFormerMembers(members)
 }
 
 func requireEmpty(config Config, directory *storage.Directory) error {

@@ -26,17 +26,23 @@ func TestRecoverFromOneServer(t *testing.T) {
 	if value, err := readLocal(cluster.GetNode(0), "fenced"); err != nil || value != "yes" {
 		t.Fatalf("right after the start fenced=%q with error %v", value, err)
 	}
+	oldDisk := cluster.CopyDisk(1, newRandom(1))
+	cluster.ReplaceDisk(1, nil)
+	cluster.Start(1)
 	cluster.requireEverywhere("key", "acknowledged")
 	if next := cluster.set("key", "recovered"); next.index < lastWrite.index+1<<40 {
 		t.Fatalf("command index %d leaves no gap after %d", next.index, lastWrite.index)
 	}
 
 	// Servers from before the recovery neither join nor form a cluster of their own.
+	cluster.Stop(1)
+	joinedDisk := cluster.CopyDisk(1, newRandom(1))
+	cluster.ReplaceDisk(1, oldDisk)
 	cluster.Start(1)
 	cluster.Start(2)
 	cluster.Stop(0)
 	cluster.requireNoLeaderFor(3 * cluster.BuildConfig(0).ElectionTimeout)
-	cluster.ReplaceDisk(1, nil)
+	cluster.ReplaceDisk(1, joinedDisk)
 	cluster.ReplaceDisk(2, nil)
 	for index := range 3 {
 		cluster.Start(index)

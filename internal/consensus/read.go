@@ -42,6 +42,22 @@ func (n *Node) OpenView() (*View, error) {
 	return &View{Reader: snapshot, Index: index, release: release}, nil
 }
 
+// Version identifies a state of the state machine. Both numbers only grow, also across Recover and Restore.
+type Version struct {
+	// Generation is zero for an empty state.
+	Generation, CommandIndex uint64
+}
+
+// GetVersion describes what this replica has applied. That includes every command whose result it has returned.
+func (n *Node) GetVersion() (Version, error) {
+	state, err := n.directory.AcquireState()
+	if err != nil {
+		return Version{}, err
+	}
+	applied := state.GetApplied()
+	return Version{Generation: applied.Cluster.Generation, CommandIndex: applied.CommandIndex}, state.Release()
+}
+
 type read struct {
 	done chan struct{}
 	term uint64

@@ -75,6 +75,7 @@ func invoke[Request, Response any](
 	response := new(Response)
 	err := c.runInWindow(ctx, func(ctx context.Context, leader service) error {
 		request := connect.NewRequest(message)
+		client.GetCatalogVersion().WriteHeader(request.Header())
 		if p.isMutating {
 			request.Header().Set(CallIDHeader, c.id)
 			if c.isInDoubt {
@@ -83,6 +84,7 @@ func invoke[Request, Response any](
 		}
 		reply, err := send(leader, ctx, request)
 		if err == nil {
+			client.recordCatalogVersion(reply.Header())
 			response = reply.Msg
 		}
 		return err

@@ -39,6 +39,8 @@ type Config struct {
 	// Servers are HOST:PORT addresses. The client follows their redirection to a leader that is not among them.
 	Servers []string
 	TLS     *tls.Config
+	// State is what an earlier client has saved, or zero.
+	State State
 	// OutageTimeout is how long a call goes on without a response from a leader. The default is 5 s.
 	OutageTimeout time.Duration
 	Logger        *slog.Logger
@@ -66,8 +68,11 @@ type Client struct {
 	stop     context.CancelFunc
 	pollers  sync.WaitGroup
 
-	mutex sync.Mutex
-	route *route
+	stateSignal chan struct{}
+
+	mutex          sync.Mutex
+	route          *route
+	catalogVersion CatalogVersion
 }
 
 type service = controlv1connect.ControlServiceClient
@@ -100,6 +105,8 @@ func NewClient(config Config) (*Client, error) {
 		window:            newWindow(),
 		mountWindow:       newWindow(),
 		route:             newRoute(nil, 0),
+		catalogVersion:    config.State.CatalogVersion,
+		stateSignal:       make(chan struct{}, 1),
 		callSeconds: prometheus.NewHistogramVec(prometheus.HistogramOpts{
 			Name: "tine_control_call_seconds", Help: "Duration of calls to the control service, retries included.",
 			Buckets: prometheus.ExponentialBuckets(0.001, 2, 15),

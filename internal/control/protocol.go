@@ -10,6 +10,9 @@ import (
 const (
 	// CallIDHeader is a random decimal number that is the same in all tries of one call.
 	CallIDHeader = "Tine-Call-Id"
+	// CatalogVersionHeader holds a CatalogVersion: the leader's in a reply, and in a request the highest one that the
+	// client has seen.
+	CatalogVersionHeader = "Tine-Catalog-Version"
 	// InDoubtHeader is present if an earlier try of the call may have reached a server.
 	InDoubtHeader = "Tine-In-Doubt"
 	// NotLeaderHeader is on a rejection by a server that is not the leader.

@@ -98,7 +98,9 @@ func (c *Client) pollServer(r *route, server *endpoint) {
 	request := &controlv1.GetLeaderRequest{Wait: r.leader != nil, KnownTerm: r.term}
 	for delay := minPollDelay; ; {
 		pollCtx, cancelPoll := context.WithTimeout(ctx, pollTimeout)
-		response, err := server.priorityService.GetLeader(pollCtx, connect.NewRequest(request))
+		poll := connect.NewRequest(request)
+		c.GetCatalogVersion().WriteHeader(poll.Header())
+		response, err := server.priorityService.GetLeader(pollCtx, poll)
 		cancelPoll()
 		switch {
 		case err != nil:

@@ -120,7 +120,7 @@ func (s *server) interceptCall(next connect.UnaryFunc) connect.UnaryFunc {
 		}
 		converted := errcode.ToConnect(err)
 		code := string(errcode.Classify(err))
-		if _, isNotLeader := errors.AsType[*consensus.NotLeaderError](err); isNotLeader {
+		if _, isNotLeader := errors.AsType[*consensus.NotLeaderError](err); isNotLeader || s.isWrongCatalog(err) {
 			converted.Meta().Set(control.NotLeaderHeader, "1")
 			code = "not_leader"
 		} else if errors.Is(err, errOverloaded) {
@@ -144,5 +144,14 @@ func (s *server) admitCall(
 		return nil, err
 	}
 	defer l.releaseSlot()
-	return next(ctx, request)
+	if err := s.checkCatalogVersion(ctx, request.Header()); err != nil {
+		return nil, err
+	}
+	response, err := next(ctx, request)
+	if err != nil {
+		return nil, err
+	}
+	version, _ := s.node.GetVersion() // It is zero after the replica has closed, and the client ignores that.
+	control.CatalogVersion(version).WriteHeader(response.Header())
+	return response, nil
 }

@@ -169,6 +169,10 @@ func (s *server) auditCheckpoints(
 	if err := s.store.Verify(ctx); err != nil {
 		return nil, err
 	}
+	// An earlier catalog could otherwise delete a pack that the audit has found.
+	if err := s.ensureRestoreRecorded(ctx); err != nil {
+		return nil, err
+	}
 	corruptions = make([]error, len(checkpoints))
 	group, groupCtx := errgroup.WithContext(ctx)
 	group.SetLimit(maxConcurrentAudits)

@@ -12,7 +12,6 @@ import (
 
 	"github.com/nuvola-labs/tine/api/controlv1"
 	"github.com/nuvola-labs/tine/internal/backup"
-	"github.com/nuvola-labs/tine/internal/catalog"
 	"github.com/nuvola-labs/tine/internal/errcode"
 )
 
@@ -82,18 +81,12 @@ func (s *server) writeBackup(ctx context.Context, writer io.Writer) error {
 	if err := s.staging.WaitForFlush(ctx, view.Index); err != nil {
 		return fmt.Errorf("%w: %w", errStoreFailure, err)
 	}
-	return nil
+	return s.checkRestores(ctx) // The newest backup is the default of the next restore.
 }
 
-// runRestoreRecording makes the last restore or recovery known to the next one.
+// runRestoreRecording makes the last restore or recovery known to the next one, and to every earlier catalog.
 func (s *server) runRestoreRecording(ctx context.Context) {
-	s.retryTask(ctx, "record the last restore in the store", func() error {
-		cluster, err := readLatest(ctx, s, (*catalog.Reader).GetCluster)
-		if err != nil || cluster.GetFenceIndex() == 0 {
-			return err
-		}
-		return s.getBackups().RecordRestore(ctx, cluster.GetFenceIndex())
-	})
+	s.retryTask(ctx, "record the last restore in the store", func() error { return s.ensureRestoreRecorded(ctx) })
 }
 
 // runBackups takes its schedule from the store, so that a change of leader neither adds nor delays a backup.

@@ -2,6 +2,7 @@ package server
 
 import (
 	"context"
+	"net/http"
 	"strings"
 	"time"
 
@@ -11,6 +12,7 @@ import (
 	"github.com/nuvola-labs/tine/internal/catalog"
 	"github.com/nuvola-labs/tine/internal/consensus"
 	"github.com/nuvola-labs/tine/internal/control"
+	"github.com/nuvola-labs/tine/internal/errcode"
 	"github.com/nuvola-labs/tine/internal/storeid"
 )
 
@@ -39,6 +41,9 @@ func (s *server) GetLeader(
 		}
 		if !request.Msg.GetWait() || remaining <= 0 || ctx.Err() != nil ||
 			(hasLeader && leadership.Term > request.Msg.GetKnownTerm()) {
+			if err := s.checkLeaderReply(ctx, leadership, request.Header()); err != nil {
+				return nil, errcode.ToConnect(err)
+			}
 			return connect.NewResponse(&controlv1.GetLeaderResponse{
 				Name: name, Term: leadership.Term, IsLeader: leadership.IsLeader,
 				LeaderName: leadership.Leader.Name, LeaderAddress: leadership.Leader.Address,
@@ -50,6 +55,14 @@ func (s *server) GetLeader(
 		case <-ctx.Done():
 		}
 	}
+}
+
+// checkLeaderReply keeps a client from choosing a leader that would reject its calls.
+func (s *server) checkLeaderReply(ctx context.Context, leadership consensus.Leadership, header http.Header) error {
+	if leadership.IsLeader {
+		return s.checkCatalogVersion(ctx, header)
+	}
+	return s.exclusivity.getRejection()
 }
 
 func (s *server) GetClusterStatus(

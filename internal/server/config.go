@@ -49,7 +49,10 @@ type Config struct {
 	Listener net.Listener
 	// Peers override the stored addresses of members.
 	Peers []consensus.Member
-	Store store.Store
+	// ConfiguredMembers and StartsAlone are those of consensus.Config.
+	ConfiguredMembers []consensus.Member
+	StartsAlone       bool
+	Store             store.Store
 
 	// Grace is how long a host may write without a renewal. All servers must have the same value.
 	Grace time.Duration
@@ -128,16 +131,18 @@ func (c *Config) complete() error {
 func (c *Config) buildConsensusConfig() consensus.Config {
 	identity := c.Credentials.Identity()
 	return consensus.Config{
-		Directory:       c.Directory,
-		ClusterID:       identity.ClusterID,
-		Name:            identity.Name,
-		StateMachine:    &catalog.StateMachine{},
-		Peers:           c.Peers,
-		TLS:             c.Credentials.NewClientConfig(pki.RoleServer),
-		ElectionTimeout: c.ElectionTimeout,
-		CacheBytes:      c.CacheBytes,
-		Logger:          c.Logger,
-		Registerer:      c.Registerer,
-		Dial:            c.Dial,
+		Directory:         c.Directory,
+		ClusterID:         identity.ClusterID,
+		Name:              identity.Name,
+		StateMachine:      &catalog.StateMachine{},
+		Peers:             c.Peers,
+		ConfiguredMembers: c.ConfiguredMembers,
+		StartsAlone:       c.StartsAlone,
+		TLS:               c.Credentials.NewClientConfig(pki.RoleServer),
+		ElectionTimeout:   c.ElectionTimeout,
+		CacheBytes:        c.CacheBytes,
+		Logger:            c.Logger,
+		Registerer:        c.Registerer,
+		Dial:              c.Dial,
 	}
 }

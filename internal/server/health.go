@@ -20,6 +20,10 @@ func (h *Health) ServeHTTP(writer http.ResponseWriter, _ *http.Request) {
 		http.Error(writer, "the server is not running", http.StatusServiceUnavailable)
 		return
 	}
+	if err := s.exclusivity.getRejection(); err != nil {
+		http.Error(writer, err.Error(), http.StatusServiceUnavailable)
+		return
+	}
 	status := s.node.GetStatus()
 	description := fmt.Sprintf(
 		"role %s, rejoin phase %s, term %d, leader %q",

@@ -21,6 +21,9 @@ const (
 
 // runLeaderTasks runs the periodic tasks during each term in which this server leads.
 func (s *server) runLeaderTasks(ctx context.Context) {
+	ctx, stop := context.WithCancel(ctx)
+	defer stop()
+	defer context.AfterFunc(s.exclusivity.lifetime, stop)()
 	for ctx.Err() == nil {
 		leadership, changed := s.node.GetLeadership()
 		termCtx, cancel := context.WithCancel(ctx)

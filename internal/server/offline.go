@@ -2,12 +2,14 @@ package server
 
 import (
 	"context"
+	"errors"
 	"time"
 
 	"github.com/nuvola-labs/tine/internal/backup"
 	"github.com/nuvola-labs/tine/internal/catalog"
 	"github.com/nuvola-labs/tine/internal/catalog/catalogv1"
 	"github.com/nuvola-labs/tine/internal/consensus"
+	"github.com/nuvola-labs/tine/internal/errcode"
 	"github.com/nuvola-labs/tine/internal/storeid"
 )
 
@@ -29,27 +31,56 @@ func Recover(config Config, members []consensus.Member) error {
 	if err := config.complete(); err != nil {
 		return err
 	}
+	if err := config.requireStopped(context.Background(), members, hasReplica); err != nil {
+		return err
+	}
 	fence, err := encodeFence("")
 	if err != nil {
 		return err
 	}
 	replica := config.buildConsensusConfig()
-	if config.Store != nil {
-		ctx, cancel := context.WithTimeout(context.Background(), recoveryListTimeout)
-		defer cancel()
-		replica.LastGenerationIndex, err = config.getBackups().FindLastRestore(ctx)
-		if err != nil {
-			config.Logger.Warn(
-				"the store fails, so only the clock separates this recovery from earlier ones", "error", err,
-			)
-		}
+	replica.CheckFormerMembers = func(former []consensus.Member) error {
+		return config.requireStopped(context.Background(), former, hasLeader)
 	}
-	return consensus.Recover(replica, members, fence)
+	if config.Store == nil {
+		return consensus.Recover(replica, members, fence)
+	}
+	ctx, cancel := context.WithTimeout(context.Background(), recoveryListTimeout)
+	defer cancel()
+	reservationKey, err := config.reserveRestore(ctx, &replica)
+	if errors.Is(err, errcode.AlreadyExists) {
+		return err
+	}
+	if err != nil {
+		config.Logger.Warn("the store fails, so only the clock separates this recovery from earlier ones", "error", err)
+	}
+	return config.finishRestore(context.Background(), reservationKey, consensus.Recover(replica, members, fence))
+}
+
+// reserveRestore also tells replica of the last restore that the store records.
+func (c *Config) reserveRestore(ctx context.Context, replica *consensus.Config) (reservationKey string, err error) {
+	last, err := c.getBackups().FindLastRestore(ctx)
+	if err != nil {
+		return "", err
+	}
+	replica.LastGenerationIndex = last.CommandIndex
+	return c.getBackups().ReserveRestore(ctx, last, replica.Name)
+}
+
+// finishRestore returns restoreErr, after which another server may try at once.
+func (c *Config) finishRestore(ctx context.Context, reservationKey string, restoreErr error) error {
+	if restoreErr != nil && reservationKey != "" {
+		_ = c.Store.Delete(ctx, []string{reservationKey}) // It expires by itself.
+	}
+	return restoreErr
 }
 
 // Restore is Recover from a backup in config.Store, into an empty directory. The empty name selects the newest backup.
 func Restore(ctx context.Context, config Config, backupName string, members []consensus.Member) error {
 	if err := config.complete(); err != nil {
+		return err
+	}
+	if err := config.requireStopped(ctx, members, hasReplica); err != nil {
 		return err
 	}
 	clusterID := config.Credentials.Identity().ClusterID
@@ -73,14 +104,17 @@ func Restore(ctx context.Context, config Config, backupName string, members []co
 		return err
 	}
 	replica := config.buildConsensusConfig()
-	replica.LastGenerationIndex, err = config.getBackups().FindLastRestore(ctx)
+	reservationKey, err := config.reserveRestore(ctx, &replica)
 	if err != nil {
 		return err
+	}
+	replica.CheckFormerMembers = func(former []consensus.Member) error {
+		return config.requireStopped(ctx, former, config.newSharedStoreCheck(ctx))
 	}
 	config.Logger.Info(
 		"restoring the catalog", "backup", manifest.Name, "created_at", manifest.CreatedAt, "bytes", manifest.Size,
 	)
-	return consensus.Restore(replica, contents, members, fence)
+	return config.finishRestore(ctx, reservationKey, consensus.Restore(replica, contents, members, fence))
 }
 
 // getBackups is for a stopped server, which has no verifier on its store.

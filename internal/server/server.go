@@ -34,17 +34,18 @@ const (
 //
 // It has no lock of its own: the catalog holds the durable state, and each component synchronizes itself.
 type server struct {
-	config    Config
-	node      *consensus.Node
-	metrics   *metrics
-	collector *gc.Collector
-	store     *verifiedStore
-	audits    *audits
-	staging   *manager.Manager
-	confirmer *storeid.Confirmer
-	admission *admission
-	leases    leaseClocks
-	peerLists peerListCache
+	config      Config
+	node        *consensus.Node
+	metrics     *metrics
+	collector   *gc.Collector
+	store       *verifiedStore
+	audits      *audits
+	staging     *manager.Manager
+	confirmer   *storeid.Confirmer
+	admission   *admission
+	exclusivity *exclusivity
+	leases      leaseClocks
+	peerLists   peerListCache
 	// backupSlot admits one backup at a time.
 	backupSlot chan struct{}
 	// removalSlot admits one removal of a server at a time.
@@ -70,13 +71,13 @@ func Run(ctx context.Context, config Config) (err error) {
 		return errcode.InvalidArgument.Errorf("a server needs the object store, for collection and backups")
 	}
 	s := &server{
-		config:     config,
-		admission:  newAdmission(config.MaxConcurrentCommands),
-		backupSlot: make(chan struct{}, 1),
-		startedAt:  time.Now(),
+		config:      config,
+		admission:   newAdmission(config.MaxConcurrentCommands),
+		backupSlot:  make(chan struct{}, 1),
+		exclusivity: newExclusivity(),
 	}
 	s.removalSlot = make(chan struct{}, 1)
-	s.store = newVerifiedStore(config)
+	s.store = newVerifiedStore(config, s.guardDeletion)
 	s.confirmer = storeid.NewConfirmer(s.store.Verifier, confirmedCatalog{s}, config.ConfirmationsPerMinute)
 	s.node, err = consensus.Open(config.buildConsensusConfig())
 	if err != nil {
@@ -116,7 +117,9 @@ func (s *server) serve(ctx context.Context, listener net.Listener) error {
 	var goroutines sync.WaitGroup
 	defer goroutines.Wait()
 	defer cancel()
+	s.startedAt = time.Now()
 	goroutines.Go(func() { s.runLeaderTasks(ctx) })
+	goroutines.Go(func() { s.runRestoreChecks(ctx) })
 	goroutines.Go(func() { s.store.Run(ctx, storeid.RunConfig{}) })
 	goroutines.Go(func() { s.followStoreID(ctx) })
 	goroutines.Go(func() { s.staging.Run(ctx) })

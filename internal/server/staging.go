@@ -2,7 +2,6 @@ package server
 
 import (
 	"context"
-	"net"
 	"path/filepath"
 	"slices"
 
@@ -28,12 +27,7 @@ func (s *server) openStaging() (*manager.Manager, error) {
 		ClusterID: identity.ClusterID, ServerName: identity.Name,
 		Path: filepath.Join(s.config.Directory, StagingFileName), SizeBytes: s.config.StagingBytes,
 		Node: s.node, Store: s.store.Verifier, Execute: collectedCatalog{s}.Execute,
-		TLS: s.config.Credentials.NewClientConfig(pki.RoleServer), Logger: s.config.Logger,
-	}
-	if s.config.Dial != nil {
-		config.Dial = func(ctx context.Context, _, address string) (net.Conn, error) {
-			return s.config.Dial(ctx, address)
-		}
+		TLS: s.config.Credentials.NewClientConfig(pki.RoleServer), Logger: s.config.Logger, Dial: s.config.getDialer(),
 	}
 	return manager.Open(config)
 }

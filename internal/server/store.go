@@ -46,8 +46,8 @@ type verifiedStore struct {
 	bindError error
 }
 
-func newVerifiedStore(config Config) *verifiedStore {
-	inner := store.WithInterceptor(config.Store, markStoreFailure)
+func newVerifiedStore(config Config, guardDeletion store.Interceptor) *verifiedStore {
+	inner := store.WithInterceptor(store.WithInterceptor(config.Store, markStoreFailure), guardDeletion)
 	return &verifiedStore{Verifier: storeid.NewVerifier(inner, config.Credentials.Identity().ClusterID, config.Logger)}
 }
 
@@ -99,6 +99,9 @@ func (s *server) bindStore(ctx context.Context) error {
 	sample, err := readLocal(ctx, s, func(reader *catalog.Reader) ([]pack.ID, error) {
 		return reader.SamplePacks(sampledPackCount)
 	})
+	if err == nil && len(sample) == 0 {
+		err = s.checkStoreIsUnused(ctx)
+	}
 	if err != nil {
 		return err
 	}

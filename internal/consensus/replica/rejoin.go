@@ -8,9 +8,6 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 )
 
-// soleVoterTicks is how long a sole voter that knows no other server listens for a heartbeat before it leads.
-const soleVoterTicks = 3 * heartbeatTicks
-
 // barrier is the entry that a leader appended for one incarnation of a restarted replica.
 type barrier struct {
 	incarnation uint64
@@ -27,9 +24,8 @@ func (r *Replica) advanceRejoinCheck() {
 		r.rejoinCheck.membership = r.membership
 		r.rejoinCheck.fenceTerm = 0
 	}
-	// A sole voter needs no report, but its disk may predate the promotion of others, so it waits for their messages.
 	_, requiredCount, _ := r.rejoinCheck.membership.listWitnesses(r.id)
-	if requiredCount > 0 || r.tickCount >= ElectionTicks || (r.tickCount >= soleVoterTicks && len(r.listPeers()) == 0) {
+	if requiredCount > 0 || r.canLeadAlone() {
 		r.raiseTerm(r.rejoinCheck.recoverWithoutLeader(r.id, last.Index == 0))
 	}
 	if r.rejoinCheck.phase == CatchingUp && last.Compare(r.rejoinCheck.floor) >= 0 {
@@ -79,6 +75,7 @@ func (r *Replica) handlePoll(m Message) {
 
 func (r *Replica) handleReport(m Message) {
 	if r.rejoinCheck.phase != Active && m.Report.PollerIncarnation == r.incarnation {
+		delete(r.soleVoter.hasOtherGeneration, m.From)
 		r.raiseTerm(r.rejoinCheck.recordReport(m.From, m.Report))
 		r.advanceRejoinCheck()
 	}

@@ -108,18 +108,20 @@ func (c *rejoinCheck) recoverWithoutLeader(self ID, isEmpty bool) (term uint64) 
 }
 
 // selectReports returns the witnesses' reports that match. An empty disk is known to have lost its data,
-// so at most one takes part, this replica's own included.
+// so at most one takes part, this replica's own included. Learners start empty, and count as one such disk together.
 func (c *rejoinCheck) selectReports(
 	self ID, isEmpty bool, matches func(*Report) bool,
 ) (reports []*Report, requiredCount int, isEnough bool) {
 	witnesses, requiredCount, isVoter := c.membership.listWitnesses(self)
-	hasEmptyDisk := isEmpty
+	hasEmptyVoter := isEmpty
 	for _, id := range witnesses {
 		report := c.reports[id]
-		if report == nil || !matches(report) || (report.Last.Index == 0 && hasEmptyDisk) {
+		if report == nil || !matches(report) || (report.Last.Index == 0 && hasEmptyVoter) {
 			continue
 		}
-		hasEmptyDisk = hasEmptyDisk || report.Last.Index == 0
+		// The voters precede the learners in witnesses.
+		server, _ := c.membership.Find(id)
+		hasEmptyVoter = hasEmptyVoter || (report.Last.Index == 0 && !server.IsLearner)
 		reports = append(reports, report)
 	}
 	isAloneAndEmpty := isEmpty && requiredCount == 0

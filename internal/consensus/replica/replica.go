@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"log/slog"
 	"math/rand/v2"
+	"slices"
 
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
@@ -39,6 +40,10 @@ type Config struct {
 	Membership Membership
 	// Peers are servers to poll besides the members.
 	Peers []ID
+	// ConfiguredServers may have joined after this disk was written.
+	ConfiguredServers []ID
+	// StartsAlone lets a sole voter lead without a report from another server.
+	StartsAlone bool
 	// Incarnation is not zero, and differs from that of every earlier start.
 	Incarnation uint64
 	Random      *rand.Rand
@@ -74,6 +79,7 @@ type Replica struct {
 	// knownPeers holds the incarnation of each peer's latest Raft message, or zero.
 	knownPeers map[ID]uint64
 	barriers   map[ID]barrier
+	soleVoter  soleVoterCheck
 	// last is the last entry handed to storage.
 	last Position
 
@@ -119,8 +125,11 @@ func New(config Config) (*Replica, error) {
 		rejoinCheck: rejoinCheck{membership: config.Membership, reports: map[ID]*Report{}},
 		knownPeers:  map[ID]uint64{},
 		barriers:    map[ID]barrier{},
+		soleVoter: soleVoterCheck{
+			configured: config.ConfiguredServers, startsAlone: config.StartsAlone, hasOtherGeneration: map[ID]bool{},
+		},
 	}
-	for _, id := range config.Peers {
+	for _, id := range slices.Concat(config.Peers, config.ConfiguredServers) {
 		r.knownPeers[id] = 0
 	}
 	if config.SkipsRejoinCheck {

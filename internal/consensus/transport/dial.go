@@ -114,6 +114,9 @@ func requestUpgrade(ctx context.Context, opened net.Conn, url string, greeting h
 	defer response.Body.Close()
 	if response.StatusCode != http.StatusSwitchingProtocols {
 		reason, _ := io.ReadAll(io.LimitReader(response.Body, maxRejectionBytes)) // The status suffices.
+		if response.StatusCode == http.StatusConflict {
+			return fmt.Errorf("%w: %s", errOtherGeneration, strings.TrimSpace(string(reason)))
+		}
 		return fmt.Errorf("rejected with status %d: %s", response.StatusCode, strings.TrimSpace(string(reason)))
 	}
 	return opened.SetDeadline(time.Time{})

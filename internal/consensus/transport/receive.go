@@ -27,7 +27,11 @@ func (t *Transport) ServeHTTP(writer http.ResponseWriter, request *http.Request)
 	}
 	greeting, err := t.admit(request.Header)
 	if err != nil {
-		http.Error(writer, err.Error(), http.StatusPreconditionFailed)
+		status := http.StatusPreconditionFailed
+		if errors.Is(err, errOtherGeneration) {
+			status = http.StatusConflict
+		}
+		http.Error(writer, err.Error(), status)
 		return
 	}
 	defer t.goroutines.Done()
@@ -80,10 +84,10 @@ func (t *Transport) admit(header http.Header) (greeting hello, err error) {
 	t.generation.CompareAndSwap(0, greeting.Generation)
 	if own := t.generation.Load(); greeting.Generation != 0 && greeting.Generation != own {
 		return greeting, fmt.Errorf(
-			"server %q has generation %d and server %q has generation %d, "+
-				"because the cluster was recovered or restored; "+
-				"stop the server with the lower one, empty its data directory and start it again",
-			t.config.Name, own, greeting.From, greeting.Generation,
+			"server %q has generation %d and server %q has generation %d, because %w; "+
+				"keep the generation that has a leader, or else the highest, "+
+				"and restart every other server on an empty data directory",
+			t.config.Name, own, greeting.From, greeting.Generation, errOtherGeneration,
 		)
 	}
 	t.mutex.Lock()

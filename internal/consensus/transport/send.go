@@ -55,6 +55,8 @@ func (t *Transport) runSender(id replica.ID, name string, queue chan replica.Mes
 			t.config.Logger.Info("connected to a server", "peer", name)
 			isFailureLogged = false
 			err = t.writeMessages(opened, first, queue)
+		} else if errors.Is(err, errOtherGeneration) {
+			t.config.Receiver.HandleOtherGeneration(id)
 		}
 		if !isFailureLogged && t.lifetime.Err() == nil {
 			t.config.Logger.Warn("cannot send to a server", "peer", name, "error", err)

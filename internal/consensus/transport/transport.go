@@ -8,6 +8,7 @@ import (
 	"cmp"
 	"context"
 	"crypto/tls"
+	"errors"
 	"io"
 	"log/slog"
 	"net"
@@ -32,6 +33,9 @@ const (
 	stallTimeout = time.Minute
 )
 
+// errOtherGeneration travels as the status http.StatusConflict.
+var errOtherGeneration = errors.New("the cluster was recovered or restored")
+
 // Receiver is the local replica. Its methods are called concurrently, and may block.
 type Receiver interface {
 	HandleMessage(m replica.Message)
@@ -39,6 +43,8 @@ type Receiver interface {
 	HandleDisconnect(peer replica.ID)
 	// HandleUnreachable reports that messages to peer were dropped.
 	HandleUnreachable(peer replica.ID)
+	// HandleOtherGeneration reports that peer has rejected a connection because its generation differs.
+	HandleOtherGeneration(peer replica.ID)
 	// HandleSnapshot consumes a state archive from the leader of term. envelope has no body.
 	HandleSnapshot(envelope replica.Message, term uint64, archive io.Reader) error
 }

@@ -25,6 +25,7 @@ type recordingReceiver struct {
 
 func (r recordingReceiver) HandleMessage(m replica.Message)  { r.messages <- m }
 func (r recordingReceiver) HandleDisconnect(peer replica.ID) { r.disconnects <- peer }
+func (recordingReceiver) HandleOtherGeneration(replica.ID)   {}
 func (recordingReceiver) HandleUnreachable(replica.ID)       {}
 
 func (recordingReceiver) HandleSnapshot(_ replica.Message, _ uint64, archive io.Reader) error {

@@ -1,0 +1,24 @@
+# A catalog that is recovered beside a live one collects the live one's packs
+
+A model tester ran `cluster recover` on one stopped server while two others served, and then `resume-gc`. A checkpoint that the first catalog had just
+acknowledged lost its pack within seconds.
+
+**Cause.** Nothing checked that the other servers were stopped, and both catalogs found their marker. The reverse held too: a catalog that a restore had
+left behind went on serving, and on deleting packs that the restored one needs.
+
+**Fix.** Two rules, since the first needs a network that works.
+
+1. `recover` and `restore` fail if a configured server runs with data, or if a member of the recovered state has a leader. A test restore stays
+   possible: it passes if that leader cannot find a probe in the restore's store, which is then a copy.
+2. The records under `backups/restores/` decide which catalog owns the store. A leader writes its own before it audits or deletes. A server that
+   finds a higher one stops serving. It looks at its start, every 5 s as the leader, before a backup's manifest, and before every deletion.
+
+**Rejected.** Deleting the old marker: a restore checks the backup's marker to recognize its store, and operators are told to put a missing marker back.
+Writing the record in the offline command: a recovery that is never started would then end the cluster that still has all of its disks.
+
+**Limits.** For up to 5 s, or while it cannot list the store, an old majority still serves hosts that have not met the new catalog. Those checkpoints
+are lost with it, as all after the backup are; their sequences are not reused. It deletes nothing without a listing.
+
+**Cost.** One listing for each batch of 250 deleted packs, and one every 5 s. A call waits up to 1 s after a server's start for the first.
+
+**Tests.** `TestRecoveryIsRejectedBesideALiveCatalog`, `TestCatalogStopsAfterARestoreOnOtherServers`. The tester's reproduction passes.
