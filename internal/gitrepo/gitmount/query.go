@@ -5,11 +5,14 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"strconv"
 	"strings"
 	"time"
 
 	"github.com/prometheus/procfs"
 	"golang.org/x/sys/unix"
+
+	"github.com/nuvola-labs/tine/internal/fd"
 )
 
 const (
@@ -42,7 +45,7 @@ func (a *attachment) serveQuery(hook procfs.Proc, asked query) error {
 	}
 	ctx, cancel := context.WithTimeout(a.ctx, queryTimeout)
 	defer cancel()
-	output, err := openOutputPipe(hook.PID)
+	output, err := openOutputPipe(hook)
 	if err != nil {
 		return err
 	}
@@ -100,10 +103,10 @@ func inspectProcess(processID int) (process procfs.Proc, arguments []string) {
 	return process, arguments
 }
 
-// openOutputPipe opens the standard output of a process for writing, unless it is anything but an anonymous pipe.
+// openOutputPipe opens the standard output of a process for writing, if it is the write end of an anonymous pipe.
 // The result has its own file description, so the process cannot make a write block.
-func openOutputPipe(processID int) (*os.File, error) {
-	descriptor, err := unix.Open(fmt.Sprintf("/proc/%d/fd/1", processID), unix.O_PATH|unix.O_CLOEXEC, 0)
+func openOutputPipe(process procfs.Proc) (*os.File, error) {
+	descriptor, err := unix.Open(fmt.Sprintf("/proc/%d/fd/1", process.PID), unix.O_PATH|unix.O_CLOEXEC, 0)
 	if err != nil {
 		return nil, fmt.Errorf("find the hook's standard output: %w", err)
 	}
@@ -111,7 +114,32 @@ func openOutputPipe(processID int) (*os.File, error) {
 	if name, _ := os.Readlink(getDescriptorPath(descriptor)); !strings.HasPrefix(name, "pipe:") {
 		return nil, fmt.Errorf("the hook's standard output is %q, not a pipe", name)
 	}
+	if err := checkWriteEnd(process, descriptor); err != nil {
+		return nil, err
+	}
 	return os.OpenFile(getDescriptorPath(descriptor), os.O_WRONLY|unix.O_NONBLOCK, 0)
+}
+
+// checkWriteEnd fails unless the standard output of process is pipe, and is open for writing. The process may replace
+// that descriptor at any time, but one read of fdinfo describes one open file.
+func checkWriteEnd(process procfs.Proc, pipe int) error {
+	info, err := process.FDInfo("1")
+	if err != nil {
+		return err
+	}
+	_, inode := fd.GetIdentity(pipe)
+	mountID, mountErr := fd.GetMountID(pipe)
+	flags, err := strconv.ParseUint(info.Flags, 8, 32)
+	if err := errors.Join(err, mountErr); err != nil {
+		return err
+	}
+	if info.Ino != strconv.FormatUint(inode, 10) || info.MntID != strconv.Itoa(mountID) {
+		return errors.New("the hook has replaced its standard output")
+	}
+	if mode := flags & unix.O_ACCMODE; mode != unix.O_WRONLY && mode != unix.O_RDWR {
+		return errors.New("the hook's standard output is not open for writing")
+	}
+	return nil
 }
 
 func (a *attachment) runQuery(ctx context.Context, asked query) (nextToken string, paths []string, err error) {
