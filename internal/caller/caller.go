@@ -88,8 +88,8 @@ func (i Identity) GetCredential() *syscall.Credential {
 	return &syscall.Credential{Uid: i.UID, Gid: i.GID, Groups: i.Groups}
 }
 
-// Do calls access with the identity's file permissions. Goroutines that access starts do not have them.
-// The process must be root.
+// Do calls access with the identity's file permissions, and with no capability unless the identity is root.
+// Goroutines that access starts have the rights of the process, which must be root.
 func (i Identity) Do(access func() error) error {
 	if i.IsRoot() {
 		return access()
@@ -98,10 +98,14 @@ func (i Identity) Do(access func() error) error {
 	if err != nil {
 		return err
 	}
+	var capabilities [2]unix.CapUserData
+	if err := unix.Capget(&unix.CapUserHeader{Version: unix.LINUX_CAPABILITY_VERSION_3}, &capabilities[0]); err != nil {
+		return os.NewSyscallError("capget", err)
+	}
 	runtime.LockOSThread()
 	defer func() {
 		// A thread whose credentials cannot be restored stays locked, so it ends with this goroutine.
-		if setThreadCredentials(os.Geteuid(), os.Getegid(), groups) == nil {
+		if setThreadCapabilities(capabilities) == nil && setThreadCredentials(os.Geteuid(), os.Getegid(), groups) == nil {
 			runtime.UnlockOSThread()
 		}
 	}()
@@ -109,10 +113,19 @@ func (i Identity) Do(access func() error) error {
 	for index, gid := range i.Groups {
 		callerGroups[index] = int(gid)
 	}
-	if err := setThreadCredentials(int(i.UID), int(i.GID), callerGroups); err != nil {
+	// setfsuid leaves capabilities such as CAP_SYS_PTRACE and CAP_SYS_RESOURCE.
+	dropped := capabilities
+	dropped[0].Effective = 0
+	dropped[1].Effective = 0
+	err = errors.Join(setThreadCredentials(int(i.UID), int(i.GID), callerGroups), setThreadCapabilities(dropped))
+	if err != nil {
 		return fmt.Errorf("assume the rights of uid %d: %w", i.UID, err)
 	}
 	return access()
+}
+
+func setThreadCapabilities(sets [2]unix.CapUserData) error {
+	return unix.Capset(&unix.CapUserHeader{Version: unix.LINUX_CAPABILITY_VERSION_3}, &sets[0])
 }
 
 // setThreadCredentials affects the calling thread alone: unlike those of package syscall, these functions of

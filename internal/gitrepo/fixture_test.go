@@ -86,7 +86,7 @@ func (t *trunk) readFiles() snapshottest.Files {
 func (t *trunk) export() string {
 	directory := filepath.Join(t.TempDir(), "export")
 	require.NoError(t, localdir.Export(
-		t.Context(), t.request.Reader, *t.request.Head, directory, caller.Identity{}, func(int64, int64) {},
+		t.Context(), t.request.Reader, *t.request.Head, directory, "", caller.Identity{}, func(int64, int64) {},
 	))
 	return directory
 }

@@ -1,7 +1,9 @@
 package localdir
 
 import (
+	"cmp"
 	"context"
+	"crypto/sha256"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -10,6 +12,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/nuvola-labs/tine/internal/caller"
+	"github.com/nuvola-labs/tine/internal/failpoint"
 	"github.com/nuvola-labs/tine/internal/snapshot"
 	"github.com/nuvola-labs/tine/internal/tree"
 )
@@ -18,45 +21,149 @@ import (
 // Otherwise a job could leave a program that runs as whoever exports its workspace.
 const exportedFileModeMask = tree.ModeMask &^ (unix.S_ISUID | unix.S_ISGID)
 
-// Export writes a snapshot to path, a new or empty directory, with the rights of identity.
-// If it fails, it removes what it wrote.
+// export is one try of Export. It writes the tree into a private subdirectory of target, so that a failure removes
+// nothing else. Once the tree is whole, that subdirectory gets completeName, and its entries move up.
+type export struct {
+	*writer
+	root                      *tree.Entry
+	target                    *os.File
+	partialName, completeName string
+}
+
+// Export writes a snapshot to path, a new or empty directory, with the rights of identity. If it fails, it removes what
+// it wrote. It restarts or finishes an export with the same requestID whose process has died.
 func Export(
 	ctx context.Context,
 	reader *snapshot.Reader,
 	root tree.Entry,
-	path string,
+	path, requestID string,
 	identity caller.Identity,
 	reportProgress func(fileCount, byteCount int64),
 ) error {
-	target, isCreated, err := OpenEmptyDirectory(path, identity)
+	target, isCreated, err := OpenOwnedDirectory(path, identity)
 	if err != nil {
 		return err
 	}
 	defer func() { _ = target.Close() }()
-	w := &writer{
+	e := &export{root: &root, target: target, writer: &writer{
 		reader: reader, identity: identity, fileModeMask: exportedFileModeMask,
 		reportProgress: reportProgress, slots: make(chan struct{}, maxConcurrentDirectories),
+	}}
+	digest := tree.HashRoot(root)
+	e.partialName = fmt.Sprintf(".tine-export-%.8x", sha256.Sum256([]byte(requestID)))
+	e.completeName = fmt.Sprintf("%s-%.8x", e.partialName, digest[:])
+	err = e.writeTree(ctx)
+	if err == nil {
+		// The tree is whole, so finishing is cheaper than undoing, whether or not the caller still waits.
+		err = e.publishTree(context.WithoutCancel(ctx))
 	}
-	if err := w.exportRoot(ctx, target, &root); err != nil {
-		return errors.Join(fmt.Errorf("export to %q: %w", path, err), identity.Do(func() error {
-			if err := removeChildren(target); err != nil || !isCreated {
-				return err
-			}
-			return os.Remove(path)
-		}))
+	if err == nil {
+		return nil
 	}
-	return nil
+	if resolved, linkErr := os.Readlink(GetDescriptorPath(target)); isCreated && linkErr == nil {
+		_ = RemoveDirectory(resolved, identity) // It stays if it has other files.
+	}
+	return fmt.Errorf("export to %q: %w", path, err)
 }
 
-func (w *writer) exportRoot(ctx context.Context, target *os.File, root *tree.Entry) (err error) {
-	links := newLinker(w, target)
-	err = w.exportChildren(ctx, links, target, snapshot.Difference{New: root})
-	if err := errors.Join(err, links.close()); err != nil {
+// writeTree makes the directory completeName, or leaves nothing.
+func (e *export) writeTree(ctx context.Context) (err error) {
+	target := int(e.target.Fd())
+	var partial *os.File
+	err = e.identity.Do(func() (err error) {
+		if e.hasEntry(e.completeName) {
+			return nil
+		}
+		if err := cmp.Or(removeTree(target, e.partialName), checkEmpty(e.target)); err != nil {
+			return err
+		}
+		if err := unix.Mkdirat(target, e.partialName, 0o700); err != nil {
+			return os.NewSyscallError("mkdir", err)
+		}
+		partial, err = openDirectoryAt(e.target, e.partialName)
+		return err
+	})
+	if partial == nil {
 		return err
 	}
-	return w.setMetadata(target, root)
+	links := newLinker(e.writer, partial)
+	err = e.exportChildren(ctx, links, partial, snapshot.Difference{New: e.root})
+	err = errors.Join(err, links.close(), partial.Close())
+	failpoint.Reach("export-before-completion")
+	if err == nil {
+		err = e.reader.DiffChildren(ctx, snapshot.Difference{New: e.root}, func(child snapshot.Difference) error {
+			if e.hasEntry(child.New.Name) {
+				return newNotEmptyError(e.target, child.New.Name)
+			}
+			return ctx.Err()
+		})
+	}
+	return e.identity.Do(func() error {
+		if err == nil {
+			err = os.NewSyscallError("rename", unix.Renameat(target, e.partialName, target, e.completeName))
+		}
+		if err != nil {
+			return errors.Join(err, removeTree(target, e.partialName))
+		}
+		return nil
+	})
 }
 
+func (e *export) hasEntry(name string) bool {
+	return unix.Fstatat(int(e.target.Fd()), name, &unix.Stat_t{}, unix.AT_SYMLINK_NOFOLLOW) == nil
+}
+
+// publishTree moves up the entries that remain in the directory completeName. Other processes may use those that it has
+// moved, so a failure removes only the rest.
+func (e *export) publishTree(ctx context.Context) error {
+	var complete *os.File
+	err := e.identity.Do(func() (err error) {
+		complete, err = openDirectoryAt(e.target, e.completeName)
+		return err
+	})
+	if err != nil {
+		return err
+	}
+	err = e.reader.DiffChildren(ctx, snapshot.Difference{New: e.root}, func(child snapshot.Difference) error {
+		defer failpoint.Reach("export-after-move")
+		return addPath(e.publishEntry(complete, child.New), child.Path)
+	})
+	err = errors.Join(err, complete.Close(),
+		e.identity.Do(func() error { return removeTree(int(e.target.Fd()), e.completeName) }))
+	if err != nil {
+		return fmt.Errorf("the directory may hold a part of the snapshot: %w", err)
+	}
+	return e.setMetadata(e.target, e.root)
+}
+
+// publishEntry sets a directory's mode after its move, which needs write permission on it.
+func (e *export) publishEntry(complete *os.File, entry *tree.Entry) error {
+	var moved *os.File
+	err := e.identity.Do(func() (err error) {
+		source := int(complete.Fd())
+		err = unix.Renameat2(source, entry.Name, int(e.target.Fd()), entry.Name, unix.RENAME_NOREPLACE)
+		if errors.Is(err, unix.EINVAL) { // NFS lacks the flag, but the kernel has found the name unused.
+			err = unix.Renameat(source, entry.Name, int(e.target.Fd()), entry.Name)
+		}
+		wasMoved := errors.Is(err, unix.ENOENT) && e.hasEntry(entry.Name)
+		if err != nil && !wasMoved {
+			return os.NewSyscallError("rename", err)
+		} else if entry.Type != tree.Directory {
+			return nil
+		}
+		moved, err = openDirectoryAt(e.target, entry.Name)
+		if wasMoved && errors.Is(err, fs.ErrPermission) {
+			return nil // The earlier try has set its mode too.
+		}
+		return err
+	})
+	if moved == nil {
+		return err
+	}
+	return errors.Join(e.setMetadata(moved, entry), moved.Close())
+}
+
+// exportChildren leaves the metadata of the root's subdirectories to publishEntry.
 func (w *writer) exportChildren(
 	ctx context.Context, links *linker, directory *os.File, parent snapshot.Difference,
 ) error {
@@ -76,20 +183,9 @@ func (w *writer) exportChildren(
 			defer func() { _ = created.Close() }()
 			err = w.exportChildren(ctx, links, created, child)
 		}
-		if err == nil {
+		if err == nil && parent.Path != "" {
 			err = w.setMetadata(created, child.New)
 		}
 		return addPath(err, child.Path)
 	})
-}
-
-func removeChildren(directory *os.File) error {
-	path := GetDescriptorPath(directory)
-	entries, err := os.ReadDir(path)
-	for _, entry := range entries {
-		if removeErr := os.RemoveAll(path + "/" + entry.Name()); !errors.Is(removeErr, fs.ErrNotExist) {
-			err = errors.Join(err, removeErr)
-		}
-	}
-	return err
 }

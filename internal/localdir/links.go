@@ -107,10 +107,6 @@ func (l *linker) close() error {
 	if err != nil {
 		return err
 	}
-	return l.writer.identity.Do(func() error {
-		err := errors.Join(removeChildren(staging), staging.Close())
-		return errors.Join(
-			err, os.NewSyscallError("rmdir", unix.Unlinkat(int(l.parent.Fd()), l.name, unix.AT_REMOVEDIR)),
-		)
-	})
+	return errors.Join(staging.Close(),
+		l.writer.identity.Do(func() error { return removeTree(int(l.parent.Fd()), l.name) }))
 }

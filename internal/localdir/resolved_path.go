@@ -51,30 +51,19 @@ func UseResolvedPath(path string, identity caller.Identity, use func(pinnedPath 
 }
 
 // ResolveParents resolves the symlinks in those parents of path that exist, with the rights of identity.
-func ResolveParents(path string, identity caller.Identity) (resolved string, err error) {
+func ResolveParents(path string, identity caller.Identity) (string, error) {
 	if !filepath.IsAbs(path) {
 		return "", errcode.InvalidArgument.Errorf("path %q is not absolute", path)
 	}
-	err = identity.Do(func() error {
-		parent := filepath.Dir(path)
-		rest := filepath.Base(path)
-		for {
-			resolved, err = filepath.EvalSymlinks(parent)
-			if !errors.Is(err, fs.ErrNotExist) {
-				resolved = filepath.Join(resolved, rest)
-				return err
-			}
-			rest = filepath.Join(filepath.Base(parent), rest)
-			parent = filepath.Dir(parent)
-		}
-	})
-	return resolved, err
+	parent, name := filepath.Split("/" + strings.Trim(path, "/"))
+	resolved, err := ResolvePath(parent, identity)
+	return filepath.Join(resolved, name), err
 }
 
 // ResolvePath is ResolveParents that also resolves the last name of path, if it exists.
 func ResolvePath(path string, identity caller.Identity) (string, error) {
-	resolved, err := ResolveParents(filepath.Join(path, "child"), identity)
-	return filepath.Dir(resolved), err
+	resolution, err := Resolver{Root: "/", Identity: identity}.Resolve(path)
+	return resolution.GetPath(), err
 }
 
 // openResolvedPath opens the directory at an absolute path one component at a time, and follows no symlink.

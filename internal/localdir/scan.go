@@ -40,7 +40,7 @@ func NewScan(
 ) (*Scan, error) {
 	var root *os.File
 	err := identity.Do(func() (err error) {
-		root, err = os.OpenFile(path, os.O_RDONLY|unix.O_DIRECTORY, 0)
+		root, err = openCallerDirectory(path)
 		return err
 	})
 	if errors.Is(err, unix.ENOTDIR) {

@@ -23,17 +23,18 @@ func OpenOwnedDirectory(path string, identity caller.Identity) (directory *os.Fi
 	if !filepath.IsAbs(path) {
 		return nil, false, errcode.InvalidArgument.Errorf("path %q is not absolute", path)
 	}
-	err = identity.Do(func() (err error) {
-		directory, err = os.OpenFile(path, os.O_RDONLY|unix.O_DIRECTORY, 0)
-		isCreated = errors.Is(err, fs.ErrNotExist)
-		if isCreated {
-			err = os.MkdirAll(path, 0o755)
-			if err == nil {
-				directory, err = os.OpenFile(path, os.O_RDONLY|unix.O_DIRECTORY, 0)
-			}
-		}
+	open := func() (err error) {
+		directory, err = openCallerDirectory(path)
 		return err
-	})
+	}
+	err = identity.Do(open)
+	isCreated = errors.Is(err, fs.ErrNotExist)
+	if isCreated {
+		err = createDirectory(path, identity)
+		if err == nil {
+			err = identity.Do(open)
+		}
+	}
 	if errors.Is(err, unix.ENOTDIR) {
 		return nil, false, errcode.InvalidArgument.Errorf("%q is not a directory: give a new or empty directory", path)
 	} else if err != nil {
@@ -43,6 +44,21 @@ func OpenOwnedDirectory(path string, identity caller.Identity) (directory *os.Fi
 		return nil, false, errors.Join(err, directory.Close())
 	}
 	return directory, isCreated, nil
+}
+
+// createDirectory is os.MkdirAll with the rights of identity. It follows no link of /proc.
+func createDirectory(path string, identity caller.Identity) error {
+	resolved, err := ResolvePath(path, identity)
+	if err != nil {
+		return err
+	}
+	return identity.Do(func() error {
+		created, err := openResolvedPath(resolved, true)
+		if err != nil {
+			return err
+		}
+		return created.Close()
+	})
 }
 
 func checkOwner(directory *os.File, identity caller.Identity) error {
@@ -64,13 +80,24 @@ func OpenEmptyDirectory(path string, identity caller.Identity) (directory *os.Fi
 	if err != nil {
 		return nil, false, err
 	}
+	if err := checkEmpty(directory); err != nil {
+		return nil, false, errors.Join(err, directory.Close())
+	}
+	return directory, isCreated, nil
+}
+
+// checkEmpty needs a directory that has not been read yet.
+func checkEmpty(directory *os.File) error {
 	names, err := directory.Readdirnames(1)
 	if errors.Is(err, io.EOF) {
-		return directory, isCreated, nil
-	} else if err == nil {
-		err = errcode.AlreadyExists.Errorf(
-			"directory %q is not empty, it holds %q: give a new or empty directory", path, names[0],
-		)
+		return nil
+	} else if err != nil {
+		return err
 	}
-	return nil, false, errors.Join(err, directory.Close())
+	return newNotEmptyError(directory, names[0])
+}
+
+func newNotEmptyError(directory *os.File, name string) error {
+	return errcode.AlreadyExists.Errorf(
+		"directory %q is not empty, it holds %q: give a new or empty directory", directory.Name(), name)
 }

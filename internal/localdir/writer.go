@@ -96,7 +96,11 @@ func (w *writer) writeContent(ctx context.Context, file *os.File, content tree.R
 	var offset, writtenEnd int64
 	err := w.reader.ReadChunks(ctx, content, func(data []byte, isHole bool) (err error) {
 		if !isHole {
-			_, err = file.WriteAt(data, offset)
+			// Quotas and reserved blocks depend on the credentials of the write, not on those of the open.
+			err = w.identity.Do(func() error {
+				_, err := file.WriteAt(data, offset)
+				return err
+			})
 			writtenEnd = offset + int64(len(data))
 		}
 		offset += int64(len(data))

@@ -17,10 +17,11 @@ func (s *Service) Export(
 	ctx context.Context, request *connect.Request[tinev1.ExportRequest],
 ) (*connect.Response[tinev1.ExportResponse], error) {
 	c := getCall(ctx)
+	path := request.Msg.GetPath()
 	response := &tinev1.ExportResponse{}
 	export := func(checkpoint *controlv1.Checkpoint, root tree.Entry) error {
 		response.Checkpoint = convertCheckpoint(checkpoint)
-		return localdir.Export(ctx, s.Data.Reader, root, request.Msg.GetPath(), c.Identity, c.ReportProgress)
+		return localdir.Export(ctx, s.Data.Reader, root, path, c.RequestID, c.Identity, c.ReportProgress)
 	}
 	err := s.Catalog.ReadPinned(ctx, c, request.Msg.GetRef(), export)
 	return connect.NewResponse(response), err
