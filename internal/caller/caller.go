@@ -105,7 +105,8 @@ func (i Identity) Do(access func() error) error {
 	runtime.LockOSThread()
 	defer func() {
 		// A thread whose credentials cannot be restored stays locked, so it ends with this goroutine.
-		if setThreadCapabilities(capabilities) == nil && setThreadCredentials(os.Geteuid(), os.Getegid(), groups) == nil {
+		if setThreadCapabilities(capabilities) == nil &&
+			setThreadCredentials(os.Geteuid(), os.Getegid(), groups) == nil {
 			runtime.UnlockOSThread()
 		}
 	}()

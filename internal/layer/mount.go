@@ -161,9 +161,12 @@ func (l *Layer) TryDetach(ctx context.Context) error {
 	})
 }
 
-// CheckCopiesUnused follows TryDetach from path. It returns errcode.Busy if a container still uses the overlay, and
-// ignores the copies that unrelated mount namespaces have.
+// CheckCopiesUnused returns errcode.Busy if a container uses the overlay that is or was at path. It ignores the copies
+// that unrelated mount namespaces have. Before TryDetach it also ignores those that may go with the mount.
 func (l *Layer) CheckCopiesUnused(path string) error {
+	if l.IsMounted() {
+		return overlay.CheckCopiesBeforeDetach(l.getOverlayName(), path)
+	}
 	return overlay.CheckCopiesUnused(l.getOverlayName(), path)
 }
 

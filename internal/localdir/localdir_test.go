@@ -128,7 +128,8 @@ func TestFailedExportLeavesNothing(t *testing.T) {
 	require.NoError(t, err)
 	f.packs.Delete(entry.Ref.Locator.Pack)
 	path := filepath.Join(t.TempDir(), "export")
-	require.ErrorIs(t, Export(t.Context(), f.reader, root, path, "", caller.Identity{}, ignoreProgress), errcode.Corrupt)
+	require.ErrorIs(t, Export(t.Context(), f.reader, root, path, "", caller.Identity{}, ignoreProgress),
+		errcode.Corrupt)
 	require.NoDirExists(t, path)
 }
 
@@ -144,7 +145,8 @@ func TestCallerRightsApply(t *testing.T) {
 	require.ErrorContains(t, err, "secret")
 	require.Equal(t, errcode.PermissionDenied, errcode.Classify(err))
 
-	require.ErrorIs(t, Export(t.Context(), f.reader, root, shared, "", nobody, ignoreProgress), errcode.PermissionDenied)
+	require.ErrorIs(t, Export(t.Context(), f.reader, root, shared, "", nobody, ignoreProgress),
+		errcode.PermissionDenied)
 	owned := filepath.Join(shared, "owned")
 	require.NoError(t, Export(t.Context(), f.reader, root, owned, "", nobody, ignoreProgress))
 	actual, err := f.scan(owned, nobody)

@@ -25,7 +25,8 @@ func removeTree(parent int, name string) error {
 
 func removeDirectoryTree(parent int, name string) error {
 	directory, err := unix.Openat2(parent, name, &unix.OpenHow{
-		Flags: unix.O_PATH | unix.O_DIRECTORY | unix.O_CLOEXEC, Resolve: unix.RESOLVE_NO_SYMLINKS | unix.RESOLVE_NO_XDEV,
+		Flags:   unix.O_PATH | unix.O_DIRECTORY | unix.O_CLOEXEC,
+		Resolve: unix.RESOLVE_NO_SYMLINKS | unix.RESOLVE_NO_XDEV,
 	})
 	if err != nil {
 		return fmt.Errorf("remove directory %q: %w", name, err)

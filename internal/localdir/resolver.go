@@ -20,7 +20,8 @@ import (
 const maxSymlinkCount = 40
 
 // errProcPath rejects a path through /proc, where "self" and the rights to a process's links are the daemon's.
-var errProcPath = errcode.PermissionDenied.Errorf("the daemon uses no path through /proc: give the directory's own path")
+var errProcPath = errcode.PermissionDenied.Errorf(
+	"the daemon uses no path through /proc: give the directory's own path")
 
 // DirectoryID is the device and inode number of a directory.
 type DirectoryID struct{ Device, Inode uint64 }
@@ -105,14 +106,14 @@ func (w *pathWalk) run(isFinal func(path string) bool) error {
 		if !hasDotDot && isFinal != nil && isFinal(filepath.Join(w.result.Directory, filepath.Join(w.names...))) {
 			return nil
 		}
-		err := w.lookUpName(w.names[0])
-		if !hasDotDot && (errors.Is(err, fs.ErrNotExist) || errors.Is(err, unix.ENOTDIR)) {
+		switch err := w.lookUpName(w.names[0]); {
+		case !hasDotDot && (errors.Is(err, fs.ErrNotExist) || errors.Is(err, unix.ENOTDIR)):
 			return nil
-		} else if errors.Is(err, unix.ENOTDIR) || errors.Is(err, unix.ELOOP) || errors.Is(err, unix.ENAMETOOLONG) {
+		case errors.Is(err, unix.ENOTDIR), errors.Is(err, unix.ELOOP), errors.Is(err, unix.ENAMETOOLONG):
 			return errcode.InvalidArgument.Errorf("%w", err)
-		} else if errors.Is(err, unix.ENOTCONN) {
+		case errors.Is(err, unix.ENOTCONN):
 			return errcode.Unavailable.Errorf("%w", err)
-		} else if err != nil {
+		case err != nil:
 			return err
 		}
 	}

@@ -21,9 +21,10 @@ const (
 )
 
 // superviseChildren forwards signals until the process commandPID ends, then ends the other children.
+// Once detached is closed it kills them all, since they would write outside the fork.
 // One goroutine both signals and reaps, so no signal can reach a reused pid.
 func superviseChildren(
-	commandPID int, hasOwnGroup bool, signals <-chan os.Signal, killTimeout time.Duration,
+	commandPID int, hasOwnGroup bool, signals <-chan os.Signal, detached <-chan struct{}, killTimeout time.Duration,
 ) (int, error) {
 	childEvents := make(chan os.Signal, 1)
 	signal.Notify(childEvents, syscall.SIGCHLD)
@@ -34,6 +35,10 @@ func superviseChildren(
 		}
 		select {
 		case <-childEvents:
+		case <-detached:
+			detached = nil
+			killTimeout = 0
+			_ = syscall.Kill(commandPID, syscall.SIGKILL)
 		case received := <-signals:
 			// A kill fails only if the command has just ended.
 			if hasOwnGroup {

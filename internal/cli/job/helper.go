@@ -89,7 +89,10 @@ func (p *helperPlan) showFork() (err error) {
 	if err := unix.MoveMount(p.Tree, "", unix.AT_FDCWD, p.Directory, flags); err != nil {
 		return fmt.Errorf("mount on the directory: %w", err)
 	}
-	return os.NewSyscallError("fchdir", unix.Fchdir(p.Tree))
+	if err := unix.Fchdir(p.Tree); err != nil {
+		return os.NewSyscallError("fchdir", err)
+	}
+	return sendForkWatch(p.Socket, p.Tree)
 }
 
 // hideWorkspaces replaces each workspace but the one at keptPath by an empty, read-only directory. So no path that

@@ -74,13 +74,15 @@ func (j Job) Run(signals <-chan os.Signal) (int, error) {
 	runtime.LockOSThread() // The parent-death signal follows the thread that forked.
 	defer runtime.UnlockOSThread()
 	command := j.newCommand()
-	killGroup, err := j.startCommand(command)
-	defer killGroup()
+	started, err := j.startCommand(command)
+	defer started.killGroup()
 	if err != nil {
 		return 0, err
 	}
 	defer func() { _ = command.Process.Release() }() // reapChildren waits for it, so Wait is not called.
-	return superviseChildren(command.Process.Pid, command.SysProcAttr.Setpgid, signals, j.KillTimeout)
+	detached, finishWatch := started.watch.start()
+	status, err := superviseChildren(command.Process.Pid, command.SysProcAttr.Setpgid, signals, detached, j.KillTimeout)
+	return status, errors.Join(finishWatch(), err)
 }
 
 // reportStartError returns the exit status of a command that cannot be started.

@@ -34,9 +34,17 @@ type helperPlan struct {
 	Credential *syscall.Credential
 }
 
+// startedCommand is what supervises a command besides its process id.
+type startedCommand struct {
+	// killGroup is the result of killGroupOnExit, and is never nil.
+	killGroup func()
+	// watch is nil for a command with no mount namespace of its own.
+	watch *forkWatch
+}
+
 // startCommand starts command through the helper, and returns once that has executed it or has exited with the status
-// of a command that cannot be started. killGroup is the result of killGroupOnExit, and is never nil.
-func (j Job) startCommand(command *exec.Cmd) (killGroup func(), err error) {
+// of a command that cannot be started.
+func (j Job) startCommand(command *exec.Cmd) (started startedCommand, err error) {
 	isVisible := j.isMountVisible()
 	plan := helperPlan{
 		MountPath: j.MountPath, Directory: j.Directory, Credential: command.SysProcAttr.Credential,
@@ -49,7 +57,7 @@ func (j Job) startCommand(command *exec.Cmd) (killGroup func(), err error) {
 	if !isVisible {
 		plan.Tree, err = copyDaemonMount(j.HostSocket, j.MountPath)
 		if err != nil {
-			return func() {}, errcode.FailedPrecondition.Errorf(
+			return startedCommand{killGroup: func() {}}, errcode.FailedPrecondition.Errorf(
 				"the fork at %q is not visible in this mount namespace, and only root can take it from the daemon's: "+
 					"run in that namespace, or let mounts propagate with `mount --make-rshared /`: %w",
 				j.MountPath, err)
@@ -57,36 +65,40 @@ func (j Job) startCommand(command *exec.Cmd) (killGroup func(), err error) {
 		defer fd.Close(plan.Tree)
 	}
 	requestNamespaces(command.SysProcAttr)
-	killGroup, err = j.runHelper(command, plan)
+	started, err = j.runHelper(command, plan)
 	if err != nil {
 		err = j.newNamespaceError(err)
 	}
-	return killGroup, err
+	return started, err
 }
 
 // runHelper is startCommand for a complete plan. The helper waits until killGroupOnExit has returned, so the command
 // never has a child that would survive this process.
-func (j Job) runHelper(command *exec.Cmd, plan helperPlan) (killGroup func(), err error) {
-	killGroup = func() {}
+func (j Job) runHelper(command *exec.Cmd, plan helperPlan) (started startedCommand, err error) {
+	started.killGroup = func() {}
 	connection, err := j.startHelper(command, plan)
 	if err != nil {
-		return killGroup, err
+		return started, err
 	}
 	defer connection.Close() //nolint:errcheck // A socket has nothing to flush.
 	if command.SysProcAttr.Setpgid {
-		killGroup, err = killGroupOnExit(command.Process.Pid)
+		started.killGroup, err = killGroupOnExit(command.Process.Pid)
 		if err != nil {
 			fmt.Fprintf(j.Stderr, "tine: if this process is killed, the command's children keep running: %s\n", err)
 		}
 	}
 	// These calls fail only if a signal has ended the helper, which the caller learns from its exit status.
 	_, _ = connection.Write([]byte{0})
-	reason, _ := io.ReadAll(connection)
+	watch, reason := receiveForkWatch(int(connection.Fd()), plan.Directory)
+	rest, _ := io.ReadAll(connection)
+	reason = append(reason, rest...)
 	if len(reason) == 0 {
-		return killGroup, nil
+		started.watch = watch
+		return started, nil
 	}
+	watch.close()
 	_ = command.Wait() // It failed, and has said why.
-	return killGroup, errors.New(string(reason))
+	return started, errors.New(string(reason))
 }
 
 // startHelper starts the helper in place of command, and returns the other end of helperPlan.Socket.

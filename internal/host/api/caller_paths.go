@@ -1,26 +1,45 @@
 package api
 
 import (
-	"slices"
+	"context"
 
 	"google.golang.org/protobuf/reflect/protoreflect"
+
+	"github.com/nuvola-labs/tine/api/tinev1"
+	"github.com/nuvola-labs/tine/internal/caller"
+	"github.com/nuvola-labs/tine/internal/host/mount"
 )
 
 // localPathFields hold paths that the daemon uses, as the caller sees them.
-var localPathFields = []protoreflect.Name{selectorField, "path", "control_socket"}
+var localPathFields = map[protoreflect.Name]mount.PathUse{
+	selectorField: mount.SelectMount, "path": mount.CreateMount, "control_socket": mount.CreateMount,
+}
 
 // translatePaths rewrites the localPathFields of a request to the daemon's view.
-func (s *Service) translatePaths(sender peer, message protoreflect.Message) {
+func (s *Service) translatePaths(ctx context.Context, message protoreflect.Message) (err error) {
+	switch message.Interface().(type) {
+	case *tinev1.ImportRequest, *tinev1.ExportRequest:
+		// Their handlers translate, so a repetition gets its stored response whatever the path means by then.
+		return nil
+	}
 	message.Range(func(field protoreflect.FieldDescriptor, value protoreflect.Value) bool {
 		switch typed := value.Interface().(type) {
 		case protoreflect.Message:
-			s.translatePaths(sender, typed)
+			err = s.translatePaths(ctx, typed)
 		case string:
-			if slices.Contains(localPathFields, field.Name()) {
-				message.Set(field,
-					protoreflect.ValueOfString(s.Mounts.TranslatePath(sender.processID, sender.identity, typed)))
+			if use, isPath := localPathFields[field.Name()]; isPath {
+				var translation mount.Translation
+				translation, err = s.translatePath(ctx, typed, use)
+				message.Set(field, protoreflect.ValueOfString(translation.DaemonPath))
 			}
 		}
-		return true
+		return err == nil
 	})
+	return err
+}
+
+// translatePath resolves path for the peer of the connection of ctx.
+func (s *Service) translatePath(ctx context.Context, path string, use mount.PathUse) (mount.Translation, error) {
+	peer, _ := ctx.Value(connectionKey{}).(caller.Peer)
+	return s.Mounts.TranslatePath(peer, path, use)
 }

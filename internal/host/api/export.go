@@ -8,6 +8,7 @@ import (
 
 	"github.com/nuvola-labs/tine/api/controlv1"
 	"github.com/nuvola-labs/tine/api/tinev1"
+	"github.com/nuvola-labs/tine/internal/host/mount"
 	"github.com/nuvola-labs/tine/internal/localdir"
 	"github.com/nuvola-labs/tine/internal/tree"
 )
@@ -17,13 +18,16 @@ func (s *Service) Export(
 	ctx context.Context, request *connect.Request[tinev1.ExportRequest],
 ) (*connect.Response[tinev1.ExportResponse], error) {
 	c := getCall(ctx)
-	path := request.Msg.GetPath()
+	target, err := s.translatePath(ctx, request.Msg.GetPath(), mount.WriteTree)
+	if err != nil {
+		return nil, err
+	}
 	response := &tinev1.ExportResponse{}
 	export := func(checkpoint *controlv1.Checkpoint, root tree.Entry) error {
 		response.Checkpoint = convertCheckpoint(checkpoint)
-		return localdir.Export(ctx, s.Data.Reader, root, path, c.RequestID, c.Identity, c.ReportProgress)
+		return localdir.Export(ctx, s.Data.Reader, root, target.DaemonPath, c.RequestID, c.Identity, c.ReportProgress)
 	}
-	err := s.Catalog.ReadPinned(ctx, c, request.Msg.GetRef(), export)
+	err = s.Catalog.ReadPinned(ctx, c, request.Msg.GetRef(), export)
 	return connect.NewResponse(response), err
 }
 

@@ -58,9 +58,8 @@ func newSocketServer(handler http.Handler) *http.Server {
 		HTTP2: &http.HTTP2Config{MaxConcurrentStreams: 64},
 		ConnContext: func(ctx context.Context, connection net.Conn) context.Context {
 			if unixConnection, isUnix := connection.(*net.UnixConn); isUnix {
-				if identity, err := caller.Identify(unixConnection); err == nil {
-					processID, _ := caller.GetProcessID(unixConnection) // Identify has just made the same call.
-					return context.WithValue(ctx, connectionKey{}, peer{identity, processID})
+				if peer, err := caller.NewPeer(unixConnection); err == nil {
+					return context.WithValue(ctx, connectionKey{}, peer)
 				}
 			}
 			return ctx
@@ -76,23 +75,16 @@ func (s *Service) newAPIHandler(requests *requestlog.Log, authorize authorizeFun
 		connect.WithInterceptors(&interceptor{service: s, requests: requests, authorize: authorize}))
 }
 
-// peer is the process that opened a connection.
-type peer struct {
-	identity  caller.Identity
-	processID int
-}
-
 // authorizeOperators admits root and the members of a group, which is not root's.
 func (s *Service) authorizeOperators(gid uint32) authorizeFunc {
 	return func(ctx context.Context, message any) (caller.Identity, error) {
-		sender, isKnown := ctx.Value(connectionKey{}).(peer)
-		identity := sender.identity
+		sender, isKnown := ctx.Value(connectionKey{}).(caller.Peer)
+		identity := sender.Identity
 		if !isKnown || (!identity.IsRoot() && (gid == 0 || !identity.IsMember(gid))) {
 			return identity, errcode.PermissionDenied.Errorf(
 				"the caller is neither root nor in the host's operator group")
 		}
-		s.translatePaths(sender, message.(proto.Message).ProtoReflect())
-		return identity, nil
+		return identity, s.translatePaths(ctx, message.(proto.Message).ProtoReflect())
 	}
 }
 
@@ -129,8 +121,7 @@ func (i *interceptor) runUnary(
 		return nil, err
 	}
 	c := newCall(identity, request.Header())
-	sender, _ := ctx.Value(connectionKey{}).(peer)
-	c.ProcessID = sender.processID
+	c.Peer, _ = ctx.Value(connectionKey{}).(caller.Peer)
 	run := func() (connect.AnyResponse, error) { return next(context.WithValue(ctx, callKey{}, c), request) }
 	if !hasRequestID {
 		return run()

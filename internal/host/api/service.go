@@ -109,6 +109,11 @@ func (s *Service) Import(
 	if err != nil {
 		return nil, err
 	}
+	source, err := s.translatePath(ctx, request.Msg.GetPath(), mount.ReadTree)
+	if err != nil {
+		return nil, err
+	}
+	request.Msg.Path = source.DaemonPath
 	result, err := s.Importer.Import(ctx, getCall(ctx), request.Msg, options)
 	return connect.NewResponse(&tinev1.ImportResponse{
 		Checkpoint: convertCheckpoint(result.Checkpoint), UploadedBytes: result.UploadedBytes,

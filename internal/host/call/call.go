@@ -22,8 +22,8 @@ const (
 // Call is the state of one API call, or of one that the daemon makes for itself.
 type Call struct {
 	Identity caller.Identity
-	// ProcessID is that of the client, or 0 if the daemon cannot see it.
-	ProcessID int
+	// Peer is the client. It is zero for a call of the daemon itself.
+	Peer      caller.Peer
 	RequestID string
 	// IdleTimeout bounds each wait of the call.
 	IdleTimeout time.Duration

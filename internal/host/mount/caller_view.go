@@ -1,71 +1,189 @@
 package mount
 
 import (
+	"errors"
 	"fmt"
+	"maps"
 	"os"
 	"path/filepath"
-	"slices"
+	"strconv"
 	"strings"
 
-	"github.com/moby/sys/mountinfo"
-
 	"github.com/nuvola-labs/tine/internal/caller"
+	"github.com/nuvola-labs/tine/internal/errcode"
+	"github.com/nuvola-labs/tine/internal/host/mount/placeholder"
 	"github.com/nuvola-labs/tine/internal/layer"
 	"github.com/nuvola-labs/tine/internal/localdir"
+	"github.com/nuvola-labs/tine/internal/mounttable"
 )
 
-// TranslatePath returns the daemon's path for what a process means by path. The two differ inside a workspace that
-// the process's mount namespace shows at another path. There the daemon may well see that workspace's parent.
-func (g *Manager) TranslatePath(processID int, identity caller.Identity, path string) string {
-	if !filepath.IsAbs(path) {
-		return path
-	}
-	own, _ := os.Readlink("/proc/self/ns/mnt")
-	if other, err := os.Readlink(fmt.Sprintf("/proc/%d/ns/mnt", processID)); err != nil || other == own {
-		return path
-	}
-	mounts, err := mountinfo.PidMountInfo(processID) //nolint:staticcheck // Its replacement only adds the open.
-	if err != nil {
-		return path
-	}
-	if translated := g.translateThrough(mounts, filepath.Clean(path)); translated != "" {
-		return translated
-	}
-	if g.mounts.findByPath(path) != nil {
-		return path // A job's symlink is never followed.
-	}
-	if resolved, err := localdir.ResolvePath(path, identity); err == nil {
-		if translated := g.translateThrough(mounts, resolved); translated != "" {
-			return translated
-		}
-	}
-	return path
+// PathUse is what a call does with a path of its caller.
+type PathUse int
+
+const (
+	// SelectMount finds the workspace that contains the path. A symlink in a workspace selects that workspace, so a job
+	// cannot choose the mount on which another caller acts.
+	SelectMount PathUse = iota
+	// CreateMount puts a mount or a control socket at the path. The caller need not see the daemon's mounts.
+	CreateMount
+	// WriteTree writes into the empty directory at the path.
+	WriteTree
+	// ReadTree reads everything below the path.
+	ReadTree
+)
+
+// ErrInvisibleCaller says that the daemon cannot inspect the process that opened a connection.
+var ErrInvisibleCaller = errcode.FailedPrecondition.Errorf(
+	"the process that opened the connection has exited, or the daemon's PID namespace hides it, " +
+		"so the meaning of its paths is unknown: connect again, or give a workspace name")
+
+// callerView is the mount namespace and the root directory of a caller.
+type callerView struct {
+	manager  *Manager
+	identity caller.Identity
+	// rootLink leads to the caller's root directory, which has the path root in its mount namespace.
+	rootLink, root string
+	// mounts is nil if the view is the daemon's.
+	mounts mounttable.Table
 }
 
-// translateThrough returns "" unless mounts show one of this host's workspaces at path.
-func (g *Manager) translateThrough(mounts []*mountinfo.Info, path string) string {
-	var candidates []*mountinfo.Info
-	for _, mount := range mounts {
-		if strings.HasPrefix(path+"/", mount.Mountpoint+"/") {
-			candidates = append(candidates, mount)
+// Translation is what a path of a caller means.
+type Translation struct {
+	// DaemonPath leads to the same directory for the daemon. CallerPath is the caller's path without symlinks.
+	DaemonPath, CallerPath string
+}
+
+// TranslatePath resolves path for peer. It fails if the daemon has no path to the same directory.
+// A path that is not absolute stays as it is.
+func (g *Manager) TranslatePath(peer caller.Peer, path string, use PathUse) (Translation, error) {
+	if !filepath.IsAbs(path) {
+		return Translation{DaemonPath: path, CallerPath: path}, nil
+	}
+	view, err := g.readCallerView(peer)
+	var translation Translation
+	if err == nil {
+		translation, err = view.translatePath(path, use)
+	}
+	// This comes last, since only then is it certain that /proc has described peer.
+	if !peer.IsVisible() {
+		return Translation{}, fmt.Errorf("path %q: %w", path, ErrInvisibleCaller)
+	}
+	return translation, err
+}
+
+func (g *Manager) readCallerView(peer caller.Peer) (view callerView, err error) {
+	process := strconv.Itoa(peer.ProcessID)
+	view = callerView{manager: g, identity: peer.Identity, rootLink: "/proc/" + process + "/root"}
+	view.root, err = os.Readlink(view.rootLink)
+	namespace, namespaceErr := os.Readlink("/proc/" + process + "/ns/mnt")
+	ownNamespace, ownErr := os.Readlink("/proc/self/ns/mnt")
+	err = errors.Join(err, namespaceErr, ownErr)
+	if err == nil && (namespace != ownNamespace || view.root != "/") {
+		view.mounts, err = mounttable.Read(process)
+		view.mounts = append(mounttable.Table{}, view.mounts...) // That of a chroot may be empty.
+	}
+	if err != nil {
+		return view, errcode.Unavailable.Errorf("inspect the mount namespace of process %s: %w", process, err)
+	}
+	return view, nil
+}
+
+func (v callerView) translatePath(path string, use PathUse) (Translation, error) {
+	resolver := localdir.Resolver{Root: v.rootLink, Identity: v.identity}
+	if use == SelectMount || (use == CreateMount && v.mounts == nil) {
+		resolver.IsFinal = v.isInWorkspace
+	}
+	resolution, err := resolver.Resolve(path)
+	if err != nil {
+		return Translation{}, err
+	}
+	resolved := resolution.GetPath()
+	translation := Translation{DaemonPath: resolved, CallerPath: resolved}
+	switch {
+	case v.mounts == nil:
+	case use == SelectMount && v.isInWorkspace(resolved):
+		translation.DaemonPath = v.getSelector(resolved)
+	default:
+		translation.DaemonPath, err = v.findDaemonPath(resolution, use)
+	}
+	return translation, err
+}
+
+func (v callerView) isInWorkspace(path string) bool {
+	if v.mounts == nil {
+		return v.manager.mounts.findByPath(path) != nil
+	}
+	id, _ := v.findWorkspace(path)
+	return id != ""
+}
+
+// findWorkspace returns the id of the mount whose overlay or placeholder the caller sees at path, or "".
+// daemonPath is empty unless that mount still has its path.
+func (v callerView) findWorkspace(path string) (id, daemonPath string) {
+	visible := v.mounts.FindVisible(path)
+	if visible == nil {
+		return "", ""
+	}
+	id, isLayer := layer.ParseSource(visible.FSType, visible.Source)
+	if !isLayer && visible.FSType != placeholder.FilesystemType {
+		return "", ""
+	}
+	m := v.manager.mounts.findByID(id)
+	if m == nil || v.manager.mounts.findByPath(m.record.Path) != m {
+		return id, ""
+	}
+	return id, filepath.Join(m.record.Path, mounttable.GetLocation(visible, path).Path)
+}
+
+// getSelector returns the id of a mount that has lost its path, since another mount may have that path now.
+func (v callerView) getSelector(path string) string {
+	id, daemonPath := v.findWorkspace(path)
+	if daemonPath == "" {
+		return id
+	}
+	return daemonPath
+}
+
+// findDaemonPath tries each path at which the daemon may have the directory of resolution, and compares the inodes.
+func (v callerView) findDaemonPath(resolution localdir.Resolution, use PathUse) (string, error) {
+	ownMounts, err := mounttable.Read("self")
+	if err != nil {
+		return "", err
+	}
+	_, workspacePath := v.findWorkspace(resolution.Directory)
+	candidates := []string{workspacePath, resolution.Directory, filepath.Join(v.root, resolution.Directory)}
+	if visible := v.mounts.FindVisible(resolution.Directory); visible != nil {
+		candidates = append(candidates, ownMounts.ListPaths(mounttable.GetLocation(visible, resolution.Directory))...)
+	}
+	for _, candidate := range candidates {
+		if !strings.HasPrefix(candidate, "/") || !v.isSameDirectory(resolution, candidate, use) {
+			continue
 		}
-	}
-	// The visible one has the longest mount point, and nothing on top of it.
-	var enclosing *mountinfo.Info
-	for _, mount := range candidates {
-		isCovered := slices.ContainsFunc(candidates,
-			func(other *mountinfo.Info) bool { return other.Parent == mount.ID })
-		if !isCovered && (enclosing == nil || len(mount.Mountpoint) > len(enclosing.Mountpoint)) {
-			enclosing = mount
+		path := filepath.Join(candidate, resolution.Rest)
+		if use == ReadTree && !maps.Equal(v.mounts.ListSubmounts(resolution.GetPath()), ownMounts.ListSubmounts(path)) {
+			return "", errcode.FailedPrecondition.Errorf(
+				"the caller has other mounts below %q than the daemon, which would read other files: "+
+					"give a directory without them", resolution.GetPath())
 		}
+		return path, nil
 	}
-	if enclosing == nil {
-		return ""
+	return "", errcode.NotFound.Errorf(
+		"in the caller's mount namespace, %q is in a removed or hidden workspace, or in a filesystem that the daemon "+
+			"does not have: give a path that both share, or a workspace name", resolution.GetPath())
+}
+
+func (v callerView) isSameDirectory(resolution localdir.Resolution, daemonPath string, use PathUse) bool {
+	id, err := localdir.FindDirectoryID(daemonPath, v.identity)
+	if err == nil && id == resolution.ID {
+		return true
 	}
-	id, isLayer := layer.ParseSource(enclosing.FSType, enclosing.Source)
-	m := g.mounts.findByID(id)
-	if !isLayer || m == nil || g.mounts.findByPath(m.record.Path) != m {
-		return ""
+	// A caller to which mount events do not propagate sees the directory beneath a mount of the daemon.
+	visible := v.mounts.FindVisible(resolution.Directory)
+	isMountPoint := visible != nil && visible.Mountpoint == resolution.Directory
+	if (use != SelectMount && use != CreateMount) || isMountPoint || !v.manager.mounts.isReserved(daemonPath) ||
+		filepath.Base(daemonPath) != filepath.Base(resolution.Directory) {
+		return false
 	}
-	return filepath.Join(m.record.Path, enclosing.Root, path[len(enclosing.Mountpoint):])
+	id, err = localdir.FindDirectoryID(filepath.Dir(daemonPath), v.identity)
+	return err == nil && id == resolution.ParentID
 }

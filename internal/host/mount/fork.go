@@ -70,7 +70,7 @@ func findOwnerProcess(c *call.Call, message *tinev1.ForkRequest) (*caller.Proces
 		return nil, errcode.InvalidArgument.Errorf("a fork that is not mounted takes no owner_pid, but %d was given",
 			message.GetOwnerPid())
 	}
-	owner, err := caller.FindProcess(c.ProcessID, uint64(message.GetOwnerPid()))
+	owner, err := caller.FindProcess(c.Peer.ProcessID, uint64(message.GetOwnerPid()))
 	if err != nil {
 		return nil, fmt.Errorf("owner_pid: %w", err)
 	}

@@ -4,15 +4,15 @@ import (
 	"cmp"
 	"errors"
 	"io/fs"
-	"os"
 	"path/filepath"
 	"slices"
 	"strings"
-	"sync"
 
 	"github.com/nuvola-labs/tine/api/tinev1"
+	"github.com/nuvola-labs/tine/internal/caller"
 	"github.com/nuvola-labs/tine/internal/catalog"
 	"github.com/nuvola-labs/tine/internal/errcode"
+	"github.com/nuvola-labs/tine/internal/host/mount/anchor"
 	"github.com/nuvola-labs/tine/internal/host/record"
 	"github.com/nuvola-labs/tine/internal/lazyregexp"
 	"github.com/nuvola-labs/tine/internal/localdir"
@@ -54,8 +54,7 @@ func (g *Manager) chooseJobPath(saved *record.Mount, options *tinev1.MountOption
 	saved.JobPath = path
 	saved.IsJobPathHeld = options.GetHoldJobPath()
 	if saved.IsJobPathHeld {
-		// A directory inside a mount would be a change of that workspace.
-		g.mounts.jobDirectories.hold(saved, g.mounts.findByPath(path) == nil)
+		g.holdJobPath(saved)
 	}
 }
 
@@ -85,82 +84,35 @@ func (g *Manager) findParentPath(parentRef string) string {
 	return parents[0].record.GetJobPath()
 }
 
-// jobDirectories keeps the directories on which jobs have mounted their forks, each in its own mount namespace.
-// The removal of such a directory would detach those mounts, so it waits for the last of them.
-// Its mutex is held during mkdir and rmdir, and precedes that of the mountTable.
-type jobDirectories struct {
-	mutex  sync.Mutex
-	byPath map[string]*jobDirectory
+func (g *Manager) getAnchors() anchor.Directory {
+	return anchor.Directory(filepath.Join(filepath.Dir(g.SealedPath), "anchors"))
 }
 
-type jobDirectory struct {
-	holders map[*record.Mount]bool
-	// removals run, in reverse order, when the last holder leaves. A restart forgets them, which leaves an empty
-	// directory.
-	removals []func() error
-}
-
-// hold keeps saved.JobPath until release. With createsMissing it also creates it, if the mount's creator may.
-func (j *jobDirectories) hold(saved *record.Mount, createsMissing bool) {
-	j.mutex.Lock()
-	defer j.mutex.Unlock()
-	held := j.byPath[saved.JobPath]
-	if held == nil {
-		if j.byPath == nil {
-			j.byPath = map[string]*jobDirectory{}
-		}
-		held = &jobDirectory{holders: map[*record.Mount]bool{}}
-		j.byPath[saved.JobPath] = held
+// anchorJobPath makes other processes' rmdir and rename of saved.JobPath fail. It logs a failure, unless that is
+// fs.ErrNotExist: `tine run` notices when its fork is detached.
+func (g *Manager) anchorJobPath(saved *record.Mount) error {
+	path := saved.JobPath
+	if enclosing := g.mounts.findByPath(path); enclosing != nil {
+		path = enclosing.record.Path // The job has a directory of its own in the place of that workspace.
 	}
-	held.holders[saved] = true
-	if createsMissing {
-		_ = held.create(saved.JobPath, saved) // The caller can provide the directory in its own namespace.
-	}
-}
-
-// create makes path and its missing parents with the rights of the mount's creator.
-func (d *jobDirectory) create(path string, saved *record.Mount) error {
-	makeDirectory := func() error {
-		return localdir.UseResolvedPath(path, saved.Creator,
-			func(pinnedPath string) error { return os.Mkdir(pinnedPath, 0o755) })
-	}
-	err := makeDirectory()
-	if errors.Is(err, fs.ErrNotExist) && filepath.Dir(path) != "/" && d.create(filepath.Dir(path), saved) == nil {
-		err = makeDirectory()
-	}
+	_, err := localdir.FindDirectoryID(path, saved.Creator)
 	if err == nil {
-		d.removals = append(d.removals, func() error { return localdir.RemoveDirectory(path, saved.Creator) })
+		err = localdir.UseResolvedPath(path, caller.Identity{},
+			func(pinnedPath string) error { return g.getAnchors().Add(saved.ID, pinnedPath) })
+	}
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		g.Logger.Warn("cannot protect a job path against removal", "path", path, "error", err)
 	}
 	return err
 }
 
-// release undoes hold, if it was called for saved. isMountPath reports whether a mount has claimed a path meanwhile.
-func (j *jobDirectories) release(saved *record.Mount, isMountPath func(string) bool) {
-	j.mutex.Lock()
-	defer j.mutex.Unlock()
-	held := j.byPath[saved.JobPath]
-	if held == nil {
-		return
+// removeAnchors removes the anchors of the mounts that isKept rejects.
+func (g *Manager) removeAnchors(isKept func(mountID string) bool) {
+	ids, err := g.getAnchors().List()
+	for _, id := range slices.DeleteFunc(ids, isKept) {
+		err = errors.Join(err, g.getAnchors().Remove(id))
 	}
-	delete(held.holders, saved)
-	if len(held.holders) > 0 {
-		return
+	if err != nil {
+		g.Logger.Warn("the directory of a job that has ended stays busy", "error", err)
 	}
-	delete(j.byPath, saved.JobPath)
-	for _, remove := range slices.Backward(held.removals) {
-		if isMountPath(saved.JobPath) || remove() != nil {
-			return // Something else uses the directory now.
-		}
-	}
-}
-
-// removeWhenUnused calls remove for the directory at path now, or once no job holds it.
-func (j *jobDirectories) removeWhenUnused(path string, remove func() error) error {
-	j.mutex.Lock()
-	defer j.mutex.Unlock()
-	if held := j.byPath[path]; held != nil {
-		held.removals = append(held.removals, remove)
-		return nil
-	}
-	return remove()
 }

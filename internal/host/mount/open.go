@@ -138,7 +138,7 @@ func (g *Manager) newRecord(c *call.Call, options *tinev1.MountOptions) (*record
 	saved := &record.Mount{
 		RequestID: c.RequestID, Creator: c.Identity, Owner: caller.Identity{UID: c.Identity.UID, GID: c.Identity.GID},
 		MaxBytes: int64(options.GetMaxBytes()), Autosave: options.GetAutosave().AsDuration(),
-		NoStaging: options.GetNoStaging(),
+		NoStaging: options.GetNoStaging(), Runner: findRunner(c, options),
 	}
 	if owner := options.GetOwner(); owner != nil {
 		saved.Owner = caller.Identity{UID: owner.GetUid(), GID: owner.GetGid()}

@@ -24,6 +24,7 @@ type Layer interface {
 	IsMounted() bool
 	GetOverlayDevice() uint64
 	TryDetach(ctx context.Context) error
+	SelectMount(path string, keepsOverlay bool) error
 	CheckCopiesUnused(path string) error
 	VisitUnusedCopies(path string, visit func(process string, root int) error) error
 	Detach() error

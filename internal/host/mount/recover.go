@@ -66,6 +66,7 @@ func (g *Manager) Recover(ctx context.Context) error {
 	if err := os.WriteFile(g.SealedPath, nil, 0o600); err != nil {
 		return err
 	}
+	g.removeAnchors(func(id string) bool { return stages[id] == record.Mounted && g.mounts.findByID(id) != nil })
 	// A worker that dies soon after every start never runs the enforcer.
 	g.updateSwitchEstimate()
 	g.updateGraceWindow()
@@ -169,11 +170,15 @@ func (m *Mount) reopenLayer(ctx context.Context, found recovered) (Layer, error)
 	if intent != nil {
 		err = g.Layers.Finish(found.id, *intent)
 	}
-	if err == nil && !isMissing && (found.isOverlayDead || opened.HasFailedOverlay()) {
+	isDead := !isMissing && (found.isOverlayDead || opened.HasFailedOverlay())
+	if err == nil && isDead {
 		err = opened.SetReadOnly(ctx)
-		if err == nil {
-			m.placeholder, err = g.replaceWithPlaceholder(m.record, opened, m.placeholder)
-		}
+	}
+	if err == nil {
+		err = opened.SelectMount(m.record.Path, !isDead)
+	}
+	if err == nil && isDead {
+		m.placeholder, err = g.replaceWithPlaceholder(m.record, opened, m.placeholder)
 	}
 	if err != nil {
 		opened.Close()

@@ -133,7 +133,10 @@ func (g *Manager) deleteRecord(id string, layerErr error) {
 func (g *Manager) deleteClosedLayer(ctx context.Context, id string) {
 	opened, err := g.Layers.Open(ctx, id)
 	if err == nil {
-		err = opened.Destroy()
+		if saved, _, loadErr := g.Records.LoadMount(id); loadErr == nil {
+			err = opened.SelectMount(saved.Path, true)
+		}
+		err = errors.Join(err, opened.Destroy())
 	} else if !errors.Is(err, errcode.NotFound) {
 		err = g.Layers.DeleteImage(id)
 	}

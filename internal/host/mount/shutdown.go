@@ -38,6 +38,7 @@ func (g *Manager) DetachAll(ctx context.Context) error {
 	g.attachGate.attaching.Lock()
 	defer g.attachGate.attaching.Unlock()
 	err = errors.Join(err, g.detachListed(ctx))
+	g.removeAnchors(func(string) bool { return false })
 	// This comes last, because a sync waits for the data of every layer, and must delay no seal.
 	for _, m := range g.mounts.listVisible() {
 		m.recordDurableLayer()

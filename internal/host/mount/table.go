@@ -71,7 +71,7 @@ func (t *mountTable) isReserved(selector string) bool {
 
 func (t *mountTable) add(m *Mount, hasPath bool) {
 	if hasPath && m.record.IsJobPathHeld {
-		t.jobDirectories.hold(m.record, false) // A recovered mount's job still runs.
+		t.jobDirectories.addHolder(m.record) // A recovered mount's job still runs.
 	}
 	t.mutex.Lock()
 	defer t.mutex.Unlock()

@@ -71,15 +71,21 @@ func getPathCreator(saved *record.Mount) caller.Identity {
 }
 
 func (g *Manager) releaseTarget(saved *record.Mount) error {
-	defer g.mounts.releasePath(saved.Path)
 	directories := &g.mounts.jobDirectories
-	directories.release(saved, g.mounts.isReserved)
-	if !saved.IsPathCreated && !saved.IsPathGenerated {
-		return nil
+	var err error
+	if saved.IsPathCreated || saved.IsPathGenerated {
+		// The path is still reserved, so no new mount has opened the directory.
+		isHeld := directories.isHeld(saved.Path)
+		if !isHeld {
+			err = localdir.RemoveDirectory(saved.Path, getPathCreator(saved))
+		}
+		if isHeld || (err != nil && directories.isHeld(saved.Path)) {
+			err = nil
+			directories.created.Store(saved.Path, getPathCreator(saved))
+		}
 	}
-	return directories.removeWhenUnused(saved.Path, func() error {
-		return localdir.RemoveDirectory(saved.Path, getPathCreator(saved))
-	})
+	g.mounts.releasePath(saved.Path)
+	return errors.Join(err, g.removeUnusedDirectories(saved.Path), g.releaseJobPath(saved))
 }
 
 // openTarget returns what the overlay is attached on. It needs accessMutex.
@@ -144,6 +150,15 @@ func (g *Manager) installPlaceholder(saved *record.Mount) placeholder.Placeholde
 	return installed
 }
 
+// installPlaceholderBeneath returns 0 if it fails. The directory then shows for a moment after the overlay has left.
+func installPlaceholderBeneath(saved *record.Mount) (installed placeholder.Placeholder) {
+	if root, err := placeholder.OpenPath(saved.Path); err == nil {
+		installed, _ = placeholder.InstallBeneath(saved.ID, root)
+		_ = root.Close() // It was opened with O_PATH.
+	}
+	return installed
+}
+
 // replaceWithPlaceholder detaches a sealed overlay, whoever uses it, and returns the placeholder that is then at its
 // path. existing is the one that is already beneath the overlay, if any.
 func (g *Manager) replaceWithPlaceholder(
@@ -153,10 +168,7 @@ func (g *Manager) replaceWithPlaceholder(
 		return existing, nil
 	}
 	if existing == 0 && !isDisplaced(saved, sealed) {
-		if root, err := placeholder.OpenPath(saved.Path); err == nil {
-			existing, _ = placeholder.InstallBeneath(saved.ID, root) // Otherwise the directory shows for a moment.
-			_ = root.Close()
-		}
+		existing = installPlaceholderBeneath(saved)
 	}
 	err := sealed.Detach()
 	if err == nil && existing == 0 {

@@ -52,6 +52,9 @@ func (g *Manager) Unmount(
 func (m *Mount) unmount(ctx context.Context, c *call.Call, request *tinev1.UnmountRequest) (checkpoint.Outcome, error) {
 	var result checkpoint.Outcome
 	err := m.runLocked(ctx, c, func(ctx context.Context) (err error) {
+		if err := m.checkJobEnded(c); err != nil {
+			return err
+		}
 		// The head is known for certain only after the service has responded.
 		if m.lease.GetState().CheckHeld() == nil {
 			if _, err := call.Control(ctx, c, m.lease.Confirm, ""); err != nil && !errors.Is(err, errcode.Fenced) {
@@ -131,11 +134,24 @@ func (m *Mount) detachAndCommit(
 
 // detachAndSeal returns errcode.Busy, and has failed no write, if a process uses the overlay.
 func (m *Mount) detachAndSeal(ctx context.Context) error {
+	isAtPath := m.layer.IsMounted() && !isDisplaced(m.record, m.layer)
+	if isAtPath {
+		if err := m.layer.CheckCopiesUnused(m.record.Path); err != nil {
+			return err
+		}
+	}
 	// A control socket inside the mount would keep it busy.
 	m.endServices()
 	m.accessMutex.Lock()
 	defer m.accessMutex.Unlock()
+	// Until the commit the overlay may return, so the path must take no write and report no file as missing.
+	if isAtPath && m.placeholder == 0 {
+		m.placeholder = installPlaceholderBeneath(m.record)
+	}
 	err := m.layer.TryDetach(ctx)
+	if err == nil && isAtPath {
+		m.coverPath()
+	}
 	if err == nil {
 		// Only now do propagated copies, which went with the mount, differ from the others.
 		err = m.layer.CheckCopiesUnused(m.record.Path)

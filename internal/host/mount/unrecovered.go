@@ -65,6 +65,9 @@ func (g *Manager) keepUnrecovered(ctx context.Context, found recovered, cause er
 	opened, err := g.Layers.Open(ctx, id)
 	if err == nil {
 		err = opened.SetReadOnly(ctx)
+		if err == nil && u.record != nil {
+			err = opened.SelectMount(u.record.Path, false)
+		}
 		if err == nil && hasPath {
 			u.placeholder, err = g.replaceWithPlaceholder(u.record, opened, u.placeholder)
 		} else if err == nil {

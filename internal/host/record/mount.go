@@ -59,6 +59,8 @@ type Mount struct {
 	Owner           caller.Identity `json:"owner"`
 	// OwnerProcess, if not nil, takes the mount and its workspace with it when it exits.
 	OwnerProcess *caller.Process `json:"owner_process,omitempty"`
+	// Runner, if not nil, is the process that runs the mount's job. While it lives, no other may unmount.
+	Runner *caller.Process `json:"runner,omitempty"`
 	// CreatedAt is zero in a record of release 0.1.0.
 	CreatedAt     time.Time     `json:"created_at,omitzero"`
 	IsReadOnly    bool          `json:"read_only"`

@@ -4,7 +4,6 @@ import (
 	"errors"
 	"os"
 	"slices"
-	"strings"
 
 	"golang.org/x/sys/unix"
 
@@ -16,6 +15,18 @@ import (
 // in use elsewhere.
 func CheckCopiesUnused(name Name, path string) error {
 	_, err := findUnusedCopies(name, path)
+	return err
+}
+
+// CheckCopiesBeforeDetach is CheckCopiesUnused for an overlay that is still at path. It leaves out that mount, and
+// the copies that its unmount may propagate to, which the kernel checks.
+func CheckCopiesBeforeDetach(name Name, path string) error {
+	copies, err := findMounts(name)
+	if err != nil {
+		return err
+	}
+	original := newMountPoint(path)
+	_, err = selectUnusedCopies(slices.DeleteFunc(copies, original.mayPropagateTo), path)
 	return err
 }
 
@@ -44,9 +55,9 @@ func findUnusedCopies(name Name, path string) (unused []mountRecord, err error) 
 }
 
 func selectUnusedCopies(copies []mountRecord, path string) (unused []mountRecord, err error) {
+	original := newMountPoint(path)
 	for _, found := range copies {
-		// A container may have the host's whole tree below a directory.
-		if found.root != "/" || !strings.HasSuffix(found.mountPoint, path) {
+		if found.root != "/" || !original.isPathOf(found) {
 			err = errcode.Busy.Errorf(
 				"%s is also mounted at %q in the mount namespace of process %s; stop that process or remove that mount",
 				path, found.mountPoint, found.processes[0])

@@ -19,6 +19,8 @@ type mountRecord struct {
 	root       string
 	mountPoint string
 	name       Name
+	// isPrivate is true if the mount is neither in a peer group nor the slave of one.
+	isPrivate bool
 }
 
 // Table lists the overlay mounts of this process's namespace.
@@ -31,9 +33,12 @@ func ReadTable() (*Table, error) {
 }
 
 // Find returns the oldest reachable mount of the whole overlay called name, or nil.
-func (t *Table) Find(name Name) *Mount {
+func (t *Table) Find(name Name) *Mount { return t.FindAt(name, func(string) bool { return true }) }
+
+// FindAt is Find among the mounts whose mount point isSelected accepts.
+func (t *Table) FindAt(name Name, isSelected func(mountPoint string) bool) *Mount {
 	for _, record := range t.records {
-		if name.matches(record.name) && record.root == "/" {
+		if name.matches(record.name) && record.root == "/" && isSelected(record.mountPoint) {
 			if mount := record.open(); mount != nil {
 				return mount
 			}
@@ -125,7 +130,8 @@ func parseMountinfo(processes []string, text string) []mountRecord {
 		}
 		source, options, _ := strings.Cut(after, " ")
 		name := Name{Source: unescape(source), Owner: parseOwner(options)}
-		records = append(records, mountRecord{processes, id, unescape(fields[3]), unescape(fields[4]), name})
+		records = append(records,
+			mountRecord{processes, id, unescape(fields[3]), unescape(fields[4]), name, len(fields) <= 6})
 	}
 	return records
 }

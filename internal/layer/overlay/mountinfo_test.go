@@ -18,6 +18,7 @@ func FuzzParseMountinfo(f *testing.F) {
 			"36 20 0:44 /sub %s rw,nosuid shared:1 - overlay tine:id "+
 			"rw,upperdir=/owner-x/upper,workdir=/proc/self/fd/3/owner-7-9/proc/self/fd/4/work,xino=on\n",
 			escaper.Replace(path))
-		require.Equal(t, []mountRecord{{nil, 36, "/sub", path, Name{"tine:id", "7-9"}}}, parseMountinfo(nil, text))
+		require.Equal(t, []mountRecord{{nil, 36, "/sub", path, Name{"tine:id", "7-9"}, false}},
+			parseMountinfo(nil, text))
 	})
 }

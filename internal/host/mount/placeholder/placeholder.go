@@ -23,6 +23,8 @@ import (
 
 const (
 	subtype = "tine-unavailable"
+	// FilesystemType is that of a placeholder in mountinfo.
+	FilesystemType = "fuse." + subtype
 	// sourcePrefix precedes the mount's id, as in the source of its overlay.
 	sourcePrefix = "tine:"
 	// moveMountBeneath is MOVE_MOUNT_BENEATH of Linux 6.5, which package unix lacks.
@@ -108,7 +110,7 @@ func moveMount(mount, target, flags int) error {
 }
 
 func listMounts() ([]*mountinfo.Info, error) {
-	return mountinfo.GetMounts(mountinfo.FSTypeFilter("fuse." + subtype))
+	return mountinfo.GetMounts(mountinfo.FSTypeFilter(FilesystemType))
 }
 
 // Candidates are the placeholders with the id of one mount, oldest first. Propagation makes copies of a placeholder,

@@ -1,0 +1,120 @@
+package mount
+
+import (
+	"errors"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"sync"
+
+	"github.com/nuvola-labs/tine/internal/caller"
+	"github.com/nuvola-labs/tine/internal/host/record"
+	"github.com/nuvola-labs/tine/internal/localdir"
+	"github.com/nuvola-labs/tine/internal/mounttable"
+)
+
+// maxHoldAttemptCount bounds how often a job path is created again because another call has just removed it.
+const maxHoldAttemptCount = 8
+
+// jobDirectories knows the directories on which jobs have mounted their forks, each in its own mount namespace.
+// The removal of such a directory would detach those mounts, so it waits for the last of them.
+// Its mutex is never held during I/O. The zero value is ready for use.
+type jobDirectories struct {
+	mutex sync.Mutex
+	// heldPaths has the job paths that are held, by mount id.
+	heldPaths map[string]string
+	// created maps each directory that the daemon made, and removes once it is unused, to the caller.Identity that
+	// made it. A restart forgets them, which leaves empty directories.
+	created sync.Map
+}
+
+func (j *jobDirectories) addHolder(saved *record.Mount) {
+	j.mutex.Lock()
+	defer j.mutex.Unlock()
+	if j.heldPaths == nil {
+		j.heldPaths = map[string]string{}
+	}
+	j.heldPaths[saved.ID] = saved.JobPath
+}
+
+func (j *jobDirectories) removeHolder(saved *record.Mount) {
+	j.mutex.Lock()
+	defer j.mutex.Unlock()
+	delete(j.heldPaths, saved.ID)
+}
+
+// isHeld reports whether a held job path is directory, or lies below it.
+func (j *jobDirectories) isHeld(directory string) bool {
+	j.mutex.Lock()
+	defer j.mutex.Unlock()
+	for _, path := range j.heldPaths {
+		if mounttable.IsWithin(path, directory) {
+			return true
+		}
+	}
+	return false
+}
+
+// createDirectory makes path and its missing parents with the rights of creator.
+func (j *jobDirectories) createDirectory(path string, creator caller.Identity) error {
+	makeDirectory := func() error {
+		return localdir.UseResolvedPath(path, creator,
+			func(pinnedPath string) error { return os.Mkdir(pinnedPath, 0o755) })
+	}
+	err := makeDirectory()
+	if errors.Is(err, fs.ErrNotExist) && filepath.Dir(path) != "/" {
+		_ = j.createDirectory(filepath.Dir(path), creator) // Another call may have made it.
+		err = makeDirectory()
+	}
+	if err == nil {
+		j.created.Store(path, creator)
+	}
+	return err
+}
+
+// holdJobPath keeps saved.JobPath until releaseJobPath, and creates it if the mount's creator may.
+func (g *Manager) holdJobPath(saved *record.Mount) {
+	directories := &g.mounts.jobDirectories
+	directories.addHolder(saved)
+	for range maxHoldAttemptCount {
+		var createErr error
+		// A directory inside a mount would be a change of that workspace.
+		if g.mounts.findByPath(saved.JobPath) == nil {
+			createErr = directories.createDirectory(saved.JobPath, saved.Creator)
+		}
+		if createErr != nil && !errors.Is(createErr, fs.ErrExist) && !errors.Is(createErr, fs.ErrNotExist) {
+			return // The caller can provide the directory in its own namespace.
+		}
+		if err := g.anchorJobPath(saved); !errors.Is(err, fs.ErrNotExist) {
+			return
+		}
+	}
+}
+
+// releaseJobPath undoes holdJobPath, if it was called for saved.
+func (g *Manager) releaseJobPath(saved *record.Mount) error {
+	if !saved.IsJobPathHeld {
+		return nil
+	}
+	err := g.getAnchors().Remove(saved.ID)
+	g.mounts.jobDirectories.removeHolder(saved)
+	_ = g.removeUnusedDirectories(saved.JobPath) // One that has files by now stays.
+	return err
+}
+
+// removeUnusedDirectories removes those of path and its parents that the daemon made, up to the first that a job or a
+// mount uses. The release of that one continues.
+func (g *Manager) removeUnusedDirectories(path string) (err error) {
+	directories := &g.mounts.jobDirectories
+	for ; path != "/" && !directories.isHeld(path) && !g.mounts.isReserved(path); path = filepath.Dir(path) {
+		if creator, isCreated := directories.created.LoadAndDelete(path); isCreated {
+			removeErr := localdir.RemoveDirectory(path, creator.(caller.Identity))
+			if removeErr != nil && directories.isHeld(path) {
+				directories.created.Store(path, creator) // A new job came in between.
+				return err
+			}
+			err = errors.Join(err, removeErr)
+		}
+	}
+	return err
+}

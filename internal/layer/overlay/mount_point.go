@@ -1,0 +1,79 @@
+package overlay
+
+import (
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"sync"
+
+	"github.com/moby/sys/mountinfo"
+
+	"github.com/nuvola-labs/tine/internal/mounttable"
+)
+
+// mountPoint is the directory on which the daemon attaches an overlay.
+type mountPoint struct {
+	path string
+	// findParent returns the mount that has the directory, or nil if that is unknown.
+	findParent func() *mountinfo.Info
+}
+
+func newMountPoint(path string) mountPoint {
+	return mountPoint{path: path, findParent: sync.OnceValue(func() *mountinfo.Info {
+		table, _ := mounttable.Read("self") // An empty table has no result.
+		return table.FindVisible(filepath.Dir(path))
+	})}
+}
+
+// isPathOf reports whether found has the same path, perhaps in a container that has the host's whole tree below a
+// directory. A bind mount in a chroot has the same suffix too, but is on another directory.
+func (p mountPoint) isPathOf(found mountRecord) bool {
+	if found.mountPoint == p.path || !strings.HasSuffix(found.mountPoint, p.path) {
+		return found.mountPoint == p.path
+	}
+	return p.mayBeBeneath(found, found.findParent())
+}
+
+// mayPropagateTo reports whether found is the mount at p, or an unmount at p may remove it too.
+func (p mountPoint) mayPropagateTo(found mountRecord) bool {
+	if found.mountPoint == p.path && (!found.isPrivate || found.isInOwnNamespace()) {
+		return true
+	}
+	if own := p.findParent(); own != nil && !strings.Contains(own.Optional, "shared:") {
+		return false
+	}
+	// The optional fields name the peer groups from which a mount receives events.
+	parent := found.findParent()
+	return parent == nil || (strings.Contains(parent.Optional, ":") && p.mayBeBeneath(found, parent))
+}
+
+// mayBeBeneath is false if it is certain that found, whose parent mount is given, is on another directory.
+func (p mountPoint) mayBeBeneath(found mountRecord, parent *mountinfo.Info) bool {
+	return parent == nil || p.findParent() == nil ||
+		mounttable.GetLocation(parent, found.mountPoint) == mounttable.GetLocation(p.findParent(), p.path)
+}
+
+// findParent returns the mount that has the mount point of r, or nil if none of its processes shows that.
+func (r mountRecord) findParent() *mountinfo.Info {
+	for _, process := range r.processes {
+		table, err := mounttable.Read(process)
+		if err != nil {
+			continue
+		}
+		mount := table.FindByID(r.id)
+		if mount == nil || mount.Mountpoint != r.mountPoint {
+			return nil
+		}
+		if parent := table.FindBeneath(mount); parent != nil && mounttable.IsWithin(r.mountPoint, parent.Mountpoint) {
+			return parent
+		}
+		return nil
+	}
+	return nil
+}
+
+func (r mountRecord) isInOwnNamespace() bool {
+	self, _ := os.Readlink("/proc/self") // Without it, no process of this namespace is visible.
+	return slices.Contains(r.processes, self)
+}
