@@ -34,8 +34,7 @@ func (n *Node) addServerFlags(flags *pflag.FlagSet) {
 		&settings.CollectionRate, "collection-rate", server.DefaultCollectionRate,
 		"limit on the `count` of store requests and catalog rows that collection handles a second",
 	)
-	flags.IntVar(&settings.ConfirmationsPerMinute, "confirmations-per-minute", server.DefaultConfirmationsPerMinute,
-		"limit on the `count` of checkpoints whose small packs the leader finds in an S3 store before it commits them")
+	flags.Int("confirmations-per-minute", 0, "deprecated: the `count` has no effect, since every pack is confirmed")
 	settings.StagingBytes = server.DefaultStagingBytes
 	flags.Var((*ByteSize)(&settings.StagingBytes), "staging-size",
 		"disk space in which small checkpoints wait for a slow or failed store; 0 for none")

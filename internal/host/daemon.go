@@ -100,8 +100,7 @@ func (d *daemon) openState(ctx context.Context) error {
 	builds := checkpoint.NewBuildBudget(d.data.Limiter.GetProgressCount)
 	d.registerMetrics(builds)
 	d.hedger = staging.NewHedger(staging.HedgerConfig{
-		Stager: d.staging, RecordStored: d.control.RecordStored, OnConfirmed: d.unconfirmed.Remove,
-		Registerer: d.registry,
+		Stager: d.staging, RecordStored: d.control.RecordStored, Registerer: d.registry,
 	})
 	publisher := d.newPublisher(builds)
 	hostName := d.credentials.Identity().Name
@@ -177,7 +176,7 @@ func (d *daemon) newPublisher(builds *checkpoint.Budget) checkpoint.Publisher {
 	uploader = checkpoint.NewCachingUploader(uploader, d.data.Disk)
 	uploader = checkpoint.NewWriteThroughUploader(uploader, d.data.Peers)
 	builder := checkpoint.NewBuilder(d.data.Reader, builds, uploader, d.hedger.IsStoreLate)
-	return checkpoint.NewPublisher(builder, d.data.Reader, d.keeper, d.unconfirmed)
+	return checkpoint.NewPublisher(builder, d.data.Reader, d.keeper)
 }
 
 func (d *daemon) openCatalog() (*checkpoint.Catalog, error) {

@@ -17,7 +17,7 @@ import (
 func (s *server) Publish(
 	ctx context.Context, request *connect.Request[controlv1.PublishRequest],
 ) (*connect.Response[controlv1.PublishResponse], error) {
-	areConfirmed, err := s.confirmUploads(ctx, request.Msg.GetUnconfirmedPacks())
+	err := s.confirmUploads(ctx, request.Msg.GetUnconfirmedPacks())
 	request.Msg.UnconfirmedPacks = nil
 	if err != nil {
 		return nil, newEarlyRejection(request.Header(), err)
@@ -31,15 +31,14 @@ func (s *server) Publish(
 		return nil, err
 	}
 	response.Msg.HasWaiter = s.staging.HasWaiter(request.Msg.GetWorkspaceId())
-	response.Msg.ArePacksConfirmed = areConfirmed
+	response.Msg.ArePacksConfirmed = true
 	return response, nil
 }
 
 func (s *server) RecordStored(
 	ctx context.Context, request *connect.Request[controlv1.RecordStoredRequest],
 ) (*connect.Response[controlv1.RecordStoredResponse], error) {
-	areConfirmed, err := s.confirmUploads(ctx, request.Msg.GetUnconfirmedPacks())
-	if err != nil {
+	if err := s.confirmUploads(ctx, request.Msg.GetUnconfirmedPacks()); err != nil {
 		return nil, newEarlyRejection(request.Header(), err)
 	}
 	record := &catalogv1.RecordStored{}
@@ -52,12 +51,12 @@ func (s *server) RecordStored(
 		return nil, err
 	}
 	s.staging.NotifyStored()
-	response.Msg.ArePacksConfirmed = areConfirmed
+	response.Msg.ArePacksConfirmed = true
 	return response, nil
 }
 
 // confirmUploads precedes each command by which the catalog accepts a host's report of a PUT.
-func (s *server) confirmUploads(ctx context.Context, unconfirmed []*controlv1.PackID) (areConfirmed bool, err error) {
+func (s *server) confirmUploads(ctx context.Context, unconfirmed []*controlv1.PackID) error {
 	var ids []pack.ID
 	for _, id := range unconfirmed {
 		ids = append(ids, catalog.DecodePackID(id))
@@ -69,11 +68,16 @@ func (s *server) ConfirmPack(
 	ctx context.Context, request *connect.Request[controlv1.ConfirmPackRequest],
 ) (*connect.Response[controlv1.ConfirmPackResponse], error) {
 	id := catalog.DecodePackID(request.Msg.GetId())
-	if request.Msg.GetIsReadMiss() {
-		state, err := s.confirmer.CheckReadMiss(ctx, id)
-		return connect.NewResponse(&controlv1.ConfirmPackResponse{State: state}), err
+	var state controlv1.PackState
+	var err error
+	switch {
+	case request.Msg.GetIsReadMiss():
+		state, err = s.confirmer.CheckReadMiss(ctx, id)
+	case request.Msg.GetIsReadBack():
+		state, err = s.confirmer.ConfirmReadBack(ctx, id)
+	default:
+		state, err = s.confirmer.ConfirmPack(ctx, id, request.Msg.GetData())
 	}
-	state, err := s.confirmer.ConfirmPack(ctx, id, request.Msg.GetData())
 	return connect.NewResponse(&controlv1.ConfirmPackResponse{State: state}), err
 }
 

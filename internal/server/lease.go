@@ -59,22 +59,26 @@ func (s *server) buildRenewal(
 		PeerListVersion: request.GetPeerListVersion(), StoreId: cluster.GetStoreId(),
 		MustConfirmPacks: s.confirmer.IsStrict(),
 	}
+	list, err := s.peerLists.getList(reader)
+	// A host that must reconcile needs the servers too: its checkpoints start as soon as it has a session.
+	if err == nil && !list.hasLegacyHost {
+		response.StagingServers, err = s.staging.ListServers(reader)
+	}
+	if err != nil {
+		return nil, err
+	}
 	// After an outage each reconciliation changes the list,
 	// and every host that waits for its own would fetch each version.
 	if response.MustReconcile {
 		return response, nil
 	}
 	response.OtherInstance = s.findOtherInstance(host, request)
-	list, err := s.peerLists.getList(reader)
-	if err == nil && !list.hasLegacyHost {
-		response.StagingServers = s.staging.ListServers()
-	}
-	if err == nil && list.version != response.PeerListVersion {
+	if list.version != response.PeerListVersion {
 		response.PeerListVersion = list.version
 		response.Peers = list.peers
 		response.RemovedNames = list.removedNames
 	}
-	return response, err
+	return response, nil
 }
 
 // findOtherInstance records request if its instance holds the session of host, which is live.

@@ -130,10 +130,10 @@ func (f *fleet) startHost(
 
 // newPut returns a PUT that waits for its turn in the store, and then shares the link of host with staging.
 func (f *fleet) newPut(host *fleetHost, size int, jitter time.Duration) PutFunc {
-	return func(ctx context.Context) (bool, error) {
+	return func(ctx context.Context) error {
 		turn := f.store.enqueue(linkBytesPerSecond / f.storePutsPerSecond)
-		if _, err := newFakePut(time.Until(turn), nil)(ctx); err != nil {
-			return false, err
+		if err := newFakePut(time.Until(turn), nil)(ctx); err != nil {
+			return err
 		}
 		return newFakePut(time.Until(host.egress.enqueue(size))+minPutDuration+jitter, nil)(ctx)
 	}

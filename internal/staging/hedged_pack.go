@@ -17,9 +17,8 @@ const (
 	maxPublishCount = 4
 )
 
-// PutFunc stores a pack under its unnumbered key, and returns when ctx ends.
-// isConfirmed is false if the PUT may have reached another store than the cluster's.
-type PutFunc func(ctx context.Context) (isConfirmed bool, err error)
+// PutFunc stores a pack under its unnumbered key and reads it back. It returns when ctx ends.
+type PutFunc func(ctx context.Context) error
 
 // HedgedPack is a pack that is in the store or on a majority of the servers. It is not safe for concurrent use.
 type HedgedPack struct {
@@ -28,10 +27,9 @@ type HedgedPack struct {
 	data   []byte
 	staged *controlv1.Staging
 
-	// putDone is closed once putErr and isConfirmed are set.
-	putDone     chan struct{}
-	putErr      error
-	isConfirmed bool
+	// putDone is closed once putErr is set.
+	putDone chan struct{}
+	putErr  error
 }
 
 // Upload calls put once, and returns when that has succeeded or the pack is staged. In the second case put continues
@@ -45,7 +43,7 @@ func (h *Hedger) Upload(
 	go func() {
 		defer cancelPut()
 		defer close(p.putDone)
-		p.isConfirmed, p.putErr = h.measurePut(putCtx, put)
+		p.putErr = h.measurePut(putCtx, put)
 	}()
 	detachPut := context.AfterFunc(ctx, cancelPut)
 	defer detachPut()
@@ -74,7 +72,8 @@ func (p *HedgedPack) waitUntilDurable(ctx context.Context, delay time.Duration, 
 				return nil
 			}
 		case <-p.putDone:
-			if errcode.Classify(p.putErr) == errcode.Unavailable && p.tryStage(ctx, true) {
+			code := errcode.Classify(p.putErr)
+			if (code == errcode.Unavailable || code == errcode.NoSpace) && p.tryStage(ctx, true) {
 				return nil
 			}
 			return p.putErr
@@ -86,7 +85,8 @@ func (p *HedgedPack) waitUntilDurable(ctx context.Context, delay time.Duration, 
 
 // tryStage reports whether it has set p.staged. It stops as soon as the PUT succeeds.
 func (p *HedgedPack) tryStage(ctx context.Context, isUrgent bool) bool {
-	if ctx.Err() != nil {
+	// The servers may become known while the PUT runs, so each try tests for them.
+	if ctx.Err() != nil || !p.hedger.config.Stager.HasServers() {
 		return false
 	}
 	ctx, cancel := context.WithCancel(ctx)
@@ -150,7 +150,7 @@ func (p *HedgedPack) reportAfterPut() {
 		return
 	}
 	select {
-	case p.hedger.reports <- storedReport{id: p.ID, isConfirmed: p.isConfirmed}:
+	case p.hedger.reports <- p.ID:
 	default:
 	}
 }

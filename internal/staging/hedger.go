@@ -37,20 +37,18 @@ type Stager interface {
 	Stage(ctx context.Context, id pack.ID, data []byte, isUrgent bool) (*controlv1.Staging, error)
 }
 
-// HedgerConfig configures a Hedger. OnConfirmed and Registerer may be nil.
+// HedgerConfig configures a Hedger. Registerer may be nil.
 type HedgerConfig struct {
 	Stager       Stager
 	RecordStored func(context.Context, *controlv1.RecordStoredRequest) (*controlv1.RecordStoredResponse, error)
-	// OnConfirmed reports an unconfirmed pack that the leader has found in the cluster's store.
-	OnConfirmed func(pack.ID)
-	Registerer  prometheus.Registerer
+	Registerer   prometheus.Registerer
 }
 
 // Hedger races the PUT of each small pack of one host against its staging. It is safe for concurrent use.
 type Hedger struct {
 	config          HedgerConfig
 	backgroundBytes *semaphore.Weighted
-	reports         chan storedReport
+	reports         chan pack.ID
 	publications    *prometheus.CounterVec
 	failures        prometheus.Counter
 
@@ -63,17 +61,12 @@ type Hedger struct {
 	isStoreLate bool
 }
 
-type storedReport struct {
-	id          pack.ID
-	isConfirmed bool
-}
-
 // NewHedger returns a Hedger. The caller must call Run.
 func NewHedger(config HedgerConfig) *Hedger {
 	factory := promauto.With(config.Registerer)
 	return &Hedger{
 		config: config, backgroundBytes: semaphore.NewWeighted(maxBackgroundBytes),
-		reports: make(chan storedReport, maxQueuedReportCount),
+		reports: make(chan pack.ID, maxQueuedReportCount),
 		publications: factory.NewCounterVec(prometheus.CounterOpts{
 			Name: "tine_host_hedged_packs_total", Help: "Small packs by their location when they were published.",
 		}, []string{"location"}),
@@ -111,21 +104,21 @@ func (h *Hedger) planStaging(size int, prefersStore bool) (delay time.Duration, 
 }
 
 // measurePut calls put, and records its duration for planStaging.
-func (h *Hedger) measurePut(ctx context.Context, put PutFunc) (isConfirmed bool, err error) {
+func (h *Hedger) measurePut(ctx context.Context, put PutFunc) error {
 	startedAt := time.Now()
 	lateTimer := time.AfterFunc(latePutDuration, func() {
 		h.mutex.Lock()
 		defer h.mutex.Unlock()
 		h.isStoreLate = true
 	})
-	isConfirmed, err = put(ctx)
+	err := put(ctx)
 	isTimely := lateTimer.Stop()
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
 	h.isStoreLate = err != nil || !isTimely
 	h.putDurations[h.putCount%putSampleCount] = time.Since(startedAt)
 	h.putCount++
-	return isConfirmed, err
+	return err
 }
 
 // Run tells the leader of the staged packs whose PUT has succeeded, until ctx ends.
@@ -133,7 +126,7 @@ func (h *Hedger) Run(ctx context.Context) {
 	for {
 		select {
 		case first := <-h.reports:
-			batch := []storedReport{first}
+			batch := []pack.ID{first}
 			for len(h.reports) > 0 && len(batch) < maxReportBatchCount {
 				batch = append(batch, <-h.reports)
 			}
@@ -144,20 +137,12 @@ func (h *Hedger) Run(ctx context.Context) {
 	}
 }
 
-func (h *Hedger) sendReports(ctx context.Context, batch []storedReport) {
+func (h *Hedger) sendReports(ctx context.Context, batch []pack.ID) {
 	request := &controlv1.RecordStoredRequest{}
-	for _, report := range batch {
-		request.Packs = append(request.Packs, catalog.EncodePackID(report.id))
-		if !report.isConfirmed {
-			request.UnconfirmedPacks = append(request.UnconfirmedPacks, catalog.EncodePackID(report.id))
-		}
+	for _, id := range batch {
+		request.Packs = append(request.Packs, catalog.EncodePackID(id))
 	}
 	ctx, cancel := context.WithTimeout(ctx, reportTimeout)
 	defer cancel()
-	response, _ := h.config.RecordStored(ctx, request) // After an error, the leader flushes the packs.
-	if response.GetArePacksConfirmed() && h.config.OnConfirmed != nil {
-		for _, id := range request.GetUnconfirmedPacks() {
-			h.config.OnConfirmed(catalog.DecodePackID(id))
-		}
-	}
+	_, _ = h.config.RecordStored(ctx, request) // After an error, the leader flushes the packs.
 }

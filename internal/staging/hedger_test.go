@@ -26,7 +26,7 @@ type fakeCluster struct {
 func (*fakeCluster) HasServers() bool { return true }
 
 func (c *fakeCluster) Stage(ctx context.Context, _ pack.ID, _ []byte, _ bool) (*controlv1.Staging, error) {
-	if _, err := newFakePut(stageDuration, c.stageErr)(ctx); err != nil {
+	if err := newFakePut(stageDuration, c.stageErr)(ctx); err != nil {
 		return nil, err
 	}
 	return &controlv1.Staging{}, nil
@@ -46,12 +46,12 @@ func (c *fakeCluster) startHedger(t *testing.T) *Hedger {
 }
 
 func newFakePut(duration time.Duration, err error) PutFunc {
-	return func(ctx context.Context) (bool, error) {
+	return func(ctx context.Context) error {
 		select {
 		case <-time.After(duration):
-			return true, err
+			return err
 		case <-ctx.Done():
-			return false, ctx.Err()
+			return ctx.Err()
 		}
 	}
 }
@@ -70,6 +70,7 @@ func TestUploadEndsWithTheFirstDurableCopy(t *testing.T) {
 		},
 		"paused store": {putDuration: time.Hour, expectedDuration: fastPutDuration + stageDuration, isStaged: true},
 		"failed store": {putErr: errcode.Unavailable, expectedDuration: stageDuration, isStaged: true},
+		"full store":   {putErr: errcode.NoSpace, expectedDuration: stageDuration, isStaged: true},
 		"waiter":       {putDuration: latePutDuration / 2, prefersStore: true, expectedDuration: latePutDuration / 2},
 		"full servers": {putDuration: time.Minute, stageErr: errcode.NoSpace, expectedDuration: time.Minute},
 		"wrong store":  {putErr: errcode.FailedPrecondition, expectedErr: errcode.FailedPrecondition},
@@ -128,7 +129,7 @@ func TestUpstreamNeedsTheServersOnlyForAPackThatTheStoreLacks(t *testing.T) {
 				Base:        packstore.Upstream{Packs: packstore.NewReader(objects, "cluster", nil)},
 				MayBeStaged: func(pack.ID) bool { return true },
 				GetStaged: func(ctx context.Context, _ pack.ID) ([]byte, error) {
-					_, err := newFakePut(serverDelay, serverErr)(ctx)
+					err := newFakePut(serverDelay, serverErr)(ctx)
 					return []byte("staged"), err
 				},
 			}

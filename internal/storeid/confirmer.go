@@ -9,11 +9,11 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 	"golang.org/x/sync/errgroup"
-	"golang.org/x/time/rate"
 
 	"github.com/nuvola-labs/tine/api/controlv1"
 	"github.com/nuvola-labs/tine/internal/errcode"
 	"github.com/nuvola-labs/tine/internal/pack"
+	"github.com/nuvola-labs/tine/internal/store"
 )
 
 const (
@@ -23,8 +23,6 @@ const (
 	ConfirmationTimeout = 2 * time.Second
 	// strictDuration covers many renewals, so that every connected host learns of the strict state.
 	strictDuration = time.Minute
-	// burstsPerMinute sizes the budget's token bucket.
-	burstsPerMinute = 3
 )
 
 // PackRecord is what the catalog says of a pack.
@@ -43,30 +41,26 @@ type Catalog interface {
 	IsGarbage(ctx context.Context, id pack.ID) (bool, error)
 }
 
-// Confirmer is the leader's test of where a host's PUT went, which no reply of S3 tells. A pack is confirmed when the
-// leader has read it and then the marker from one endpoint. It is safe for concurrent use.
+// Confirmer is the leader's test that a host's PUT went to the leader's store. The host's read-back cannot tell that
+// store from a copy, which has the marker too. It is safe for concurrent use.
 //
 // A pack is missing only if a store has acknowledged the PUT of the tested key, and the pack is not garbage after the
 // test. Only the collector deletes keys, so neither a crash nor a change of leader makes a pack missing.
 //
-//	sampling  It tests the publications that fit its budget. The hosts keep copies of the packs of the others.
-//	strict    A pack was missing, or the verifier rejected the store, within strictDuration.
-//	          It tests every publication.
+// A Confirmer is strict for strictDuration after a pack was missing, or the verifier rejected the store.
 type Confirmer struct {
 	verifier *Verifier
 	catalog  Catalog
-	budget   *rate.Limiter
 	results  *prometheus.CounterVec
 
 	mutex       sync.Mutex
 	strictUntil time.Time
 }
 
-// NewConfirmer returns a sampling Confirmer.
-func NewConfirmer(verifier *Verifier, catalog Catalog, countPerMinute int) *Confirmer {
+// NewConfirmer returns a Confirmer that is not strict.
+func NewConfirmer(verifier *Verifier, catalog Catalog, _ int) *Confirmer {
 	return &Confirmer{
 		verifier: verifier, catalog: catalog,
-		budget: rate.NewLimiter(rate.Limit(countPerMinute)/60, max(countPerMinute/burstsPerMinute, 1)),
 		results: prometheus.NewCounterVec(prometheus.CounterOpts{
 			Name: "tine_server_pack_confirmations_total", Help: "Uploaded packs that the leader looked for, by result.",
 		}, []string{"result"}),
@@ -95,11 +89,11 @@ func (c *Confirmer) becomeStrict() {
 	c.strictUntil = time.Now().Add(strictDuration)
 }
 
-// CheckPublication returns an error if a publication with the unconfirmed packs ids must not be committed.
-// While c is sampling, an outage of the leader's store leaves the packs unconfirmed and is no error.
-func (c *Confirmer) CheckPublication(ctx context.Context, ids []pack.ID) (areConfirmed bool, err error) {
-	if len(ids) == 0 || (!c.IsStrict() && !c.budget.Allow()) {
-		return false, nil
+// CheckPublication returns nil once it has read each of ids whole. Only a host of release 0.2.0 publishes packs that it
+// has not read back.
+func (c *Confirmer) CheckPublication(ctx context.Context, ids []pack.ID) error {
+	if len(ids) == 0 {
+		return nil
 	}
 	ctx, cancel := context.WithTimeout(ctx, ConfirmationTimeout)
 	defer cancel()
@@ -109,22 +103,37 @@ func (c *Confirmer) CheckPublication(ctx context.Context, ids []pack.ID) (areCon
 		group.Go(func() error {
 			state, err := c.ConfirmPack(ctx, id, nil)
 			if state == controlv1.PackState_PACK_STATE_MISSING {
-				return NewMissingPackError(id)
+				return NewMissingObjectError(id.Key(c.verifier.clusterID))
 			}
 			return err
 		})
 	}
-	err = group.Wait()
-	if err != nil && c.IsStrict() {
-		return false, fmt.Errorf("nothing was saved, because the leader did not confirm the upload: %w", err)
+	if err := group.Wait(); err != nil {
+		return fmt.Errorf("nothing was saved, because the leader did not confirm the upload: %w", err)
 	}
-	return err == nil, nil
+	return nil
+}
+
+// checkReason is why the leader looks for a pack.
+type checkReason int
+
+const (
+	// reasonUpload is a PUT that a store has acknowledged, and that nobody has read back.
+	reasonUpload checkReason = iota
+	// reasonReadBack is a PUT that its host has read back with the marker.
+	reasonReadBack
+	reasonReadMiss
+)
+
+// ConfirmReadBack returns the state of the pack id, which its host has uploaded and read back.
+func (c *Confirmer) ConfirmReadBack(ctx context.Context, id pack.ID) (controlv1.PackState, error) {
+	return c.checkPack(ctx, id, reasonReadBack)
 }
 
 // ConfirmPack returns the state of the pack id, whose host's PUT a store has acknowledged.
 // If the pack is missing and data is not empty, it also uploads data.
 func (c *Confirmer) ConfirmPack(ctx context.Context, id pack.ID, data []byte) (controlv1.PackState, error) {
-	state, err := c.checkPack(ctx, id, false)
+	state, err := c.checkPack(ctx, id, reasonUpload)
 	if state == controlv1.PackState_PACK_STATE_MISSING && len(data) > 0 {
 		err = c.verifier.Put(ctx, id.Key(c.verifier.clusterID), data)
 	}
@@ -133,12 +142,12 @@ func (c *Confirmer) ConfirmPack(ctx context.Context, id pack.ID, data []byte) (c
 
 // CheckReadMiss returns the state of the pack id, which a read did not find in the store.
 func (c *Confirmer) CheckReadMiss(ctx context.Context, id pack.ID) (controlv1.PackState, error) {
-	return c.checkPack(ctx, id, true)
+	return c.checkPack(ctx, id, reasonReadMiss)
 }
 
 // checkPack counts the result of findPack, and makes c strict if the pack is missing.
-func (c *Confirmer) checkPack(ctx context.Context, id pack.ID, isReadMiss bool) (controlv1.PackState, error) {
-	state, err := c.findPack(ctx, id, isReadMiss)
+func (c *Confirmer) checkPack(ctx context.Context, id pack.ID, reason checkReason) (controlv1.PackState, error) {
+	state, err := c.findPack(ctx, id, reason)
 	if err != nil {
 		c.results.WithLabelValues("error").Inc()
 		return controlv1.PackState_PACK_STATE_UNSPECIFIED, err
@@ -146,25 +155,35 @@ func (c *Confirmer) checkPack(ctx context.Context, id pack.ID, isReadMiss bool) 
 	c.results.WithLabelValues(strings.ToLower(strings.TrimPrefix(state.String(), "PACK_STATE_"))).Inc()
 	if state == controlv1.PackState_PACK_STATE_MISSING {
 		c.becomeStrict()
-		c.verifier.logger.Error(MissingPackMessage, "pack", id.String(), "is_read_miss", isReadMiss)
+		c.verifier.logger.Error(MissingPackMessage, "pack", id.String(), "is_read_miss", reason == reasonReadMiss)
 	}
 	return state, nil
 }
 
-func (c *Confirmer) findPack(ctx context.Context, id pack.ID, isReadMiss bool) (controlv1.PackState, error) {
+func (c *Confirmer) findPack(ctx context.Context, id pack.ID, reason checkReason) (controlv1.PackState, error) {
 	record, err := c.catalog.GetPackRecord(ctx, id)
 	if record.IsOrphan || err != nil {
 		return controlv1.PackState_PACK_STATE_ORPHANED, err
 	}
+	if c.verifier.GetStoreID() == "" {
+		// Without the id, the verifier would report a miss without reading the marker.
+		if err := c.verifier.Verify(ctx); err != nil {
+			return controlv1.PackState_PACK_STATE_UNSPECIFIED, err
+		}
+	}
 	key := id.Key(c.verifier.clusterID)
-	if isReadMiss {
+	if reason == reasonReadMiss {
 		if !record.IsStored {
 			return controlv1.PackState_PACK_STATE_PENDING, nil
 		}
 		key = id.GetNumberedKey(c.verifier.clusterID, record.KeyNumber)
 	}
-	isFound, err := c.verifier.FindObject(ctx, key)
-	if isFound || err != nil {
+	if reason == reasonUpload {
+		_, err = c.verifier.getWithMarker(ctx, key, store.ToEnd)
+	} else {
+		_, err = c.verifier.Get(ctx, key, 0, 1)
+	}
+	if errcode.Classify(err) != errcode.NotFound {
 		return controlv1.PackState_PACK_STATE_STORED, err
 	}
 	isGarbage, err := c.catalog.IsGarbage(ctx, id)
@@ -172,10 +191,4 @@ func (c *Confirmer) findPack(ctx context.Context, id pack.ID, isReadMiss bool) (
 		return controlv1.PackState_PACK_STATE_ORPHANED, err
 	}
 	return controlv1.PackState_PACK_STATE_MISSING, err
-}
-
-// NewMissingPackError returns ErrWrongStore for a pack that is absent after a successful PUT.
-func NewMissingPackError(id pack.ID) error {
-	return errcode.FailedPrecondition.Errorf("%w: pack %s was uploaded, and is not in the store that has the marker; "+
-		"check that every S3 endpoint of this host and of the leader reaches the same store", ErrWrongStore, id)
 }

@@ -67,10 +67,10 @@ func TestOutageIsInconclusive(t *testing.T) {
 		objects.SetError(nil)
 		require.NoError(t, verifier.Put(t.Context(), "new", []byte("data")))
 
-		// A verified Verifier adds no request to a write.
+		// A verified Verifier adds only the read-back to a write.
 		getCount := objects.GetStatistics().GetCount
 		require.NoError(t, verifier.Put(t.Context(), "newer", []byte("data")))
-		require.Equal(t, getCount, objects.GetStatistics().GetCount)
+		require.Equal(t, getCount+1, objects.GetStatistics().GetCount)
 	})
 }
 

@@ -255,11 +255,6 @@ func (v *Verifier) runVerified(ctx context.Context, request func(context.Context
 	return err
 }
 
-// Put implements store.Store.
-func (v *Verifier) Put(ctx context.Context, key string, data []byte) error {
-	return v.runVerified(ctx, func(ctx context.Context) error { return v.Store.Put(ctx, key, data) })
-}
-
 // Delete implements store.Store.
 func (v *Verifier) Delete(ctx context.Context, keys []string) error {
 	return v.runVerified(ctx, func(ctx context.Context) error { return v.Store.Delete(ctx, keys) })
@@ -289,18 +284,4 @@ func (v *Verifier) checkMiss(ctx context.Context) error {
 // NewPackReader returns a reader of packs that reads the marker only when every key of a pack is missing.
 func (v *Verifier) NewPackReader() *packstore.Reader {
 	return packstore.NewReader(v.Store, v.clusterID, v.checkMiss)
-}
-
-// FindObject reports whether the store has both key and the marker. It fails if the store lacks the marker.
-func (v *Verifier) FindObject(ctx context.Context, key string) (bool, error) {
-	var isFound bool
-	err := v.runVerified(ctx, func(ctx context.Context) error {
-		_, err := v.Get(ctx, key, 0, 1)
-		isFound = err == nil
-		if errcode.Classify(err) == errcode.NotFound {
-			return nil
-		}
-		return err
-	})
-	return isFound, err
 }

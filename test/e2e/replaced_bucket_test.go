@@ -1,7 +1,6 @@
 package e2e
 
 import (
-	"fmt"
 	"net/http"
 	"net/http/httptest"
 	"net/http/httputil"
@@ -25,6 +24,8 @@ type storeProxy struct {
 	target atomic.Value
 	// rejectsPuts makes the store read-only.
 	rejectsPuts atomic.Bool
+	// intercept, if set, reports whether it has served a request in place of the store.
+	intercept atomic.Pointer[func(http.ResponseWriter, *http.Request) bool]
 	// putGate holds each PUT back while it is locked.
 	putGate sync.RWMutex
 }
@@ -41,6 +42,9 @@ func startStoreProxy(t *testing.T) *storeProxy {
 		},
 	}
 	server := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+		if intercept := proxy.intercept.Load(); intercept != nil && (*intercept)(writer, request) {
+			return
+		}
 		if request.Method == http.MethodPut && proxy.rejectsPuts.Load() {
 			writer.WriteHeader(http.StatusServiceUnavailable)
 			return
@@ -137,39 +141,21 @@ func TestBucketThatIsReplacedUnderARunningHostGetsNoCheckpoint(t *testing.T) {
 	}
 }
 
-// The import takes the leader's whole budget, as a busy fleet does.
-func TestUnconfirmedPacksInAReplacedBucketAreRepaired(t *testing.T) {
+func TestNoCheckpointOfABusyClusterIsAcknowledgedIntoACopyOfTheBucket(t *testing.T) {
 	t.Parallel()
-	const jobCount = 3
+	// With this setting, the import took the whole budget of confirmations of release 0.2.0.
 	b := startTwoBuckets(t, noStaging, "--confirmations-per-minute", "1")
 	b.first.importScript("main", "echo base > file")
-	for index := range jobCount {
-		path := b.first.runTine("fork", "main", "--name", fmt.Sprint("job", index)).Path
-		b.first.runScript(path, fmt.Sprintf("echo %d > file", index))
-	}
+	b.first.runScript(b.first.runTine("fork", "main", "--name", "job").Path, "echo saved > file")
 	storetest.CopyObjects(t, b.right, b.wrong)
 	b.setTarget(b.wrongAddress, b.hostProxy)
-	for index := range jobCount {
-		b.first.runTine("unmount", fmt.Sprint("job", index), "--checkpoint")
-	}
-	require.GreaterOrEqual(t, b.first.sumMetric("tine_host_unconfirmed_packs"), float64(jobCount))
+	b.first.requireError("failed_precondition", "is not in the store", "unmount", "job", "--checkpoint")
 
-	// The copies outlast the daemon, and a failed read of one pack causes the repair of all.
 	b.setTarget(b.rightAddress, b.hostProxy)
+	b.first.runTine("unmount", "job", "--checkpoint")
 	require.NoError(t, b.first.cluster.Kill(t.Context(), b.first.node.Name))
-	require.NoError(t, b.first.cluster.DetachMounts(t.Context(), b.first.node.Name))
-	require.NotZero(t, b.second.tryTine("verify", "job0").exitStatus)
-	require.NoError(t, b.first.cluster.Start(t.Context(), b.first.node.Name))
-	b.first.waitForHealth(b.first.node, "200", "")
-	b.first.waitUntil("every copy is removed", func() bool {
-		return b.first.sumMetric("tine_host_unconfirmed_packs") == 0
-	})
-	require.NoError(t, b.first.cluster.Kill(t.Context(), b.first.node.Name))
-	for index := range jobCount {
-		name := fmt.Sprint("job", index)
-		b.second.runTine("verify", name)
-		require.Equal(t, fmt.Sprintln(index), b.second.runScript(b.second.runTine("mount", name).Path, "cat file"))
-	}
+	b.second.runTine("verify", "job")
+	require.Equal(t, "saved\n", b.second.runScript(b.second.runTine("mount", "job").Path, "cat file"))
 }
 
 // With the default settings the servers acknowledge first. They must not drop the pack for a PUT to the wrong bucket.

@@ -103,7 +103,7 @@ func (h *Host) uploadPack(ctx context.Context, id pack.ID, size int) (*staging.H
 	if !h.hedger.CanStage(size) {
 		return nil, h.config.Upload(ctx, id, data)
 	}
-	put := func(ctx context.Context) (bool, error) { return true, h.config.Upload(ctx, id, data) }
+	put := func(ctx context.Context) error { return h.config.Upload(ctx, id, data) }
 	return h.hedger.Upload(ctx, id, data, false, put)
 }
 

@@ -5,7 +5,6 @@ package checkpoint
 
 import (
 	"context"
-	"sync"
 	"sync/atomic"
 
 	"github.com/nuvola-labs/tine/api/controlv1"
@@ -70,8 +69,6 @@ type Publication struct {
 
 	// writtenThroughBytes counts the uploads that were offered to the fleet's cache.
 	writtenThroughBytes atomic.Int64
-	// unconfirmedPacks has the pack.ID of each upload that the host keeps a copy of.
-	unconfirmedPacks sync.Map
 	// hedgedPack belongs to the upload that has set isHedging, until the build ends.
 	isHedging  atomic.Bool
 	hedgedPack *staging.HedgedPack

@@ -13,7 +13,6 @@ import (
 	"github.com/nuvola-labs/tine/internal/failpoint"
 	"github.com/nuvola-labs/tine/internal/gitrepo"
 	"github.com/nuvola-labs/tine/internal/gitrepo/gitmount"
-	"github.com/nuvola-labs/tine/internal/host/unconfirmed"
 	"github.com/nuvola-labs/tine/internal/lease"
 	"github.com/nuvola-labs/tine/internal/pack"
 	"github.com/nuvola-labs/tine/internal/snapshot"
@@ -27,15 +26,14 @@ type Publisher interface {
 }
 
 type leasePublisher struct {
-	builder     Builder
-	reader      *snapshot.Reader
-	keeper      *lease.Keeper
-	unconfirmed *unconfirmed.Packs
+	builder Builder
+	reader  *snapshot.Reader
+	keeper  *lease.Keeper
 }
 
 // NewPublisher returns a Publisher that publishes builder's snapshot under the publication's lease.
-func NewPublisher(builder Builder, reader *snapshot.Reader, keeper *lease.Keeper, packs *unconfirmed.Packs) Publisher {
-	return &leasePublisher{builder: builder, reader: reader, keeper: keeper, unconfirmed: packs}
+func NewPublisher(builder Builder, reader *snapshot.Reader, keeper *lease.Keeper) Publisher {
+	return &leasePublisher{builder: builder, reader: reader, keeper: keeper}
 }
 
 func (l *leasePublisher) Publish(ctx context.Context, p *Publication) (Outcome, error) {
@@ -69,11 +67,6 @@ func (l *leasePublisher) Publish(ctx context.Context, p *Publication) (Outcome, 
 	}
 	failpoint.Reach("checkpoint-after-publish")
 	p.getRequest().MarkResolvable()
-	if response.GetArePacksConfirmed() {
-		for _, id := range request.GetUnconfirmedPacks() {
-			l.unconfirmed.Remove(catalog.DecodePackID(id))
-		}
-	}
 	return Outcome{
 		Checkpoint: response.GetCheckpoint(), UploadedBytes: response.GetUploadedBytes(), IsReplayed: !isPublished,
 	}, nil
@@ -89,13 +82,6 @@ func sendRequest(
 	}
 	err = hedged.Publish(ctx, func(staged *controlv1.Staging) (err error) {
 		request.Staging = staged
-		request.UnconfirmedPacks = nil
-		for _, info := range packs {
-			_, isUnconfirmed := p.unconfirmedPacks.Load(info.ID)
-			if isUnconfirmed && (staged == nil || info.ID != hedged.ID) {
-				request.UnconfirmedPacks = append(request.UnconfirmedPacks, catalog.EncodePackID(info.ID))
-			}
-		}
 		response, isPublished, err = p.Lease.Publish(ctx, p.Attempt, request)
 		return err
 	})

@@ -12,15 +12,11 @@ type confirmingUploader struct {
 	packs *unconfirmed.Packs
 }
 
-// NewConfirmingUploader returns an Uploader that succeeds only once a pack is confirmed, or packs has a copy of it.
+// NewConfirmingUploader returns an Uploader that has the leader look for each pack that base has uploaded.
 func NewConfirmingUploader(base Uploader, packs *unconfirmed.Packs) Uploader {
 	return &confirmingUploader{base: base, packs: packs}
 }
 
 func (u *confirmingUploader) Upload(ctx context.Context, p *Publication, id pack.ID, data []byte) error {
-	isConfirmed, err := u.packs.Upload(ctx, id, data, func() error { return u.base.Upload(ctx, p, id, data) })
-	if err == nil && !isConfirmed {
-		p.unconfirmedPacks.Store(id, nil)
-	}
-	return err
+	return u.packs.Upload(ctx, id, func() error { return u.base.Upload(ctx, p, id, data) })
 }

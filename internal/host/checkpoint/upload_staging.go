@@ -20,17 +20,15 @@ func NewStagingUploader(base Uploader, hedger *staging.Hedger, isResident func(w
 }
 
 func (u *stagingUploader) Upload(ctx context.Context, p *Publication, id pack.ID, data []byte) error {
-	if !p.MayStage || !u.hedger.CanStage(len(data)) || u.isResident(id.Workspace) {
+	if !p.MayStage || len(data) > staging.MaxPackBytes || u.isResident(id.Workspace) {
 		return u.base.Upload(ctx, p, id, data)
 	}
 	isSecondPack := p.isHedging.Swap(true)
 	if isSecondPack {
 		return u.base.Upload(ctx, p, id, data)
 	}
-	hedged, err := u.hedger.Upload(ctx, id, data, p.Attempt.HasWaiter, func(ctx context.Context) (bool, error) {
-		err := u.base.Upload(ctx, p, id, data)
-		_, isUnconfirmed := p.unconfirmedPacks.Load(id)
-		return !isUnconfirmed, err
+	hedged, err := u.hedger.Upload(ctx, id, data, p.Attempt.HasWaiter, func(ctx context.Context) error {
+		return u.base.Upload(ctx, p, id, data)
 	})
 	p.hedgedPack = hedged
 	p.isHedging.Store(err == nil) // The retry of an upload in doubt may be staged too.

@@ -29,9 +29,10 @@ func (u delayedUploader) Upload(context.Context, *checkpoint.Publication, pack.I
 	return nil
 }
 
-type instantStager struct{}
+// instantStager learns of its servers at listedAt.
+type instantStager struct{ listedAt time.Time }
 
-func (instantStager) HasServers() bool { return true }
+func (s instantStager) HasServers() bool { return time.Now().After(s.listedAt) }
 
 func (instantStager) Stage(context.Context, pack.ID, []byte, bool) (*controlv1.Staging, error) {
 	return &controlv1.Staging{}, nil
@@ -54,6 +55,19 @@ func TestOnlyOneSmallPackOfAMountThatIsNotResidentIsStaged(t *testing.T) {
 		require.True(t, isStaged(p, 1, staging.MaxPackBytes))
 		require.False(t, isStaged(p, 1, 1), "a second pack")
 		require.False(t, isStaged(&checkpoint.Publication{}, 1, 1), "an import")
+	})
+}
+
+func TestPackIsStagedIfTheServersBecomeKnownDuringItsPut(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		listedAt := time.Now().Add(time.Second)
+		hedger := staging.NewHedger(staging.HedgerConfig{Stager: instantStager{listedAt: listedAt}})
+		isResident := func(uint64) bool { return false }
+		uploader := checkpoint.NewStagingUploader(delayedUploader(time.Minute), hedger, isResident)
+		p := &checkpoint.Publication{MayStage: true}
+		require.NoError(t, uploader.Upload(t.Context(), p, pack.NewID(1, 1, 1), []byte("pack")))
+		require.Less(t, time.Since(listedAt), time.Second)
+		time.Sleep(time.Minute) // The PUT ends.
 	})
 }
 

@@ -83,7 +83,7 @@ func startFixture(t *testing.T) *fixture {
 		Catalog: &checkpoint.Catalog{Keeper: keeper, Control: client},
 		Publisher: checkpoint.NewPublisher(checkpoint.NewBuilder(reader, budget, faultyUploader{f.packs, f.faults},
 			func() bool { return false }),
-			reader, keeper, nil),
+			reader, keeper),
 		Lower: faultyLower{f.startLower(records), f.faults}, Layers: faultyLayers{f.startLayers(), f.faults},
 		StartJob:     func(profile.Job, <-chan struct{}) {},
 		ObserveMount: func(tree.Entry, bool) {}, IsDraining: func() bool { return false },

@@ -2,7 +2,6 @@ package unconfirmed
 
 import (
 	"bytes"
-	"errors"
 	"net/url"
 	"os"
 	"path/filepath"
@@ -13,7 +12,7 @@ import (
 )
 
 // A copy is one file: the version byte, the digest of the pack, and the pack. Its name is the pack's escaped key.
-// It is not synced, so a power loss may leave a file whose digest does not match.
+// It was not synced, so a power loss may have left a file whose digest does not match.
 const (
 	formatVersion = 1
 	headerBytes   = 1 + len(object.Digest{})
@@ -39,17 +38,7 @@ func encodeHeader(data []byte) []byte {
 	return append([]byte{formatVersion}, digest[:]...)
 }
 
-func writeCopy(path string, data []byte) error {
-	file, err := os.OpenFile(path, os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o600)
-	if err != nil {
-		return err
-	}
-	_, headerErr := file.Write(encodeHeader(data))
-	_, dataErr := file.Write(data)
-	return errors.Join(headerErr, dataErr, file.Close())
-}
-
-// readCopy returns errcode.Corrupt for a file that writeCopy did not complete.
+// readCopy returns errcode.Corrupt for a file that is incomplete.
 func readCopy(path string) ([]byte, error) {
 	content, err := os.ReadFile(path)
 	if err != nil {

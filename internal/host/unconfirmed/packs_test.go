@@ -2,6 +2,7 @@ package unconfirmed_test
 
 import (
 	"context"
+	"net/url"
 	"os"
 	"path/filepath"
 	"sync"
@@ -19,29 +20,29 @@ import (
 	"github.com/nuvola-labs/tine/internal/pack"
 	"github.com/nuvola-labs/tine/internal/store"
 	"github.com/nuvola-labs/tine/internal/store/memory"
+	"github.com/nuvola-labs/tine/internal/store/storetest"
 	"github.com/nuvola-labs/tine/internal/storeid"
 )
 
 const clusterID = "cluster"
 
-// fleet is a leader and its hosts. Each host's PUT goes to the store that the test names, and all reads to right.
+// fleet is a leader on the store right. The store copied has the marker too.
 type fleet struct {
-	t            *testing.T
-	right, wrong *memory.Store
-	verifier     *storeid.Verifier
-	confirmer    *storeid.Confirmer
-	hostCount    uint64
-	getCount     atomic.Int64
-	isLeaderDown atomic.Bool
-	orphans      sync.Map
+	t             *testing.T
+	right, copied *memory.Store
+	storeID       string
+	confirmer     *storeid.Confirmer
+	isLeaderDown  atomic.Bool
+	orphans       sync.Map
 }
 
-func startFleet(t *testing.T, hostCount uint64) *fleet {
-	f := &fleet{t: t, right: memory.New(), wrong: memory.New(), hostCount: hostCount}
-	storeID, err := storeid.CreateMarker(t.Context(), f.right, clusterID)
+func startFleet(t *testing.T) *fleet {
+	f := &fleet{t: t, right: memory.New(), copied: memory.New()}
+	var err error
+	f.storeID, err = storeid.CreateMarker(t.Context(), f.right, clusterID)
 	require.NoError(t, err)
-	f.verifier = f.startVerifier(storeID, storeid.RunConfig{})
-	f.confirmer = storeid.NewConfirmer(f.verifier, f, 30)
+	storetest.CopyObjects(t, f.right, f.copied)
+	f.confirmer = storeid.NewConfirmer(f.startVerifier(f.right), f, 0)
 	return f
 }
 
@@ -55,19 +56,10 @@ func (f *fleet) IsGarbage(_ context.Context, id pack.ID) (bool, error) {
 	return isOrphan, nil
 }
 
-func (f *fleet) startVerifier(storeID string, config storeid.RunConfig) *storeid.Verifier {
-	countGets := func(ctx context.Context, operation store.Operation, _ string, proceed func() error) error {
-		if operation == store.OperationGet {
-			f.getCount.Add(1)
-		}
-		if store.GetMarker(ctx) != "" && operation == store.OperationGet {
-			f.getCount.Add(1) // The S3 backend reads the marker too.
-		}
-		return proceed()
-	}
-	verifier := storeid.NewVerifier(store.WithInterceptor(f.right, countGets), clusterID, nil)
-	go verifier.Run(f.t.Context(), config)
-	verifier.SetStoreID(storeID)
+func (f *fleet) startVerifier(objects store.Store) *storeid.Verifier {
+	verifier := storeid.NewVerifier(objects, clusterID, nil)
+	go verifier.Run(f.t.Context(), storeid.RunConfig{})
+	verifier.SetStoreID(f.storeID)
 	return verifier
 }
 
@@ -77,25 +69,26 @@ func (f *fleet) ConfirmPack(
 	if f.isLeaderDown.Load() {
 		return nil, errcode.Unavailable.Errorf("the leader is down")
 	}
+	if request.GetIsReadBack() {
+		state, err := f.confirmer.ConfirmReadBack(ctx, catalog.DecodePackID(request.GetId()))
+		return &controlv1.ConfirmPackResponse{State: state}, err
+	}
 	state, err := f.confirmer.ConfirmPack(ctx, catalog.DecodePackID(request.GetId()), request.GetData())
 	return &controlv1.ConfirmPackResponse{State: state}, err
 }
 
 type host struct {
 	*unconfirmed.Packs
-	fleet     *fleet
-	directory string
-	stop      func()
+	verifier *storeid.Verifier
 }
 
-func (f *fleet) startHost(directory string) host {
-	getHostCount := func() uint64 { return f.hostCount }
+func (f *fleet) startHost(objects store.Store, directory string) host {
+	verifier := f.startVerifier(objects)
 	packs, err := unconfirmed.Open(unconfirmed.Config{
-		Directory: directory, ClusterID: clusterID, Leader: f, GetHostCount: getHostCount,
-		Store: f.startVerifier(f.verifier.GetStoreID(), storeid.RunConfig{GetHostCount: getHostCount}),
+		Directory: directory, ClusterID: clusterID, Leader: f, Store: verifier,
 	})
 	require.NoError(f.t, err)
-	ctx, cancel := context.WithCancel(f.t.Context())
+	ctx := f.t.Context()
 	go packs.Run(ctx)
 	go func() {
 		for {
@@ -107,216 +100,101 @@ func (f *fleet) startHost(directory string) host {
 			}
 		}
 	}()
-	return host{Packs: packs, fleet: f, directory: directory, stop: cancel}
+	return host{Packs: packs, verifier: verifier}
 }
 
-func (h host) upload(target store.Store, size int) (id pack.ID, isConfirmed bool, err error) {
-	ctx := h.fleet.t.Context()
-	id = pack.NewID(1, 1, 1)
-	data := append([]byte(id.String()), make([]byte, size)...)
-	isConfirmed, err = h.Upload(ctx, id, data, func() error { return target.Put(ctx, id.Key(clusterID), data) })
-	time.Sleep(time.Millisecond)
-	return id, isConfirmed, err
+func (h host) uploadPack(ctx context.Context, id pack.ID) error {
+	return h.Upload(ctx, id, func() error { return h.verifier.Put(ctx, id.Key(clusterID), []byte(id.String())) })
 }
 
-func (h host) uploadWithCopy(target store.Store) pack.ID {
-	id, isConfirmed, err := h.upload(target, 0)
-	require.NoError(h.fleet.t, err)
-	require.False(h.fleet.t, isConfirmed)
-	return id
-}
+func newPackID() pack.ID { return pack.NewID(1, 1, 1) }
 
-func (h host) listFiles() []string {
-	paths, err := filepath.Glob(filepath.Join(h.directory, "*"))
-	require.NoError(h.fleet.t, err)
-	return paths
-}
-
-func (f *fleet) requireStored(ids ...pack.ID) {
-	for _, id := range ids {
-		data, err := f.right.Get(f.t.Context(), id.Key(clusterID), 0, store.ToEnd)
-		require.NoError(f.t, err)
-		require.Equal(f.t, id.String(), string(data))
-	}
-}
-
-func TestIdleHostRepairsEveryPackThatWentToAnotherStore(t *testing.T) {
+func TestEveryUploadToACopyOfTheStoreFails(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		f := startFleet(t, 2)
-		h := f.startHost(t.TempDir())
-		ids := []pack.ID{h.uploadWithCopy(f.wrong), h.uploadWithCopy(f.right), h.uploadWithCopy(f.wrong)}
-		orphan := h.uploadWithCopy(f.wrong)
-		f.orphans.Store(orphan, nil)
+		f := startFleet(t)
+		healthy := f.startHost(f.right, t.TempDir())
+		for range 1000 {
+			require.NoError(t, healthy.uploadPack(t.Context(), newPackID()))
+		}
+		moved := f.startHost(f.copied, t.TempDir())
+		require.ErrorIs(t, moved.uploadPack(t.Context(), newPackID()), storeid.ErrWrongStore)
+
 		f.isLeaderDown.Store(true)
-		time.Sleep(time.Hour)
-		require.Len(t, h.listFiles(), 4)
-
-		f.isLeaderDown.Store(false)
-		time.Sleep(5 * time.Second)
-		f.requireStored(ids...)
-		require.NotContains(t, f.right.GetKeys(), orphan.Key(clusterID))
-		require.Empty(t, h.listFiles())
-
-		time.Sleep(time.Hour)
-		require.False(t, f.confirmer.IsStrict())
-		_, _, err := h.upload(f.wrong, 0)
-		require.ErrorIs(t, err, storeid.ErrWrongStore, "the host's own store stays suspect")
-		_, isConfirmed, err := h.upload(f.right, 0)
-		require.NoError(t, err)
-		require.True(t, isConfirmed)
-		time.Sleep(time.Hour)
-		h.uploadWithCopy(f.right)
+		require.Equal(t, errcode.Unavailable, errcode.Classify(moved.uploadPack(t.Context(), newPackID())))
+		require.NoError(t, healthy.uploadPack(t.Context(), newPackID()))
 	})
 }
 
-func TestOneConfirmationRemovesOnlyTheOlderCopies(t *testing.T) {
+func TestUploadThatIsCollectedBeforeItsReadBackMayBeRetried(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		f := startFleet(t, 2)
-		h := f.startHost(t.TempDir())
-		time.Sleep(time.Second)
-		var uploadCount int
-		for ; len(h.listFiles()) >= uploadCount; uploadCount++ {
-			require.Less(t, uploadCount, 100)
-			h.uploadWithCopy(f.right)
-			time.Sleep(time.Second)
-		}
-		require.InDelta(t, 14, len(h.listFiles()), 1)
-		time.Sleep(10 * time.Minute)
-		require.Empty(t, h.listFiles())
+		f := startFleet(t)
+		h := f.startHost(f.right, t.TempDir())
+		f.right.SetInterceptor(func(
+			_ context.Context, operation store.Operation, _ string, proceed func() error,
+		) error {
+			if operation == store.OperationPut {
+				return nil
+			}
+			return proceed()
+		})
+		id := newPackID()
+		f.orphans.Store(id, nil)
+		require.NoError(t, h.uploadPack(t.Context(), id))
+		f.isLeaderDown.Store(true)
+		require.Equal(t, errcode.Unavailable, errcode.Classify(h.uploadPack(t.Context(), id)))
 		require.False(t, f.confirmer.IsStrict())
 	})
 }
 
-func TestOneRejectedPublicationCausesRepairsOnEveryHost(t *testing.T) {
+func TestCopiesOfTheEarlierReleaseRepairTheirPacks(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		f := startFleet(t, 600)
-		first := f.startHost(t.TempDir())
-		second := f.startHost(t.TempDir())
-		ids := []pack.ID{first.uploadWithCopy(f.wrong), first.uploadWithCopy(f.right)}
-		_, err := f.confirmer.CheckPublication(t.Context(), []pack.ID{second.uploadWithCopy(f.wrong)})
-		require.ErrorIs(t, err, storeid.ErrWrongStore)
-		for range 100 { // This is beyond the budget.
-			_, err = f.confirmer.CheckPublication(t.Context(), ids)
-			require.ErrorIs(t, err, storeid.ErrWrongStore)
+		f := startFleet(t)
+		directory := t.TempDir()
+		writeCopy := func(suffix string, lostBytes int) pack.ID {
+			id := newPackID()
+			content := unconfirmed.EncodeCopy([]byte(id.String()))
+			path := filepath.Join(directory, url.PathEscape(id.Key(clusterID))+suffix)
+			require.NoError(t, os.WriteFile(path, content[:len(content)-lostBytes], 0o600))
+			return id
 		}
-		time.Sleep(5 * time.Second)
-		f.requireStored(ids...)
-		require.Empty(t, first.listFiles())
-	})
-}
-
-func TestRestartedHostConfirmsEachCopyAndUploadsNoCorruptOne(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		f := startFleet(t, 2)
-		h := f.startHost(t.TempDir())
-		corrupt := h.uploadWithCopy(f.wrong)
-		require.NoError(t, os.Truncate(h.listFiles()[0], 40))
-		ids := []pack.ID{h.uploadWithCopy(f.wrong), h.uploadWithCopy(f.right)}
-		h.stop()
-		h = f.startHost(h.directory)
-		ids = append(ids, h.uploadWithCopy(f.right))
-		time.Sleep(2 * time.Minute)
-		f.requireStored(ids...)
-		require.NotContains(t, f.right.GetKeys(), corrupt.Key(clusterID))
-		require.Empty(t, h.listFiles())
-	})
-}
-
-func TestCopyOfAnUnacknowledgedPutDoesNotOutliveItsProcess(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		f := startFleet(t, 2)
-		h := f.startHost(t.TempDir())
-		crashDirectory := t.TempDir()
-		id := pack.NewID(1, 1, 1)
-		_, err := h.Upload(t.Context(), id, []byte("staged"), func() error {
-			time.Sleep(time.Second)
-			require.Len(t, h.listFiles(), 1)
-			require.NoError(t, os.CopyFS(crashDirectory, os.DirFS(h.directory)))
-			return errcode.Unavailable
-		})
-		require.ErrorIs(t, err, errcode.Unavailable)
-		require.Empty(t, h.listFiles())
-
-		h = f.startHost(crashDirectory)
-		for range 120 {
-			time.Sleep(time.Second)
-			require.False(t, f.confirmer.IsStrict())
+		countFiles := func() int {
+			entries, err := os.ReadDir(directory)
+			require.NoError(t, err)
+			return len(entries)
 		}
-		require.NotContains(t, f.right.GetKeys(), id.Key(clusterID))
-		require.Empty(t, h.listFiles())
-	})
-}
-
-func TestUploadThatIsCollectedWhileTheLeaderIsUnreachableMayBeRetried(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		f := startFleet(t, 2)
-		h := f.startHost(t.TempDir())
+		expectedIDs := []pack.ID{writeCopy("", 0), writeCopy("", 0), writeCopy("", 0)}
+		require.NoError(t, f.right.Put(t.Context(), expectedIDs[0].Key(clusterID), []byte(expectedIDs[0].String())))
+		f.orphans.Store(writeCopy("", 0), nil)
+		writeCopy("", 1)
+		writeCopy(".pending", 0)
 		f.isLeaderDown.Store(true)
-		id := pack.NewID(1, 1, 1)
-		data := make([]byte, 3<<20)
-		_, err := h.Upload(t.Context(), id, data, func() error {
-			require.NoError(t, f.right.Put(t.Context(), id.Key(clusterID), data))
-			return f.right.Delete(t.Context(), []string{id.Key(clusterID)})
-		})
-		require.Equal(t, errcode.Unavailable, errcode.Classify(err))
+		f.startHost(f.right, directory)
+		time.Sleep(time.Hour)
+		require.Equal(t, 5, countFiles())
+
 		f.isLeaderDown.Store(false)
-		h.uploadWithCopy(f.right)
+		time.Sleep(10 * time.Second)
+		require.Zero(t, countFiles())
+		require.Len(t, f.right.GetKeys(), 1+len(expectedIDs))
+		for _, id := range expectedIDs {
+			data, err := f.right.Get(t.Context(), id.Key(clusterID), 0, store.ToEnd)
+			require.NoError(t, err)
+			require.Equal(t, id.String(), string(data))
+		}
 	})
 }
 
-func TestPackWithNoCopyIsConfirmedInItsUpload(t *testing.T) {
-	for name, prepare := range map[string]func(h host) (size int){
-		"large pack": func(host) int { return 3 << 20 },
-		"failed write": func(h host) int {
-			require.NoError(t, os.Remove(h.directory))
-			return 0
-		},
-		"no space left for copies": func(h host) int {
-			for range 63 {
-				_, _, err := h.upload(h.fleet.right, 1<<20)
-				require.NoError(t, err)
-			}
-			return 1 << 20
-		},
-		"large pack with no leader": func(h host) int {
-			h.fleet.isLeaderDown.Store(true)
-			return 3 << 20
-		},
-	} {
-		t.Run(name, func(t *testing.T) {
-			synctest.Test(t, func(t *testing.T) {
-				f := startFleet(t, 2)
-				h := f.startHost(t.TempDir())
-				size := prepare(h)
-				_, isConfirmed, err := h.upload(f.right, size)
-				require.NoError(t, err)
-				require.True(t, isConfirmed)
-				_, _, err = h.upload(f.wrong, size)
-				require.ErrorIs(t, err, storeid.ErrWrongStore)
-			})
-		})
-	}
-}
-
-func TestConfirmationsCostNoMoreInALargerFleet(t *testing.T) {
-	for _, hostCount := range []int{50, 600} {
-		synctest.Test(t, func(t *testing.T) {
-			const checkpointCount = 5000
-			f := startFleet(t, uint64(hostCount))
-			var hosts []host
-			for range hostCount {
-				hosts = append(hosts, f.startHost(t.TempDir()))
-			}
-			time.Sleep(time.Second)
-			f.getCount.Store(0)
-			for index := range checkpointCount {
-				id := hosts[index%hostCount].uploadWithCopy(f.right)
-				_, err := f.confirmer.CheckPublication(t.Context(), []pack.ID{id})
-				require.NoError(t, err)
-				time.Sleep(5 * time.Millisecond)
-			}
-			t.Logf("%d hosts: %d GETs in a storm of 30 s", hostCount, f.getCount.Load())
-			require.Less(t, f.getCount.Load(), int64(100))
-		})
-	}
+func TestPublicationOfTheEarlierReleaseNeedsTheLeadersRead(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f := startFleet(t)
+		ids := []pack.ID{newPackID()}
+		require.NoError(t, f.right.Put(t.Context(), ids[0].Key(clusterID), []byte("pack")))
+		for range 1000 {
+			require.NoError(t, f.confirmer.CheckPublication(t.Context(), ids))
+		}
+		f.right.SetError(errcode.Unavailable)
+		require.ErrorIs(t, f.confirmer.CheckPublication(t.Context(), ids), errcode.Unavailable)
+		f.right.SetError(nil)
+		require.ErrorIs(t, f.confirmer.CheckPublication(t.Context(), []pack.ID{newPackID()}), storeid.ErrWrongStore)
+	})
 }

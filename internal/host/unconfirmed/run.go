@@ -1,6 +1,7 @@
 package unconfirmed
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"maps"
@@ -15,21 +16,12 @@ import (
 	"github.com/nuvola-labs/tine/internal/pack"
 )
 
-const (
-	passInterval = time.Second
-	// A copy waits for retentionPerHost times the number of hosts, so the fleet's rate of confirmations is constant.
-	retentionPerHost = 4 * time.Second
-	minRetention     = time.Minute
-	// minCoveredAge gives the leader's samples time to find a fault that affects only some PUTs, such as one wrong
-	// endpoint, before a copy is removed on the evidence of another pack.
-	minCoveredAge = 15 * time.Second
-)
+const passInterval = time.Second
 
 // Run confirms, repairs and removes copies until ctx ends.
 func (p *Packs) Run(ctx context.Context) {
 	ticker := time.NewTicker(passInterval)
 	defer ticker.Stop()
-	retentionFactor := 0.5 + rand.Float64() // The hosts of one storm must not confirm together.
 	var wasStrict, wasFailing bool
 	for {
 		select {
@@ -38,8 +30,7 @@ func (p *Packs) Run(ctx context.Context) {
 			return
 		}
 		p.reportMissingPack(ctx)
-		retention := max(retentionPerHost*time.Duration(p.config.GetHostCount()), minRetention)
-		err := p.runPass(ctx, time.Duration(retentionFactor*float64(retention)))
+		err := p.runPass(ctx)
 		if err != nil && !wasFailing && ctx.Err() == nil {
 			p.config.Logger.Warn("the leader cannot confirm this host's packs, so their copies stay", "error", err)
 		}
@@ -69,80 +60,54 @@ func (p *Packs) isStrict() bool {
 	return p.isLeaderStrict
 }
 
-// listCopies returns the copies from the newest to the oldest.
-func (p *Packs) listCopies() []*packCopy {
+func (p *Packs) listCopies() []pack.ID {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	compare := func(a, b *packCopy) int { return b.startedAt.Compare(a.startedAt) }
-	return slices.SortedFunc(maps.Values(p.copies), compare)
+	return slices.Collect(maps.Keys(p.copies))
 }
 
-// isSuspect reports whether the upload of c began before the last sign of a wrong store.
-func (p *Packs) isSuspect(c *packCopy) bool {
+func (p *Packs) removeCopy(id pack.ID) {
+	_ = os.Remove(p.getPath(id)) // The next process removes a file that stays.
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	return !c.startedAt.After(p.suspectedAt)
+	delete(p.copies, id)
 }
 
-func (p *Packs) isHalfFull() bool {
-	p.mutex.Lock()
-	defer p.mutex.Unlock()
-	return p.totalBytes > maxTotalBytes/2
-}
-
-// runPass confirms each suspect copy. Once the oldest is older than retention, or half of the space is used, it also
-// confirms the inherited ones and the newest one.
-// Inherited copies wait until then, because a fleet that restarts needs the store for its reads.
-func (p *Packs) runPass(ctx context.Context, retention time.Duration) error {
-	copies := p.listCopies()
-	isHalfFull := p.isHalfFull()
-	isDue := isHalfFull || (len(copies) > 0 && time.Since(copies[len(copies)-1].finishedAt) > retention)
-	var newestStored *packCopy
-	for _, c := range copies {
-		isSuspect := p.isSuspect(c)
-		if !isSuspect && !isDue {
-			continue
-		}
-		if !isSuspect && !c.isInherited && newestStored != nil {
-			isCovered := !c.finishedAt.After(newestStored.startedAt)
-			if isCovered && (isHalfFull || time.Since(c.finishedAt) >= minCoveredAge) {
-				p.Remove(c.id)
-			}
-			continue
-		}
-		state, err := p.confirmCopy(ctx, c.id)
-		if err != nil {
-			return err
-		}
-		if state == controlv1.PackState_PACK_STATE_STORED && newestStored == nil {
-			newestStored = c
-		}
+// runPass confirms one random copy, so that the upgrade of a fleet does not flood the store, or all of them while the
+// leader is strict. It returns the first error.
+func (p *Packs) runPass(ctx context.Context) (failure error) {
+	ids := p.listCopies()
+	if len(ids) > 0 && !p.isStrict() {
+		return p.confirmCopy(ctx, ids[rand.N(len(ids))])
 	}
-	return nil
+	for _, id := range ids {
+		failure = cmp.Or(failure, p.confirmCopy(ctx, id))
+	}
+	return failure
 }
 
 // confirmCopy removes the copy of the pack id, or else has the leader repair the pack. A repaired pack keeps its copy
 // until a later pass confirms it.
-func (p *Packs) confirmCopy(ctx context.Context, id pack.ID) (controlv1.PackState, error) {
-	state, err := p.askLeader(ctx, id, nil)
+func (p *Packs) confirmCopy(ctx context.Context, id pack.ID) error {
+	state, err := p.askLeader(ctx, &controlv1.ConfirmPackRequest{Id: catalog.EncodePackID(id)})
 	if err != nil {
-		return state, err
+		return err
 	}
 	if state != controlv1.PackState_PACK_STATE_MISSING {
-		p.Remove(id)
-		return state, nil
+		p.removeCopy(id)
+		return nil
 	}
 	data, err := readCopy(p.getPath(id))
 	if errors.Is(err, errcode.Corrupt) || errors.Is(err, os.ErrNotExist) {
 		p.config.Logger.Error("a pack went to another store, and its copy is lost; copy its key from that store",
 			"key", id.Key(p.config.ClusterID), "error", err)
-		p.Remove(id)
-		return state, nil
+		p.removeCopy(id)
+		return nil
 	}
 	if err != nil {
-		return state, err
+		return err
 	}
 	p.config.Logger.Warn("a pack went to another store, so the leader uploads its copy", "pack", id.String())
-	_, err = p.askLeader(ctx, id, data)
-	return state, err
+	_, err = p.askLeader(ctx, &controlv1.ConfirmPackRequest{Id: catalog.EncodePackID(id), Data: data})
+	return err
 }

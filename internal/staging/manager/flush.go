@@ -3,6 +3,7 @@ package manager
 import (
 	"cmp"
 	"context"
+	"crypto/rand"
 	"errors"
 	"slices"
 	"sync"
@@ -12,6 +13,7 @@ import (
 
 	"github.com/nuvola-labs/tine/internal/catalog"
 	"github.com/nuvola-labs/tine/internal/catalog/catalogv1"
+	"github.com/nuvola-labs/tine/internal/failpoint"
 	"github.com/nuvola-labs/tine/internal/pack"
 )
 
@@ -19,6 +21,8 @@ const (
 	maxStuckRefCount = 100
 	// probeValidity is how long after a successful PUT the flusher takes key numbers without a probe.
 	probeValidity = time.Second
+	// freeNumberCount key numbers of a pack need no minimum age.
+	freeNumberCount = 8
 )
 
 // flusher is the state of the leader's goroutine that writes staged packs to the store.
@@ -47,6 +51,7 @@ func (m *Manager) RunFlusher(ctx context.Context) {
 			m.pollBacklog(ctx)
 		}
 	})
+	poller.Go(func() { m.repeatTask(ctx, "find the keys of stuck packs", m.recordStuckPacks) })
 	m.repeatTask(ctx, "flush staged packs", (&flusher{Manager: m}).flushOverdue)
 }
 
@@ -97,7 +102,9 @@ func (f *flusher) selectBatch(overdue []*catalogv1.StagedPack) (batch []*flush, 
 			}
 			isSelected[staged.GetIndex()] = true
 			if usedCount, canFlush, _ := reader.CountFlushes(staged); canFlush { // The error stays in reader.
-				batch = append(batch, &flush{staged: staged, usedNumberCount: usedCount})
+				if getAge(staged) >= getMinFlushAge(usedCount) {
+					batch = append(batch, &flush{staged: staged, usedNumberCount: usedCount})
+				}
 				continue
 			}
 			ref, _ := reader.FormatStagedRef(staged)
@@ -107,6 +114,16 @@ func (f *flusher) selectBatch(overdue []*catalogv1.StagedPack) (batch []*flush, 
 		return err
 	})
 	return batch, stuckRefs, err
+}
+
+// getMinFlushAge returns the age at which a pack may take a further key number. It doubles with each number, so a
+// fault that the probes miss takes three months to use them all.
+func getMinFlushAge(usedNumberCount int) time.Duration {
+	usedNumberCount %= pack.MaxFlushCount // A restore or recovery grants new numbers.
+	if usedNumberCount < freeNumberCount {
+		return 0
+	}
+	return time.Second << (usedNumberCount - freeNumberCount)
 }
 
 // runBatch calls step for every pack of batch, and returns the first error.
@@ -152,7 +169,9 @@ func (f *flusher) probeStore(ctx context.Context, batch []*flush) error {
 
 func (f *flusher) putProbe(ctx context.Context, size int) error {
 	key := pack.NewID(0, 0, 0).Key(f.config.ClusterID)
-	if err := f.putObject(ctx, key, make([]byte, size)); err != nil {
+	data := make([]byte, size)
+	_, _ = rand.Read(data) // It never fails. A store that deduplicates would write no block for known data.
+	if err := f.putObject(ctx, key, data); err != nil {
 		return err
 	}
 	ctx, cancel := context.WithTimeout(ctx, probeValidity)
@@ -170,7 +189,7 @@ func (f *flusher) putObject(ctx context.Context, key string, data []byte) error 
 	return f.config.Store.Put(ctx, key, data)
 }
 
-// writeBatch commits a new key number for each pack, writes each key once, and records the acknowledged ones.
+// writeBatch commits a new key number for each pack, writes each key once, and records those that it read back.
 func (f *flusher) writeBatch(ctx context.Context, batch []*flush) error {
 	f.writtenAt = time.Time{}
 	begin := &catalogv1.BeginFlush{}
@@ -182,6 +201,9 @@ func (f *flusher) writeBatch(ctx context.Context, batch []*flush) error {
 	if err != nil {
 		return err
 	}
+	for count := 1; count < pack.MaxFlushCount && failpoint.Enabled("use-all-flush-numbers"); count++ {
+		_, _ = f.config.Execute(ctx, &catalogv1.Command{Operation: operation}) // The test checks the effect.
+	}
 	numbers, _ := result.(map[pack.ID]uint64)
 	putErr := runBatch(batch, func(item *flush) error {
 		id := catalog.DecodePackID(item.staged.GetId())
@@ -192,10 +214,6 @@ func (f *flusher) writeBatch(ctx context.Context, batch []*flush) error {
 		item.isStored = err == nil
 		return err
 	})
-	// The endpoint may have begun to reach another store, and the record lets the servers drop the only other copies.
-	if err := f.config.Store.Verify(ctx); err != nil {
-		return err
-	}
 	if putErr == nil {
 		f.writtenAt = time.Now()
 	}
@@ -206,10 +224,15 @@ func (f *flusher) writeBatch(ctx context.Context, batch []*flush) error {
 			record.Packs = append(record.Packs, stored)
 		}
 	}
-	_, err = f.config.Execute(ctx, &catalogv1.Command{Operation: &catalogv1.Command_RecordStored{RecordStored: record}})
+	return errors.Join(putErr, f.recordStored(ctx, record))
+}
+
+func (m *Manager) recordStored(ctx context.Context, record *catalogv1.RecordStored) error {
+	operation := &catalogv1.Command_RecordStored{RecordStored: record}
+	_, err := m.config.Execute(ctx, &catalogv1.Command{Operation: operation})
 	if err == nil {
-		f.flushedCount.Add(uint64(len(record.Packs)))
-		f.NotifyStored()
+		m.flushedCount.Add(uint64(len(record.GetPacks())))
+		m.NotifyStored()
 	}
-	return errors.Join(putErr, err)
+	return err
 }

@@ -26,10 +26,11 @@ func (m *Manager) ListMemberNames() []string {
 }
 
 // ListServers returns the members whose receipts count, or nil if they are no majority.
-func (m *Manager) ListServers() *controlv1.StagingServers {
-	registry := m.state.Load().registry
-	if registry == nil { // Every renewal calls this, with staging off too.
-		return nil
+// It uses the caller's view, since m.state lags just after a start.
+func (m *Manager) ListServers(reader *catalog.Reader) (*controlv1.StagingServers, error) {
+	registry, err := reader.GetStagingRegistry()
+	if registry == nil || err != nil {
+		return nil, err
 	}
 	status := m.config.Node.GetStatus()
 	list := &controlv1.StagingServers{RequiredCount: uint32(len(status.Members)/2 + 1)}
@@ -41,9 +42,9 @@ func (m *Manager) ListServers() *controlv1.StagingServers {
 		}
 	}
 	if len(list.Servers) < int(list.RequiredCount) {
-		return nil
+		list = nil
 	}
-	return list
+	return list, nil
 }
 
 // mustRegister holds for a server without a file too, once any has registered: its predecessor may have had one.

@@ -20,10 +20,18 @@ var errorHints = map[errcode.Code]string{
 // throttlingCodes ask for fewer requests, some of them with status 400.
 var throttlingCodes = []string{
 	"SlowDown", "Throttling", "ThrottlingException", "RequestLimitExceeded", "RequestThrottled",
+	"KMS.ThrottlingException",
+}
+
+// wrongBucketCodes say that the node's settings do not name the cluster's bucket.
+var wrongBucketCodes = []string{
+	codeNoSuchMarker, "NoSuchBucket", "InvalidBucketName", "PermanentRedirect", "AuthorizationHeaderMalformed",
+	"IllegalLocationConstraintException", "InvalidRegion",
 }
 
 const (
-	codeNoSuchKey = "NoSuchKey"
+	codeNoSuchKey    = "NoSuchKey"
+	codeInvalidRange = "InvalidRange"
 	// codeNoSuchMarker replaces codeNoSuchKey for the key of store.WithMarker.
 	codeNoSuchMarker = "NoSuchMarker"
 )
@@ -47,7 +55,7 @@ func (e *responseError) Error() string {
 
 func readResponseError(response *http.Response) error {
 	result := &responseError{}
-	_ = xml.NewDecoder(io.LimitReader(response.Body, maxErrorBytes)).Decode(result) // The status is enough.
+	_ = xml.NewDecoder(io.LimitReader(response.Body, maxErrorBytes)).Decode(result) // A proxy sends no code.
 	result.StatusCode = response.StatusCode
 	return result
 }
@@ -68,24 +76,26 @@ func getResponse(err error) *responseError {
 	return &responseError{}
 }
 
-// classifyError returns Unavailable exactly for the errors that are worth a retry.
+// classifyError returns Unavailable, which is worth a retry, unless err is a definite reply of S3. A status without an
+// S3 code may be a proxy's, and says nothing about the store.
 func classifyError(err error) errcode.Code {
 	response := getResponse(err)
 	switch status := response.StatusCode; {
+	case response.Code == "", isThrottled(err):
+		return errcode.Unavailable
 	case response.Code == codeNoSuchKey:
 		return errcode.NotFound
 	case status == http.StatusInsufficientStorage:
 		return errcode.NoSpace
 	case status == http.StatusNotImplemented:
 		return errcode.Unsupported
-	case status == 0, status >= http.StatusInternalServerError, isThrottled(err), status == http.StatusRequestTimeout,
-		slices.Contains([]string{"RequestTimeout", "XAmzContentSHA256Mismatch", "BadDigest", "IncompleteBody"},
-			response.Code):
-		return errcode.Unavailable
-	case status == http.StatusForbidden, status == http.StatusUnauthorized, response.Code == "ExpiredToken":
+	case status == http.StatusForbidden, status == http.StatusUnauthorized,
+		slices.Contains([]string{"ExpiredToken", "InvalidToken"}, response.Code):
 		return errcode.PermissionDenied
-	default:
+	case slices.Contains(wrongBucketCodes, response.Code):
 		return errcode.FailedPrecondition
+	default:
+		return errcode.Unavailable
 	}
 }
 

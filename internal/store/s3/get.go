@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"io"
 	"net/http"
+	"strconv"
 	"strings"
 
 	"github.com/nuvola-labs/tine/internal/store"
@@ -12,6 +13,9 @@ import (
 
 // assumedObjectSize stands for the size of a Get whose end is unknown, in hedging.
 const assumedObjectSize = 16 << 20
+
+// emptyObjectETag is the MD5 of no bytes.
+const emptyObjectETag = `"d41d8cd98f00b204e9800998ecf8427e"`
 
 // Get implements store.Store.
 func (s *Store) Get(ctx context.Context, key string, offset, length int64) ([]byte, error) {
@@ -56,7 +60,7 @@ func (c *client) getRange(ctx context.Context, key string, offset, length int64)
 		header.Set("Range", fmt.Sprintf("bytes=%d-", offset))
 	}
 	response, err := c.send(ctx, message{method: http.MethodGet, key: key, header: header})
-	if getResponse(err).StatusCode == http.StatusRequestedRangeNotSatisfiable {
+	if getResponse(err).Code == codeInvalidRange {
 		return nil, nil
 	} else if err != nil {
 		return nil, err
@@ -66,13 +70,26 @@ func (c *client) getRange(ctx context.Context, key string, offset, length int64)
 	if err != nil {
 		return nil, err
 	}
-	contentRange := response.Header.Get("Content-Range")
-	hasWrongOffset := offset > 0 && len(data) > 0 && !strings.HasPrefix(contentRange, fmt.Sprintf("bytes %d-", offset))
-	if hasWrongOffset || (length != store.ToEnd && int64(len(data)) > length) {
-		return nil, fmt.Errorf("requested %d bytes at offset %d, got Content-Length %d and Content-Range %q",
-			length, offset, response.ContentLength, contentRange)
+	if !isRequestedRange(response, offset, length, int64(len(data))) {
+		return nil, fmt.Errorf("requested %d bytes at offset %d, got status %d with %d bytes, Content-Range %.100q "+
+			"and ETag %.100q", length, offset, response.StatusCode, len(data), response.Header.Get("Content-Range"),
+			response.Header.Get("ETag"))
 	}
 	return data, nil
+}
+
+// isRequestedRange reports whether S3 would send response, with a body of bodyBytes, for offset and length.
+func isRequestedRange(response *http.Response, offset, length, bodyBytes int64) bool {
+	contentRange := response.Header.Get("Content-Range")
+	if offset == 0 && length == store.ToEnd {
+		return response.StatusCode == http.StatusOK && hasStrongETag(response)
+	}
+	if bodyBytes == 0 { // HTTP lets a server ignore the range of an empty object.
+		return response.Header.Get("ETag") == emptyObjectETag
+	}
+	objectSize, hasRange := strings.CutPrefix(contentRange, fmt.Sprintf("bytes %d-%d/", offset, offset+bodyBytes-1))
+	isAtEnd := objectSize == strconv.FormatInt(offset+bodyBytes, 10)
+	return hasRange && (bodyBytes == length || (isAtEnd && (length == store.ToEnd || bodyBytes < length)))
 }
 
 // readBody reads at most one byte more than length, which may be store.ToEnd.

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"io"
 	"net/http"
+	"strings"
 
 	"github.com/nuvola-labs/tine/internal/errcode"
 	"github.com/nuvola-labs/tine/internal/store"
@@ -34,7 +35,7 @@ func (s *Store) Put(ctx context.Context, key string, data []byte) error {
 	return err
 }
 
-// putObject does not treat an error document or the page of a proxy as a success, even with status 200.
+// putObject accepts only S3's acknowledgement: status 200 with an ETag and no body.
 func (c *client) putObject(ctx context.Context, key string, body *requestBody) error {
 	response, err := c.send(ctx, message{method: http.MethodPut, key: key, body: body})
 	if err != nil {
@@ -42,15 +43,21 @@ func (c *client) putObject(ctx context.Context, key string, body *requestBody) e
 	}
 	defer response.Body.Close()
 	content, err := io.ReadAll(io.LimitReader(response.Body, maxErrorBytes))
-	if err == nil && len(content) > 0 && response.Header.Get("ETag") == "" {
-		err = fmt.Errorf("expected an ETag or an empty body, got status %d with %.100q", response.StatusCode, content)
+	if err == nil && (response.StatusCode != http.StatusOK || !hasStrongETag(response) || len(content) > 0) {
+		err = fmt.Errorf("expected status 200 with an ETag and no body, got status %d with ETag %.100q and body %.100q",
+			response.StatusCode, response.Header.Get("ETag"), content)
 	}
 	return err
 }
 
-// isRejection reports whether the store replied that it did not perform the request.
-// After a 5xx, Garage's nodes may still be applying a part of it.
+func hasStrongETag(response *http.Response) bool {
+	tag := response.Header.Get("ETag")
+	return tag != "" && !strings.HasPrefix(tag, "W/")
+}
+
+// isRejection reports whether the store replied that it did not perform the request. After a 5xx, Garage's nodes may
+// still be applying a part of it. A reply without an S3 code is a proxy's, which may have forwarded the request.
 func isRejection(err error) bool {
-	status := getResponse(err).StatusCode
-	return isThrottled(err) || (status >= http.StatusMultipleChoices && status < http.StatusInternalServerError)
+	response := getResponse(err)
+	return isThrottled(err) || (response.Code != "" && response.StatusCode < http.StatusInternalServerError)
 }

@@ -87,9 +87,16 @@ func respondAfter(delay time.Duration, status int, body string) respondFunc {
 		case <-request.Context().Done():
 			return nil, request.Context().Err()
 		}
+		header := http.Header{"Etag": {`"0"`}}
+		body := body
+		if body == "x" && request.Method == http.MethodPut { // That body stands for the success of any request.
+			body = ""
+		} else if body == "x" {
+			header.Set("Content-Range", "bytes 0-0/1")
+		}
 		return &http.Response{
 			StatusCode: status, Request: request, Body: io.NopCloser(strings.NewReader(body)),
-			ContentLength: int64(len(body)), Header: http.Header{"Etag": {`"0"`}},
+			ContentLength: int64(len(body)), Header: header,
 		}, nil
 	}
 }

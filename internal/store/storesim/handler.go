@@ -15,6 +15,8 @@ import (
 const (
 	maxBodyBytes = 256 << 20
 	listPageSize = 1000
+	// objectETag can be constant, because a key has only one value.
+	objectETag = `"0"`
 )
 
 // NewHandler serves objects as the only bucket of an S3 endpoint, with the requests that package s3 sends.
@@ -57,6 +59,10 @@ func writeError(writer http.ResponseWriter, err error) {
 		document.Code = "SlowDown"
 		status = http.StatusServiceUnavailable
 	}
+	writeDocument(writer, status, document)
+}
+
+func writeDocument(writer http.ResponseWriter, status int, document errorDocument) {
 	writer.WriteHeader(status)
 	_ = xml.NewEncoder(writer).Encode(document) // The client may be gone.
 }
@@ -71,18 +77,26 @@ func (h handler) getObject(writer http.ResponseWriter, request *http.Request) er
 	if err != nil {
 		return err
 	}
-	writer.Header().Set("Content-Length", strconv.Itoa(len(data)))
+	end := offset + int64(len(data))
 	if request.Header.Get("Range") != "" && len(data) == 0 {
-		writer.WriteHeader(http.StatusRequestedRangeNotSatisfiable)
-	} else if request.Header.Get("Range") != "" {
-		writer.Header().Set("Content-Range", fmt.Sprintf("bytes %d-%d/*", offset, offset+int64(len(data))-1))
+		writeDocument(writer, http.StatusRequestedRangeNotSatisfiable, errorDocument{Code: "InvalidRange"})
+		return nil
+	}
+	writer.Header().Set("Content-Length", strconv.Itoa(len(data)))
+	writer.Header().Set("ETag", objectETag)
+	if request.Header.Get("Range") != "" {
+		objectSize := "*"
+		if int64(len(data)) != length {
+			objectSize = strconv.FormatInt(end, 10)
+		}
+		writer.Header().Set("Content-Range", fmt.Sprintf("bytes %d-%d/%s", offset, end-1, objectSize))
 		writer.WriteHeader(http.StatusPartialContent)
 	}
 	_, _ = writer.Write(data) // The client may be gone.
 	return nil
 }
 
-func (h handler) putObject(_ http.ResponseWriter, request *http.Request) error {
+func (h handler) putObject(writer http.ResponseWriter, request *http.Request) error {
 	if request.ContentLength < 0 || request.ContentLength > maxBodyBytes {
 		return errcode.InvalidArgument.Errorf("Content-Length is %d, expected 0 to %d", request.ContentLength,
 			maxBodyBytes)
@@ -91,6 +105,7 @@ func (h handler) putObject(_ http.ResponseWriter, request *http.Request) error {
 	if _, err := io.ReadFull(request.Body, data); err != nil {
 		return err
 	}
+	writer.Header().Set("ETag", objectETag)
 	return h.objects.Put(request.Context(), request.PathValue("key"), data)
 }
 
