@@ -17,8 +17,8 @@ const (
 
 	maxExtensionCount   = 32
 	monitorStateVersion = "\x00\x00\x00\x02"
-	// MaxTokenLength bounds an fsmonitor token.
-	MaxTokenLength = 256
+	// MaxTokenLength bounds an fsmonitor token, which lists the mount points in a worktree.
+	MaxTokenLength = 24 << 10
 )
 
 // extension locates an extension's data, which follows its header.

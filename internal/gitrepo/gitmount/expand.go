@@ -82,21 +82,18 @@ func (a *attachment) expandChanges(ctx context.Context, changedPaths []string, i
 	return e.paths, err
 }
 
-// listEverything returns paths that make git check every entry and every cached directory of index. git distrusts
-// all entries by itself unless the index has a token.
+// listEverything returns paths that make git check every entry and every cached directory of index.
 //
 // The protocol's reply "/" will not do: a command that lists no untracked files, such as `git add FILE`, would save the
 // new token beside the unchecked untracked cache.
-func listEverything(ctx context.Context, index *openIndex, hasToken bool) ([]string, error) {
+func listEverything(ctx context.Context, index *openIndex) ([]string, error) {
 	if err := indexReadSlots.Acquire(ctx, 1); err != nil {
 		return nil, err
 	}
 	defer indexReadSlots.Release(1)
 	e := &expansion{ctx: ctx}
-	if hasToken {
-		if err := e.addTopLevelNames(index); err != nil {
-			return nil, err
-		}
+	if err := e.addTopLevelNames(index); err != nil {
+		return nil, err
 	}
 	err := e.addCachedDirectories(map[string]bool{"": true}, index)
 	return e.paths, err

@@ -38,6 +38,8 @@ type MonitorConfig struct {
 	OpenRoot func() (*os.File, error)
 	// IsOmitted reports whether checkpoints leave a path out. It is called during a checkpoint.
 	IsOmitted func(path string, isDirectory bool) bool
+	// DiffMount compares a snapshot with what a checkpoint would save now. It is called during a restore.
+	DiffMount func(ctx context.Context, root tree.Entry, visit func(snapshot.Difference) error) error
 	// GetStoredTime returns the mtime that a checkpoint saves for a file with that mtime in the mount.
 	GetStoredTime func(live tree.Timestamp) tree.Timestamp
 	Reader        *snapshot.Reader

@@ -149,11 +149,10 @@ func (a *attachment) runQuery(ctx context.Context, asked query) (nextToken strin
 	}
 	// index stays nil unless the query is about .git/index, and that can be read.
 	var index *openIndex
-	hasToken := false
 	if main, err := openMountIndex(a.root); err == nil {
 		defer closeFile(main.content)
 		mainToken, err := main.ReadToken()
-		hasToken = err == nil
+		hasToken := err == nil
 		if (hasToken && mainToken == asked.token) || (!hasToken && !asked.hasIndexVariable) {
 			index = main
 		}
@@ -169,6 +168,6 @@ func (a *attachment) runQuery(ctx context.Context, asked query) (nextToken strin
 			asked.token)
 	}
 	a.monitor.config.Logger.DebugContext(ctx, "git will examine every file", "token", asked.token)
-	paths, err = listEverything(ctx, index, hasToken)
+	paths, err = listEverything(ctx, index)
 	return changes.nextToken, paths, err
 }

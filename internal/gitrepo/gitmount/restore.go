@@ -29,11 +29,8 @@ func (m *Monitor) BeginRestore(root *os.File) {
 // git may now present the token of target's index, whose stat data this makes valid for the restored files.
 func (m *Monitor) FinishRestore(ctx context.Context, target tree.Entry, skippedPaths []string) error {
 	restored, err := readRecord(ctx, m.config.Reader, target)
-	skipped := pathSet{}
-	for _, path := range skippedPaths {
-		skipped[path] = true
-		skipped[path+"/"] = true
-		if restored != nil {
+	if restored != nil {
+		for _, path := range skippedPaths {
 			restored.paths = append(restored.paths, path, path+"/")
 		}
 	}
@@ -41,7 +38,7 @@ func (m *Monitor) FinishRestore(ctx context.Context, target tree.Entry, skippedP
 	if err != nil {
 		return err
 	}
-	err = cmp.Or(m.replaceSocketHook(ctx, target), m.refreshRestoredIndex(ctx, target, skipped))
+	err = cmp.Or(m.replaceSocketHook(ctx, target), m.refreshRestoredIndex(ctx, target))
 	if err != nil && !errors.Is(err, gitindex.ErrUnsupported) {
 		m.config.Logger.WarnContext(ctx, "cannot refresh the restored .git; git will read the files", "error", err)
 	}
@@ -49,16 +46,12 @@ func (m *Monitor) FinishRestore(ctx context.Context, target tree.Entry, skippedP
 }
 
 // refreshRestoredIndex replaces the mount's index by target's, with the stat data that the files have in the mount.
-func (m *Monitor) refreshRestoredIndex(ctx context.Context, target tree.Entry, skipped pathSet) error {
+func (m *Monitor) refreshRestoredIndex(ctx context.Context, target tree.Entry) error {
 	reader := m.config.Reader
 	if isImported, err := IsImported(ctx, reader, target); err != nil || !isImported {
 		return err
 	}
 	stored, err := openStoredIndex(ctx, reader, target)
-	if err != nil {
-		return err
-	}
-	differing, err := m.listPathsDifferingFrom(ctx, target)
 	if err != nil {
 		return err
 	}
@@ -76,18 +69,12 @@ func (m *Monitor) refreshRestoredIndex(ctx context.Context, target tree.Entry, s
 	if current.stat.Size != stored.content.Size() || m.config.GetStoredTime(liveTime) != stored.entry.ModTime {
 		return nil // git has written an index since.
 	}
-	var predictor StatPredictor
+	verified, err := m.readVerifiedStats(ctx, root, target, stored.File)
+	if err != nil {
+		return err
+	}
 	patch, err := stored.NewPatch(m.config.Owner, func(entry *gitindex.Entry) error {
-		if !differing.covers(entry.Path) || skipped.covers(entry.Path) {
-			return nil
-		}
-		path := string(entry.Path)
-		inTarget, err := predictor.predictStored(ctx, reader, target, path, path)
-		if err != nil || !inTarget.IsPortable() || !inTarget.IsSameVersion(entry.Stat) {
-			return err
-		}
-		// A later write gives the file an mtime after the index's, and git then compares its content.
-		if live, err := readLiveStat(root, path); err == nil && !live.IsSameVersion(entry.Stat) {
+		if live, isVerified := verified[string(entry.Path)]; isVerified {
 			entry.Stat = live
 		}
 		return nil
@@ -101,6 +88,48 @@ func (m *Monitor) refreshRestoredIndex(ctx context.Context, target tree.Entry, s
 	}
 	return editGitDirectory(root, func(git *os.File) error {
 		return replaceIndex(git, current, stored.entry.ModTime.Time(), copyFrom(refreshed))
+	})
+}
+
+// readVerifiedStats returns the live stat data of the files that target's index calls clean, and that the mount shows
+// with other stat data but target's content. The comparison follows each lstat, so a write that it misses makes that
+// result differ from git's.
+func (m *Monitor) readVerifiedStats(
+	ctx context.Context, root *os.File, target tree.Entry, index *gitindex.File,
+) (map[string]gitindex.Stat, error) {
+	differing, err := m.listPathsDifferingFrom(ctx, target)
+	if err != nil {
+		return nil, err
+	}
+	stats := map[string]gitindex.Stat{}
+	var predictor StatPredictor
+	entries := index.NewScanner()
+	for entries.Scan() {
+		entry := &entries.Entry
+		if !differing.covers(entry.Path) || m.config.IsOmitted(string(entry.Path), false) {
+			continue
+		}
+		path := string(entry.Path)
+		inTarget, err := predictor.predictStored(ctx, m.config.Reader, target, path, path)
+		if err != nil {
+			return nil, err
+		}
+		if !inTarget.IsPortable() || !inTarget.IsSameVersion(entry.Stat) {
+			continue
+		}
+		if live, err := readLiveStat(root, path); err == nil && !live.IsSameVersion(entry.Stat) {
+			stats[path] = live
+		}
+	}
+	if err := entries.Err(); err != nil || len(stats) == 0 {
+		return nil, err
+	}
+	return stats, m.config.DiffMount(ctx, target, func(difference snapshot.Difference) error {
+		delete(stats, difference.Path)
+		if difference.Old == nil || difference.Path == gitDirectoryName {
+			return fs.SkipDir
+		}
+		return nil
 	})
 }
 

@@ -9,15 +9,14 @@ import (
 
 	"github.com/moby/sys/mountinfo"
 	"golang.org/x/sys/unix"
+
+	"github.com/nuvola-labs/tine/internal/gitrepo/gitindex"
 )
 
 // The layer sees no write in a filesystem that is mounted inside the worktree, such as a container's volume. So each
 // reply lists the mount points that the asking git has. Its token carries them too, because the next git may lack those
 // mounts, and must then distrust what the index says about their paths.
-const (
-	submountSeparator = "+"
-	maxSubmountBytes  = 16 << 10
-)
+const submountSeparator = "+"
 
 // listSubmounts returns the mount points below the working directory of a process, which is a mount's root.
 func listSubmounts(processID int) ([]string, error) {
@@ -56,11 +55,12 @@ func addSubmounts(token string, paths []string) (string, error) {
 	if len(paths) == 0 {
 		return token, nil
 	}
-	list := strings.Join(paths, "\x00")
-	if len(list) > maxSubmountBytes {
-		return "", fmt.Errorf("the worktree's mount points have %d bytes; the limit is %d", len(list), maxSubmountBytes)
+	token += submountSeparator + base64.RawURLEncoding.EncodeToString([]byte(strings.Join(paths, "\x00")))
+	if len(token) > gitindex.MaxTokenLength {
+		return "", fmt.Errorf("a token with the worktree's mount points has %d bytes; the limit is %d",
+			len(token), gitindex.MaxTokenLength)
 	}
-	return token + submountSeparator + base64.RawURLEncoding.EncodeToString([]byte(list)), nil
+	return token, nil
 }
 
 // cutSubmounts is the inverse of addSubmounts. It returns any other token as it is.

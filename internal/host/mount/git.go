@@ -7,7 +7,10 @@ import (
 
 	"github.com/nuvola-labs/tine/internal/gitrepo/gitindex"
 	"github.com/nuvola-labs/tine/internal/gitrepo/gitmount"
+	"github.com/nuvola-labs/tine/internal/host/call"
 	"github.com/nuvola-labs/tine/internal/host/checkpoint"
+	"github.com/nuvola-labs/tine/internal/layer"
+	"github.com/nuvola-labs/tine/internal/snapshot"
 	"github.com/nuvola-labs/tine/internal/tree"
 )
 
@@ -23,8 +26,35 @@ func (m *Mount) newGitMonitor() *gitmount.Monitor {
 		GetStoredTime: m.views.GetStoredTime, Base: *m.base, Owner: gitindex.Owner{
 			UID: m.record.Owner.UID, GID: m.record.Owner.GID,
 		},
-		Reader: m.manager.Reader, Interceptor: m.manager.gitInterceptor,
+		Reader: m.manager.Reader, Interceptor: m.manager.gitInterceptor, DiffMount: m.diffMount,
 		Logger: m.manager.Logger.With("workspace", m.getName()),
+	})
+}
+
+// diffMount serves as gitmount.MonitorConfig.DiffMount. It needs the operation lock.
+func (m *Mount) diffMount(ctx context.Context, root tree.Entry, visit func(snapshot.Difference) error) error {
+	m.rebase(m.lease.GetState().Head)
+	head, err := m.getHeadRoot()
+	if err != nil {
+		return err
+	}
+	capture, err := m.layer.Capture(ctx, layer.CaptureOptions{})
+	if err != nil {
+		return err
+	}
+	defer capture.Close()
+	reader := m.manager.Reader
+	if capture.Change == nil {
+		return reader.Diff(ctx, root, *head, visit)
+	}
+	config := snapshot.BuildConfig{Head: head, Base: m.base}
+	c := call.New(m.record.Owner)
+	return m.manager.previews.Run(ctx, c, checkpoint.SourceCapture, capture.ContentBytes, &config, func() error {
+		current, previewReader, err := snapshot.Preview(ctx, reader, *capture.Change, config)
+		if err != nil {
+			return err
+		}
+		return previewReader.Diff(ctx, root, current, visit)
 	})
 }
 
