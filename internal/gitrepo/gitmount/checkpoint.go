@@ -121,18 +121,16 @@ func editGitFiles(
 	edit func(children, files []snapshot.Change) (*record, error),
 ) snapshot.Change {
 	return editListing(root, func(children []snapshot.Change) (_ []snapshot.Change, err error) {
-		// An excluded .git stays as it was saved, but its record must still follow the other files.
-		children = slices.DeleteFunc(children, func(child snapshot.Change) bool {
-			return child.Name == gitDirectoryName && child.IsExcluded && child.Type == tree.Directory
-		})
-		if findChange(children, gitDirectoryName) == nil {
+		if git := findChange(children, gitDirectoryName); git == nil {
 			children, err = appendUnchangedGitDirectory(ctx, reader, children, root.Origin, config)
-			if err != nil {
-				return nil, err
-			}
+		} else if git.IsExcluded && git.Type == tree.Directory {
+			err = resolveExcludedGitDirectory(ctx, reader, git, config)
+		}
+		if err != nil {
+			return nil, err
 		}
 		git := findChange(children, gitDirectoryName)
-		if git == nil || git.Type != tree.Directory {
+		if git == nil || git.Type != tree.Directory || git.IsExcluded {
 			return children, nil
 		}
 		files, err := listChanges(git.List)
@@ -155,6 +153,23 @@ func getOriginRoot(origin snapshot.Origin, config snapshot.BuildConfig) *tree.En
 	default:
 		return config.Head
 	}
+}
+
+// resolveExcludedGitDirectory replaces git by the .git that the head has, if any. That stays as it was saved, but its
+// record must still follow the other files.
+func resolveExcludedGitDirectory(
+	ctx context.Context, reader *snapshot.Reader, git *snapshot.Change, config snapshot.BuildConfig,
+) error {
+	root := snapshot.Origin{Kind: snapshot.FromHead}
+	if config.Head == nil {
+		root.Kind = snapshot.FromBase
+	}
+	saved, err := appendUnchangedGitDirectory(ctx, reader, nil, root, config)
+	if len(saved) > 0 {
+		*git = saved[0]
+		git.Origin = snapshot.Origin{Kind: root.Kind, Path: gitDirectoryName}
+	}
+	return err
 }
 
 // appendUnchangedGitDirectory lists the .git that the root's origin has, if any, since its record must change too.
