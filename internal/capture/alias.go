@@ -20,14 +20,11 @@ type alias struct{ actualTime, reportedTime int64 }
 
 func (a *aliases) readSignature(file int) (signature, error) {
 	var stat unix.Stat_t
-	if err := unix.Fstat(file, &stat); err != nil {
-		return signature{}, err
-	}
-	return a.getSignature(&stat), nil
+	actual, err := readSignature(file, &stat)
+	return a.resolveSignature(actual), err
 }
 
-func (a *aliases) getSignature(stat *unix.Stat_t) signature {
-	current := newSignature(stat)
+func (a *aliases) resolveSignature(current signature) signature {
 	a.mutex.RLock()
 	defer a.mutex.RUnlock()
 	if known, hasAlias := a.byInode[current.inode]; hasAlias && known.actualTime == current.changeTime {
@@ -48,11 +45,12 @@ func (t *Tracker) changeFlags(file int, hasWriter bool, change func(hasWriter bo
 		return err
 	}
 	var stat unix.Stat_t
-	if err := errors.Join(change(hasWriter), unix.Fstat(file, &stat)); err != nil {
+	changeErr := change(hasWriter)
+	after, err := readSignature(file, &stat)
+	if err := errors.Join(changeErr, err); err != nil {
 		t.config.Subscription.AddInode(before.inode)
 		return err
 	}
-	after := newSignature(&stat)
 	actualTime := after.changeTime
 	after.changeTime = before.changeTime
 	// With a coarse clock, a write in this tick would get actualTime too.

@@ -40,6 +40,9 @@ type Options struct {
 	NeverFreeze bool
 	// FullScan examines the whole layer instead of relying on hints.
 	FullScan bool
+	// IsIndependent uses neither hints nor anything that earlier scans and captures have found. The result is relative
+	// to the base, so it has the content of every file in the layer. Commit ignores it.
+	IsIndependent bool
 }
 
 // Capture is an image of the changes in a layer. It must be closed, before the layer is.
@@ -64,7 +67,9 @@ type Capture struct {
 	hasInspected bool
 	// mustCopyOpenFiles is true once a large open file was overwritten before its copy.
 	mustCopyOpenFiles bool
-	isPaused          bool
+	// hasBusyLargeFile is true once a large open file has changed during a try.
+	hasBusyLargeFile bool
+	isPaused         bool
 	// hasExclusions is false if the policy excludes nothing in root.
 	hasExclusions bool
 	// previous is the committed version that Change applies to, and links the plan of root.
@@ -80,6 +85,9 @@ func (t *Tracker) Capture(ctx context.Context, options Options) (*Capture, error
 		return nil, err
 	}
 	defer t.releaseLock()
+	if options.IsIndependent {
+		t = t.newIndependentTracker()
+	}
 	t.needsFullScan = t.needsFullScan || options.FullScan || t.committed.Load() == nil
 	capture := &Capture{tracker: t, options: options, openFiles: map[watch.Inode]*openFile{}}
 	capture.spool.directory = t.config.SpoolDirectory
@@ -157,8 +165,6 @@ func (c *Capture) isSmall() bool {
 
 // take repeats tryOnce until no writer interferes, first with the writers running and then with them paused.
 func (c *Capture) take(ctx context.Context) error {
-	config := &c.tracker.config
-	config.Subscription.TakeWriters() // Only those that write from here on need a pause.
 	deadline := time.Now().Add(optimisticTimeout)
 	err := c.tryOnce(ctx, nil)
 	for errors.Is(err, snapshot.ErrChanged) && c.isSmall() && time.Now().Before(deadline) {
@@ -191,18 +197,21 @@ func (c *Capture) tryPaused(ctx context.Context, earlierPauseCount int) (err err
 	for _, file := range c.files {
 		idle[file.node.signature] = true
 	}
-	// A writer with a mapping causes no event, and a pause that misses it would read its large files in vain.
-	pause := c.tracker.config.StartPause(earlierPauseCount > 0 || c.hasInspected)
+	// A freeze stalls every mount of the volume, so the first pause holds only opens. That would read a busy large file
+	// in vain.
+	resume, err := c.tracker.config.StartPause(ctx, earlierPauseCount > 0 || c.hasBusyLargeFile)
+	if err != nil {
+		return err
+	}
 	start := time.Now()
 	c.isPaused = true
 	c.WasPaused = true
 	defer func() {
-		pause.Resume()
+		resume()
 		c.isPaused = false
 		c.tracker.config.ObservePause(time.Since(start))
 	}()
 	for round := 0; round < minRoundCount || time.Since(start) < firstPauseTimeout<<(2*earlierPauseCount); round++ {
-		pause.Settle()
 		failpoint.Reach("capture-frozen")
 		err = c.tryOnce(ctx, idle)
 		if !errors.Is(err, snapshot.ErrChanged) {

@@ -41,9 +41,8 @@ type changedFile struct {
 
 // differ turns two versions of the upper tree into changes.
 //
-// A directory shows its upper entries over its lower directory. So any two directories with the same lower directory
-// and the same scope differ by their upper entries alone, and one can be the origin of the other. Inode numbers only
-// choose a close one.
+// A directory shows its upper entries over its lower directory. So two versions of one directory that have the same
+// scope differ by their upper entries alone, and one can be the origin of the other.
 type differ struct {
 	committed, current directoryVersion
 	openFile           func(changedFile) (snapshot.Content, error)

@@ -1,6 +1,7 @@
 package capture
 
 import (
+	"errors"
 	"slices"
 	"strings"
 
@@ -35,11 +36,18 @@ type signature struct {
 	modTime    tree.Timestamp
 }
 
-func newSignature(stat *unix.Stat_t) signature {
+func newSignature(inode watch.Inode, stat *unix.Stat_t) signature {
 	return signature{
-		inode: watch.Inode(stat.Ino), mode: stat.Mode, size: stat.Size, changeTime: stat.Ctim.Nano(),
+		inode: inode, mode: stat.Mode, size: stat.Size, changeTime: stat.Ctim.Nano(),
 		modTime: tree.Timestamp{Seconds: stat.Mtim.Sec, Nanoseconds: uint32(stat.Mtim.Nsec)},
 	}
+}
+
+// readSignature returns the signature of an open file or directory, and fills stat.
+func readSignature(descriptor int, stat *unix.Stat_t) (signature, error) {
+	inode, inodeErr := watch.ReadInode(descriptor, "")
+	statErr := unix.Fstat(descriptor, stat)
+	return newSignature(inode, stat), errors.Join(inodeErr, statErr)
 }
 
 // attributes is the comparable part of a node.

@@ -80,6 +80,7 @@ func (c *Capture) readOpenFiles(ctx context.Context, files []changedFile) error 
 			case err == nil:
 				unchanged = append(unchanged, file)
 			case errors.Is(err, snapshot.ErrChanged) && !c.isPaused:
+				c.hasBusyLargeFile = c.hasBusyLargeFile || file.node.size > smallChangeBytes
 				changedErr = err // Reading the other files now shortens the pause.
 			default:
 				return err

@@ -17,7 +17,6 @@ import (
 	"github.com/nuvola-labs/tine/internal/layer/overlay"
 	"github.com/nuvola-labs/tine/internal/snapshot"
 	"github.com/nuvola-labs/tine/internal/writers/gate"
-	"github.com/nuvola-labs/tine/internal/writers/pause"
 )
 
 // steppedContext calls onStep at each check for cancellation, which a capture makes after each stat and each read.
@@ -48,9 +47,7 @@ func newUnpausedTracker(t *testing.T, writers *gate.Gate) (*Tracker, string) {
 	require.NoError(t, os.Mkdir(upper, 0o700))
 	return NewTracker(Config{
 		Root: int(root.Fd()), Gate: writers, SpoolDirectory: root.Name(), ReserveSpace: func(int64) {},
-		StartPause: func(bool) *pause.Pause {
-			return pause.Start(pause.Config{Root: -1, TakeWriters: func() []int { return nil }})
-		},
+		StartPause:  func(context.Context, bool) (func(), error) { return func() {}, nil },
 		FindAccess:  func(paths []string) []Access { return make([]Access, len(paths)) },
 		ObserveScan: func(bool, int64) {}, ObservePause: func(time.Duration) {},
 	}), upper

@@ -35,8 +35,6 @@ type scanner struct {
 	tracker    *Tracker
 	hints      *watch.Hints
 	candidates candidates
-	// knowsOpens is true if the hints name every file that was opened since the last scan, or if opens do not matter.
-	knowsOpens bool
 	helpers    chan struct{}
 	// examinedCount is the number of names examined.
 	examinedCount   atomic.Int64
@@ -55,6 +53,9 @@ type position struct {
 	isInGraft bool
 	// isFull makes every directory below be listed.
 	isFull bool
+	// knowsOpens is true if the hints name every file below that was opened since the last scan, or if opens do not
+	// matter.
+	knowsOpens bool
 }
 
 func (p position) getChild(name string) position {
@@ -71,9 +72,13 @@ func (s *scanner) examineEntry(at position, previous *node) (*node, error) {
 	if err := unix.Fstatat(at.parent, at.name, &stat, unix.AT_SYMLINK_NOFOLLOW); err != nil {
 		return nil, ignoreReplaced(err, at.path)
 	}
+	inode, err := watch.ReadInode(at.parent, at.name)
+	if err != nil {
+		return nil, ignoreReplaced(err, at.path)
+	}
+	version := newSignature(inode, &stat)
 	fileType := stat.Mode & unix.S_IFMT
 	found := attributes{name: at.name}
-	var err error
 	switch class := at.scope.Classify(at.name, fileType == unix.S_IFDIR); {
 	case !isStorable(fileType), class == exclude.Transient:
 		found.kind = kindHidden
@@ -82,19 +87,19 @@ func (s *scanner) examineEntry(at position, previous *node) (*node, error) {
 		}
 	case class == exclude.Excluded:
 		found.kind = kindExcluded
-		found.signature = signature{inode: watch.Inode(stat.Ino), mode: fileType}
+		found.signature = signature{inode: inode, mode: fileType}
 	case fileType == unix.S_IFDIR:
 		return s.examineDirectory(at, previous)
 	case fileType == unix.S_IFLNK:
 		found.kind = kindSymlink
-		found.signature = newSignature(&stat)
+		found.signature = version
 		found.link, err = readSymlink(at.parent, at.name)
 		found.size = int64(len(found.link))
 		found.changeTime = 0
-	case s.isUntouched(previous, &stat):
+	case at.knowsOpens && s.isUntouched(previous, version):
 		return previous, nil
 	default:
-		err = s.examineFile(at, &found)
+		err = s.examineFile(at, inode, &found)
 	}
 	if err != nil {
 		return nil, ignoreReplaced(err, at.path)
@@ -118,23 +123,28 @@ func isStorable(fileType uint32) bool {
 
 // ignoreReplaced drops the error of a name that changed during the scan. Its event brings the next scan back to it.
 func ignoreReplaced(err error, path string) error {
-	if fd.IsReplaced(err) {
+	if fd.IsReplaced(err) && !errors.Is(err, unix.EACCES) {
 		return nil
 	}
 	return fmt.Errorf("examine %q in the layer: %w", path, err)
 }
 
 // isUntouched reports whether a file needs no test for writers, which costs several times its stat.
-func (s *scanner) isUntouched(previous *node, stat *unix.Stat_t) bool {
-	if !s.knowsOpens || previous == nil || previous.kind != kindFile || previous.isOpen || previous.isUnsettled {
+func (s *scanner) isUntouched(previous *node, version signature) bool {
+	if previous == nil || previous.kind != kindFile || previous.isOpen || previous.isUnsettled {
 		return false
 	}
 	_, wasOpened := s.hints.Inodes[previous.inode]
-	return !wasOpened && previous.signature == s.tracker.aliases.getSignature(stat)
+	return !wasOpened && previous.signature == s.tracker.aliases.resolveSignature(version)
 }
 
-func (s *scanner) examineFile(at position, found *attributes) error {
+func (s *scanner) examineFile(at position, inode watch.Inode, found *attributes) error {
 	file, err := fd.OpenFile(at.parent, at.name)
+	if errors.Is(err, unix.EACCES) {
+		if current, _ := watch.ReadInode(at.parent, at.name); current != inode {
+			return unix.ENOENT // A whiteout has replaced the file.
+		}
+	}
 	if err != nil {
 		return err
 	}
@@ -203,6 +213,11 @@ func (s *scanner) examineDirectory(at position, previous *node) (*node, error) {
 		known = moved.node
 	}
 	_, isNew := s.hints.NewDirectories[found.inode]
+	if isNew && known != nil {
+		// The directory was created during the last scan, which read it. The events inside it have been dropped since.
+		at.isFull = true
+		at.knowsOpens = false
+	}
 	var names []string
 	// A directory that has moved into another scope needs a new classification for each of its names.
 	isListed := at.isFull || isNew || known == nil || !known.scope.Equal(at.scope)
@@ -231,12 +246,9 @@ func (s *scanner) examineDirectory(at position, previous *node) (*node, error) {
 	} else {
 		children = mergeChildren(known, names, examined)
 	}
-	if at.depth > 0 && s.tracker.policy.Views.IsResidueTime(found.modTime) {
-		hasSavedEntry, err := s.tracker.policy.hasSavedEntry(s.ctx, at.lower, at.scope, children)
-		if err != nil {
-			return nil, fmt.Errorf("examine %q in the base: %w", at.path, err)
-		}
-		found.isResidue = !hasSavedEntry
+	found.isResidue, err = s.isResidue(at, found.signature, children)
+	if err != nil {
+		return nil, err
 	}
 	if previous != nil && previous.attributes == found && previous.scope.Equal(at.scope) &&
 		slices.Equal(previous.children, children) {
@@ -275,11 +287,11 @@ func (s *scanner) enterDirectory(at position, directory int, found *attributes) 
 
 func (p *Policy) readDirectoryAttributes(directory int, name string) (attributes, error) {
 	var stat unix.Stat_t
-	statErr := unix.Fstat(directory, &stat)
+	version, statErr := readSignature(directory, &stat)
 	opaque, opaqueErr := readAttribute(directory, "trusted.overlay.opaque")
 	redirect, redirectErr := readAttribute(directory, "trusted.overlay.redirect")
 	found := attributes{
-		signature: newSignature(&stat),
+		signature: version,
 		name:      name,
 		kind:      kindDirectory,
 		isOpaque:  opaque == "y",

@@ -14,7 +14,6 @@ import (
 	"github.com/nuvola-labs/tine/internal/snapshot"
 	"github.com/nuvola-labs/tine/internal/watch"
 	"github.com/nuvola-labs/tine/internal/writers/gate"
-	"github.com/nuvola-labs/tine/internal/writers/pause"
 )
 
 // Config connects a Tracker to its layer.
@@ -29,8 +28,8 @@ type Config struct {
 	SpoolDirectory string
 	// ReserveSpace is called before byteCount bytes are spooled.
 	ReserveSpace func(byteCount int64)
-	// StartPause holds the writers. If isThorough, it first searches for those that cause no event.
-	StartPause func(isThorough bool) *pause.Pause
+	// StartPause holds the mount's opens until resume is called. If isFreezing, it holds every write to the volume too.
+	StartPause func(ctx context.Context, isFreezing bool) (resume func(), err error)
 	// FindAccess returns the Access to each path, relative to the mount's root.
 	FindAccess func(paths []string) []Access
 	// ObserveScan and ObservePause feed metrics.
@@ -47,7 +46,7 @@ type Config struct {
 // lock is taken before the mutexes of aliases and of the watch.Group.
 type Tracker struct {
 	config  Config
-	aliases aliases
+	aliases *aliases
 	// committed is nil if the head's relation to the layer is unknown.
 	committed atomic.Pointer[node]
 	newPolicy atomic.Pointer[Policy]
@@ -66,7 +65,7 @@ type Tracker struct {
 // NewTracker returns a tracker for a layer with an unknown history.
 func NewTracker(config Config) *Tracker {
 	return &Tracker{
-		config: config, aliases: aliases{byInode: map[watch.Inode]alias{}}, lock: make(chan struct{}, 1),
+		config: config, aliases: &aliases{byInode: map[watch.Inode]alias{}}, lock: make(chan struct{}, 1),
 		index: newIndex(nil), history: newHistory(), policy: &Policy{}, needsFullScan: true,
 		links: linkTracker{plan: emptyLinkPlan, baseFiles: map[uint64][]snapshot.LinkedName{}},
 	}
@@ -111,20 +110,49 @@ func (t *Tracker) acquireLock(ctx context.Context) error {
 
 func (t *Tracker) releaseLock() { <-t.lock }
 
-// scan updates the index with every operation that completed before the call.
-func (t *Tracker) scan(ctx context.Context) error {
+func (t *Tracker) applyNewPolicy() {
 	if policy := t.newPolicy.Swap(nil); policy != nil {
 		t.needsFullScan = t.needsFullScan || policy.Rules != t.policy.Rules
 		t.policy = policy
 	}
+}
+
+// newIndependentTracker returns a tracker of the same layer that has no hints and no result of an earlier scan.
+func (t *Tracker) newIndependentTracker() *Tracker {
+	t.applyNewPolicy()
+	config := t.config
+	config.Subscription = nil
+	independent := NewTracker(config)
+	independent.policy = t.policy
+	independent.aliases = t.aliases // A read-only switch may still be flagging the files.
+	return independent
+}
+
+// takeHints returns incomplete hints if events in a directory of this layer were dropped.
+func (t *Tracker) takeHints() *watch.Hints {
 	hints := t.config.Subscription.TakeHints()
+	for inode := range hints.UnroutedDirectories {
+		if _, isFound := t.index.findDirectory(inode); isFound {
+			return &watch.Hints{Incomplete: true}
+		}
+	}
+	return hints
+}
+
+// scan updates the index with every operation that completed before the call.
+func (t *Tracker) scan(ctx context.Context) error {
+	t.applyNewPolicy()
+	hints := t.takeHints()
 	isFull := t.needsFullScan || hints.Incomplete
 	scanner := &scanner{
 		ctx: ctx, tracker: t, hints: hints, candidates: t.index.findCandidates(hints),
-		knowsOpens: !hints.Incomplete || t.config.Subscription == nil, helpers: make(chan struct{}, helperCount),
+		helpers: make(chan struct{}, helperCount),
 	}
 	previous := t.index.root
-	at := position{parent: t.config.Root, name: overlay.UpperDirectory, isFull: isFull}
+	at := position{
+		parent: t.config.Root, name: overlay.UpperDirectory, isFull: isFull,
+		knowsOpens: !isFull || t.config.Subscription == nil,
+	}
 	root, err := scanner.examineDirectory(at, previous)
 	if err == nil && root == nil {
 		err = errors.New("the layer has no upper directory")

@@ -30,8 +30,7 @@ func (c *Capture) writeBackFiles(files []changedFile) (isWritten bool) {
 			return false
 		}
 		defer fd.Close(descriptor)
-		var stat unix.Stat_t
-		if unix.Fstat(descriptor, &stat) != nil || watch.Inode(stat.Ino) != file.node.inode {
+		if inode, err := watch.ReadInode(descriptor, ""); err != nil || inode != file.node.inode {
 			return false
 		}
 		descriptors = append(descriptors, descriptor)

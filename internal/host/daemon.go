@@ -229,8 +229,8 @@ func (d *daemon) openLayers(ctx context.Context) (*layer.Manager, error) {
 		Directory: d.config.getLayerDirectory(), MustExist: hasMounts, CapacityBytes: d.config.MaxLayerBytes,
 		MaxHeadroomBytes: d.config.MaxLayerHeadroomBytes, InodeCount: d.config.MaxLayerInodeCount,
 		DeadlineDirectory: deadlineDirectory,
-		ReportFreeze:      d.worker.ReportFrozen, ReportFailure: d.stop, // The next worker recovers the filesystem.
-		ReclaimSpace: func(byteCount int64) { d.data.Disk.Free(byteCount) },
-		Logger:       d.logger, Registerer: d.registry,
+		ReportFailure:     d.stop, // The next worker recovers the filesystem.
+		ReclaimSpace:      func(byteCount int64) { d.data.Disk.Free(byteCount) },
+		Logger:            d.logger, Registerer: d.registry,
 	})
 }

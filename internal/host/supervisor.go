@@ -77,7 +77,6 @@ func RunSupervisor(ctx context.Context, config Config) error {
 		MountPoint:    config.getRuntimePath("lower"),
 		WorkerCommand: config.WorkerCommand,
 		Listen:        func() (map[string]net.Listener, error) { return prepareRuntime(ctx, &config) },
-		Thaw:          layer.Thaw,
 		Watchdog:      watchdog,
 		Logger:        config.Logger,
 	})

@@ -8,6 +8,7 @@ import (
 
 	"github.com/nuvola-labs/tine/internal/errcode"
 	"github.com/nuvola-labs/tine/internal/layer/volume"
+	"github.com/nuvola-labs/tine/internal/writers/freeze"
 )
 
 const (
@@ -35,9 +36,11 @@ const (
 	minLayerBytes  = 1 << 20
 )
 
-// image is a volume with the allocator's state for it. The mutex is held during a resize, and guards the other fields.
+// image is a volume with the allocator's state for it. The mutex is held during a resize, and guards the fields below.
 type image struct {
 	*volume.Volume
+	freezer freeze.Freezer
+
 	mutex    sync.Mutex
 	isClosed bool
 	// neededAt is the last time at which it had no excess.

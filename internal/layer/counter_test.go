@@ -56,7 +56,7 @@ var counterMethods = map[string]func(file *os.File) (storeFunc, error){
 			return errors.Join(os.Symlink(string(value), file.Name()+"~"), os.Rename(file.Name()+"~", file.Name()))
 		}, file.Close()
 	},
-	// Any stop fails epoll_wait with EINTR, unless the tracer restarts it.
+	// Any stop fails epoll_wait with EINTR.
 	"epoll": func(file *os.File) (storeFunc, error) {
 		poller, err := unix.EpollCreate1(0)
 		return func(value []byte) error {

@@ -124,12 +124,7 @@ func (m *Manager) openShared(ctx context.Context, hasImages bool) (err error) {
 	if err != nil {
 		return err
 	} else if isWholeFilesystem(directory) && device.IsJournaledExt4() {
-		m.shared = &image{Volume: device, wasFailed: device.Check() != nil}
-		if m.shared.wasFailed && device.HasWarnings() {
-			// It fails if the journal has stopped, which then has committed nothing more.
-			_ = markLostData(ctx, device, device.IsFailedWriteVisible())
-		}
-		return nil
+		return m.adoptDevice(ctx, device)
 	}
 	device.Close()
 	if hasLayers { // Hiding these layers would look like a power loss before their first write.

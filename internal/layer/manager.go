@@ -22,7 +22,6 @@ import (
 	"github.com/nuvola-labs/tine/internal/watch"
 	"github.com/nuvola-labs/tine/internal/writers/deadline"
 	"github.com/nuvola-labs/tine/internal/writers/gate"
-	"github.com/nuvola-labs/tine/internal/writers/pause"
 )
 
 // DefaultCapacityBytes is the default of Config.CapacityBytes.
@@ -50,9 +49,6 @@ type Config struct {
 	MaxHeadroomBytes int64
 	// ReclaimSpace asks other users of Directory's filesystem to free byteCount bytes, before writers get ENOSPC.
 	ReclaimSpace func(byteCount int64)
-	// ReportFreeze is called before a pause freezes a cgroup and after its thaw, with the argument for Thaw.
-	// If it fails, the cgroup is not frozen.
-	ReportFreeze func(path string, frozen bool) error
 	// DeadlineDirectory, if set, is where the BPF programs of Layer.SetDeadline are pinned. It belongs to the Manager.
 	DeadlineDirectory string
 	// ReportFailure is called, repeatedly, once a volume has failed. The next Manager recovers it.
@@ -67,9 +63,6 @@ func (c *Config) applyDefaults() (err error) {
 	c.Logger = cmp.Or(c.Logger, slog.New(slog.DiscardHandler))
 	if c.ReclaimSpace == nil {
 		c.ReclaimSpace = func(int64) {}
-	}
-	if c.ReportFreeze == nil {
-		c.ReportFreeze = func(string, bool) error { return nil }
 	}
 	if c.ReportFailure == nil {
 		c.ReportFailure = func(error) {}
@@ -110,9 +103,8 @@ type Manager struct {
 	// isSealing is true in Sealer.Seal, which must wait neither for the lower filesystem nor for the lock of sysfs.
 	isSealing bool
 	// group is nil if the kernel does not report changes through an overlay.
-	group   *watch.Group
-	gate    gate.Gate
-	freezer *pause.Freezer
+	group *watch.Group
+	gate  gate.Gate
 	// deadlines is nil without the BPF programs.
 	deadlines *deadline.Table
 	// ownerLink is nil until shared is open, and in Sealer.Seal.
@@ -154,10 +146,6 @@ func NewManager(ctx context.Context, config Config) (*Manager, error) {
 	m, err := newManager(ctx, config)
 	if err != nil {
 		return nil, err
-	}
-	m.freezer, err = pause.NewFreezer(m.config.Directory, m.config.ReportFreeze)
-	if err != nil {
-		m.config.Logger.Warn("cannot thaw the cgroup of an earlier pause", "error", err)
 	}
 	err = m.recoverStaging()
 	if err == nil {

@@ -40,11 +40,13 @@ func TestEventsInOldDirectoriesReachTheirLayer(t *testing.T) {
 	}
 }
 
-func TestPauseLeavesNeighbourRunning(t *testing.T) {
+func TestHeldOpensLeaveNeighbourRunning(t *testing.T) {
 	f := startMemoryFixture(t, nil)
 	neighbour := f.addLayers(1, CreateOptions{})[0]
 	writer := neighbour.startCounter(newChildCommand("write-counters", "rename", neighbour.root, "0s"))
-	defer f.layer.startPause(true).Resume()
+	resume, err := f.layer.startPause(t.Context(), false)
+	require.NoError(t, err)
+	defer resume()
 	first, _ := writer.readProgress()
 	second, _ := writer.readProgress()
 	require.Greater(t, second, first)

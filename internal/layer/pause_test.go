@@ -8,7 +8,6 @@ import (
 	"io"
 	"os"
 	"os/exec"
-	"sync"
 	"syscall"
 	"testing"
 	"time"
@@ -16,7 +15,6 @@ import (
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sys/unix"
 
-	"github.com/nuvola-labs/tine/internal/errcode"
 	"github.com/nuvola-labs/tine/internal/snapshot"
 )
 
@@ -82,36 +80,8 @@ func (f *fixture) startDebuggedCounter() counterWriter {
 }
 
 func TestWriterUnderDebuggerIsFrozen(t *testing.T) {
-	f := newMemoryFixture(t, nil)
-	var mutex sync.Mutex
-	frozen := map[string]bool{}
-	var reportErr error
-	f.config.ReportFreeze = func(path string, isFrozen bool) error {
-		mutex.Lock()
-		defer mutex.Unlock()
-		frozen[path] = isFrozen && reportErr == nil
-		return reportErr
-	}
-	f.start(CreateOptions{})
-	writer := f.startDebuggedCounter()
-	f.verifyCountersWithPause(writer)
-	require.NotEmpty(t, frozen)
-	for path, isFrozen := range frozen {
-		require.False(t, isFrozen)
-		require.NoDirExists(t, path)
-	}
-
-	// A freeze that nobody would end is left out. The result is then an error, or a gap in the writes.
-	reportErr = io.ErrClosedPipe
-	captured, err := f.layer.Capture(t.Context(), CaptureOptions{})
-	if err == nil {
-		captured.Close()
-	} else {
-		require.ErrorIs(t, err, errcode.Unavailable)
-	}
-	for path := range frozen {
-		require.NoDirExists(t, path)
-	}
+	f := startMemoryFixture(t, nil)
+	f.verifyCountersWithPause(f.startDebuggedCounter())
 }
 
 func init() {
@@ -125,7 +95,7 @@ func init() {
 		if err != nil {
 			return err
 		}
-		layer.startPause(true).Settle()
+		_, err = layer.startPause(context.Background(), true)
 		fmt.Println(err)
 		_, err = io.Copy(io.Discard, os.Stdin)
 		return err
@@ -165,9 +135,7 @@ func TestWritersResumeAfterWorkerDiesInPause(t *testing.T) {
 
 			worker.kill()
 			require.NoError(t, <-written)
-			if !isDebugged { // A cgroup stays frozen until the supervisor or the next worker thaws it.
-				writer.readProgress()
-			}
+			writer.readProgress()
 			f.reopenLayer()
 			require.True(t, f.layer.IsMounted())
 			require.EqualValues(t, 7, f.layer.SyncedAttempt())

@@ -99,7 +99,7 @@ func (m *Manager) probeFile(opened *volume.Volume, mount *overlay.Mount) error {
 	}
 	group, err := watch.NewGroup()
 	if err == nil {
-		err = checkOpenEvent(group, opened, file, watch.Inode(stat.Ino))
+		err = checkOpenEvent(group, opened, file, upperPath)
 		if err == nil {
 			m.group = group
 			m.gate.ProbeGroup = group
@@ -117,7 +117,11 @@ func (m *Manager) probeFile(opened *volume.Volume, mount *overlay.Mount) error {
 	return nil
 }
 
-func checkOpenEvent(group *watch.Group, opened *volume.Volume, file int, inode watch.Inode) error {
+func checkOpenEvent(group *watch.Group, opened *volume.Volume, file int, upperPath string) error {
+	inode, err := watch.ReadInode(opened.Root(), upperPath)
+	if err != nil {
+		return err
+	}
 	subscription, err := group.Subscribe(opened.Root(), opened.Root())
 	if err != nil {
 		return err

@@ -152,6 +152,7 @@ func (l *Layer) setFlagsAfterFailedSync(ctx context.Context, flags immutable.Lay
 // setFlags waits for what costs little per file: opens for writing are rejected, and the open files and the directories
 // are flagged. The other files follow in the background, unless they are few or no open can be rejected.
 func (l *Layer) setFlags(ctx context.Context, mount *overlay.Mount) error {
+	defer l.volume.freezer.Suspend()()
 	flags := l.getFlagTarget(mount)
 	admitWrites := func() {}
 	var isRejecting bool
@@ -228,7 +229,7 @@ func (l *Layer) keepOverlay(mount *overlay.Mount) *overlay.Mount {
 }
 
 func (l *Layer) getFlagTarget(mount *overlay.Mount) immutable.Layer {
-	target := immutable.Layer{Root: l.root, Subscription: l.subscription, ChangeFlags: l.tracker.ChangeFlags}
+	target := immutable.Layer{Root: l.root, Subscription: l.subscription, ChangeFlags: l.changeFlags}
 	if mount.IsOpen() {
 		target.Device = uint64(mount.GetSuperblock())
 	}

@@ -11,6 +11,7 @@ import (
 
 	"github.com/nuvola-labs/tine/internal/layer/volume"
 	"github.com/nuvola-labs/tine/internal/watch"
+	"github.com/nuvola-labs/tine/internal/writers/freeze"
 )
 
 // sealParallelism is high because a layer can wait for the writeback of its open files, and the others must not.
@@ -97,6 +98,11 @@ func (s *Sealer) Seal(ctx context.Context) error {
 		}
 		defer device.Close()
 		m.shared = &image{Volume: device}
+		if exists(m.getPath(LayersDirectory)) && isWholeFilesystem(s.Directory) {
+			if err := freeze.Thaw(device.Root()); err != nil {
+				return err
+			}
+		}
 	}
 	return m.sealMountedLayers(ctx)
 }

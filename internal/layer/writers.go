@@ -6,10 +6,11 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/nuvola-labs/tine/internal/capture"
+	"github.com/nuvola-labs/tine/internal/errcode"
 	"github.com/nuvola-labs/tine/internal/fd"
 	"github.com/nuvola-labs/tine/internal/layer/overlay"
+	"github.com/nuvola-labs/tine/internal/writers/gate"
 	"github.com/nuvola-labs/tine/internal/writers/handles"
-	"github.com/nuvola-labs/tine/internal/writers/pause"
 )
 
 // HasWriter reports whether the file at path, relative to the mount's root, is open for writing or has a shared
@@ -30,9 +31,6 @@ func (l *Layer) HasWriter(path string) (hasWriter bool, err error) {
 	})
 	return hasWriter && err == nil, err
 }
-
-// Thaw ends the freeze that Config.ReportFreeze announced for path. Any process may call it, at any time.
-func Thaw(_ context.Context, path string) error { return pause.Thaw(path) }
 
 // useOverlay calls use with any mount of the layer's overlay, in any namespace, if there is one.
 func (l *Layer) useOverlay(use func(*overlay.Mount)) {
@@ -67,23 +65,33 @@ func (l *Layer) findHandles() []handles.Handle {
 	return found
 }
 
-func (l *Layer) startPause(isThorough bool) (started *pause.Pause) {
-	config := pause.Config{Root: -1, TakeWriters: l.subscription.TakeWriters, Freezer: l.manager.freezer}
-	if isThorough || l.subscription == nil {
-		for _, handle := range l.findHandles() {
-			if handle.Kind != handles.WorkingDirectory || l.subscription == nil {
-				config.Processes = append(config.Processes, handle.PID)
-			}
+// startPause is capture.Config.StartPause. During a freeze it takes no lock, whose holder could be waiting to write.
+func (l *Layer) startPause(ctx context.Context, isFreezing bool) (resume func(), err error) {
+	overlayRoot := -1
+	l.useOverlay(func(mount *overlay.Mount) {
+		overlayRoot, _ = unix.FcntlInt(uintptr(mount.GetDescriptor()), unix.F_DUPFD_CLOEXEC, 0) // A failure gives -1.
+	})
+	defer fd.Close(overlayRoot)
+	thaw := func() {}
+	if isFreezing {
+		thaw, err = l.volume.freezer.Freeze(ctx, l.root)
+		if err != nil && ctx.Err() != nil {
+			return nil, err
+		} else if err != nil {
+			return nil, errcode.Unavailable.Errorf("hold the writers of layer %s; retry, or stop the job's writes: %w",
+				l.id, err)
 		}
 	}
-	l.useOverlay(func(mount *overlay.Mount) {
-		config.Root = mount.GetDescriptor()
-		started = pause.Start(config)
-	})
-	if started == nil {
-		return pause.Start(config)
-	}
-	return started
+	admitOpens := gate.HoldOpens(overlayRoot)
+	return func() {
+		admitOpens()
+		thaw()
+	}, nil
+}
+
+// changeFlags is capture.Tracker.ChangeFlags, which holds a lock that the scans of all layers need.
+func (l *Layer) changeFlags(file int, change func(hasWriter bool) error) error {
+	return l.volume.freezer.RunThawed(func() error { return l.tracker.ChangeFlags(file, change) })
 }
 
 func (l *Layer) findAccess(paths []string) []capture.Access {

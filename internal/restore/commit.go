@@ -38,6 +38,11 @@ func (s *staging) commit(ctx context.Context, planned *journal) error {
 		if err := s.setAttributes(current, current.Before, current.After); err != nil {
 			return err
 		}
+		if current.IsRemoved {
+			if err := s.config.Layer.SetResidueMarker(string(current.Path)); err != nil {
+				return newPathError("set the residue marker of", string(current.Path), err)
+			}
+		}
 	}
 	group, ctx := errgroup.WithContext(ctx)
 	group.SetLimit(runtime.GOMAXPROCS(0))

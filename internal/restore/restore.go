@@ -39,6 +39,10 @@ type Layer interface {
 	ListUpper(path string) ([]string, error)
 	// HasWriter reports whether a process can still write to a regular file.
 	HasWriter(path string) (bool, error)
+	// SetResidueMarker marks a directory of the layer that stays only if it holds excluded files.
+	SetResidueMarker(path string) error
+	// HasResidueMarker reports whether SetResidueMarker was called for the directory that is at path now.
+	HasResidueMarker(path string) (bool, error)
 	// Sync makes every completed write durable. Restores pass 0.
 	Sync(attempt uint64) error
 	// GetFreeBytes returns how much the layer may still grow.

@@ -3,6 +3,7 @@ package restore
 import (
 	"context"
 	"maps"
+	"math/rand/v2"
 	"path"
 	"slices"
 	"strings"
@@ -19,6 +20,8 @@ const (
 	// Live mtimes are maxTimeStep apart, which is the resolution of Java's tools, unless that would exceed timeWindow.
 	maxTimeStep = time.Millisecond
 	timeWindow  = 10 * time.Millisecond
+	// maxStartJitter bounds the random offset of the live mtimes.
+	maxStartJitter = 100 * time.Microsecond
 	// maxClockWait bounds the wait for the wall clock, which may be stepped back.
 	maxClockWait = 2 * time.Second
 )
@@ -91,6 +94,9 @@ func (p *plan) placeWindow(storedTimes []tree.Timestamp) {
 			start = time.Unix(second+1, 0).UnixNano()
 		}
 	}
+	// Jobs set mtimes of whole seconds or milliseconds, and copy those of other mounts. None may pass for a live one.
+	start += rand.Int64N(int64(maxStartJitter))
+	start |= 1
 	p.view.Start = p.config.Views.FindFreeStart(time.Unix(0, start), time.Duration(pastCount)*p.view.Step)
 }
 

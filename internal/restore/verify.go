@@ -124,8 +124,12 @@ func (v verifier) hasContent(
 func (v verifier) checkDirectory(
 	ctx context.Context, at location, status *unix.Stat_t, expected snapshot.Difference,
 ) error {
-	if !isDirectory(expected.Old) && !isDirectory(expected.New) && !v.config.Views.IsResidueTime(getModTime(status)) {
-		return newChangedError(expected.Path)
+	if !isDirectory(expected.Old) && !isDirectory(expected.New) {
+		if hasMarker, err := v.config.Layer.HasResidueMarker(at.actualPath); err != nil {
+			return err
+		} else if !hasMarker || !v.config.Views.IsResidueTime(getModTime(status)) {
+			return newChangedError(expected.Path)
+		}
 	}
 	names, err := v.config.Layer.ListUpper(at.actualPath)
 	if err != nil || len(names) == 0 {

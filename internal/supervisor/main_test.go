@@ -16,8 +16,6 @@ import (
 	"testing"
 	"time"
 
-	"golang.org/x/sys/unix"
-
 	"github.com/nuvola-labs/tine/internal/lowerfs"
 	"github.com/nuvola-labs/tine/internal/lowerfs/lowerfstest"
 	"github.com/nuvola-labs/tine/internal/pack"
@@ -61,9 +59,7 @@ func runSupervisor(ctx context.Context, directory string) error {
 			listener, err := net.Listen("unix", path)
 			return map[string]net.Listener{"test": listener}, err
 		},
-		Thaw:           thawMountPoint,
 		Logger:         slog.Default(),
-		FreezeTimeout:  3 * time.Second,
 		UpgradeTimeout: 5 * time.Second,
 	})
 }
@@ -152,7 +148,6 @@ func runWorker(ctx context.Context, directory string) error {
 func performAction(
 	w *Worker, filesystem *lowerfs.Filesystem, deadlock *sync.Mutex, action, path string,
 ) (string, error) {
-	const freezeRequest = 0xc0045877
 	switch action {
 	case "describe":
 		binary, err := os.Executable()
@@ -172,15 +167,6 @@ func performAction(
 		go isPresent(path)
 	case "deadlock":
 		deadlock.Lock()
-	case "freeze":
-		descriptor, err := unix.Open(path, unix.O_RDONLY, 0)
-		if err == nil {
-			err = w.ReportFrozen(path, true)
-		}
-		if err != nil {
-			return "", err
-		}
-		return "", unix.IoctlSetInt(descriptor, freezeRequest, 0)
 	case "upgrade":
 		return "", w.RequestUpgrade(path)
 	}

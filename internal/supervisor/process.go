@@ -9,17 +9,14 @@ import (
 	"slices"
 	"sync/atomic"
 	"syscall"
-	"time"
 
 	"golang.org/x/sys/unix"
-	"golang.org/x/time/rate"
 )
 
 // process is one worker, from its start until it is reaped.
 type process struct {
 	command *exec.Cmd
 	control *controlSocket
-	freezes freezeWatchdog
 	// holdListener takes ownership of a listener that the worker sent.
 	holdListener func(p *process, name string, file *os.File)
 
@@ -75,10 +72,6 @@ func (s *supervisor) startProcess(binary *executable) (*process, error) {
 			SysProcAttr: &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL},
 		},
 		control: control, holdListener: s.holdListener,
-		freezes: freezeWatchdog{
-			logger: s.Logger, thaw: s.Thaw, timeout: s.FreezeTimeout,
-			log: rate.Sometimes{First: 10, Interval: time.Second}, deadlines: map[string]time.Time{},
-		},
 		ready:    make(chan struct{}, 1),
 		upgrades: make(chan string, 1),
 		exited:   make(chan struct{}),
@@ -87,7 +80,6 @@ func (s *supervisor) startProcess(binary *executable) (*process, error) {
 		return nil, errors.Join(fmt.Errorf("start worker %q: %w", binary.file.Name(), err), control.Close())
 	}
 	s.background.Go(p.waitForExit)
-	s.background.Go(p.watchFreezes)
 	// A full or stalled disk must not delay or prevent the replacement of a worker.
 	s.background.Go(func() { s.publishPID(p) })
 	return p, nil
@@ -134,30 +126,12 @@ func (p *process) receiveMessages() {
 			if !p.isReady.Swap(true) {
 				p.ready <- struct{}{}
 			}
-		case frozenMessage:
-			p.freezes.recordFreeze(string(m.Path))
-		case thawedMessage:
-			p.freezes.recordThaw(string(m.Path))
 		case listenerMessage:
 			if m.file != nil {
 				p.holdListener(p, m.Name, m.file)
 			}
 		case upgradeMessage:
 			p.upgrades <- string(m.Path)
-		}
-	}
-}
-
-func (p *process) watchFreezes() {
-	ticker := time.NewTicker(2 * checkInterval)
-	defer ticker.Stop()
-	for {
-		select {
-		case <-ticker.C:
-			p.freezes.thawOverdue(p.isKilled.Load())
-		case <-p.exited:
-			p.freezes.thawOverdue(true)
-			return
 		}
 	}
 }

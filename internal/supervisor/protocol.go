@@ -45,8 +45,6 @@ type messageKind string
 const (
 	heartbeatMessage messageKind = "heartbeat"
 	readyMessage     messageKind = "ready"
-	frozenMessage    messageKind = "frozen"
-	thawedMessage    messageKind = "thawed"
 	// listenerMessage carries the descriptor of a listener to keep.
 	listenerMessage messageKind = "listener"
 	// upgradeMessage is the only kind to which the supervisor replies.

@@ -34,8 +34,6 @@ type Config struct {
 	// Listen, if not nil, opens the TCP and Unix listeners that each worker inherits by name. It is called with the
 	// data directory locked, so it may remove stale socket files. Run closes the listeners.
 	Listen func() (map[string]net.Listener, error)
-	// Thaw thaws the filesystem that a worker named in ReportFrozen, and returns nil or EINVAL if it is not frozen.
-	Thaw func(ctx context.Context, path string) error
 	// Watchdog may be nil.
 	Watchdog Watchdog
 	Logger   *slog.Logger
@@ -43,8 +41,6 @@ type Config struct {
 	// HangTimeout is how long a worker may sleep without a heartbeat; default 2 s. One that is runnable or waits for a
 	// disk gets 15 times as long. One that is dead or stopped is replaced at once.
 	HangTimeout time.Duration
-	// FreezeTimeout is how long a worker may keep a filesystem frozen; default 10 s.
-	FreezeTimeout time.Duration
 	// UpgradeTimeout is how long an upgraded worker may take to become ready; default 30 s.
 	UpgradeTimeout time.Duration
 	// StopTimeout is the time from SIGTERM to SIGKILL; default 10 s.
@@ -78,12 +74,11 @@ type supervisor struct {
 // Run mounts the lower filesystem and keeps a worker running until ctx ends. It then stops the worker, unmounts and
 // returns nil. It also returns, with an error, if a worker exits by itself before any was ready.
 func Run(ctx context.Context, config Config) error {
-	if len(config.WorkerCommand) == 0 || config.DataDirectory == "" || config.MountPoint == "" || config.Thaw == nil {
-		return errcode.InvalidArgument.Errorf("supervisor needs WorkerCommand, DataDirectory, MountPoint and Thaw")
+	if len(config.WorkerCommand) == 0 || config.DataDirectory == "" || config.MountPoint == "" {
+		return errcode.InvalidArgument.Errorf("supervisor needs WorkerCommand, DataDirectory and MountPoint")
 	}
 	config.Logger = cmp.Or(config.Logger, slog.Default())
 	config.HangTimeout = cmp.Or(config.HangTimeout, 2*time.Second)
-	config.FreezeTimeout = cmp.Or(config.FreezeTimeout, 10*time.Second)
 	config.UpgradeTimeout = cmp.Or(config.UpgradeTimeout, 30*time.Second)
 	config.StopTimeout = cmp.Or(config.StopTimeout, 10*time.Second)
 	for {

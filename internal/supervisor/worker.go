@@ -138,18 +138,6 @@ func (w *Worker) ReportReady() error {
 	return w.control.send(message{Kind: readyMessage})
 }
 
-// ReportFrozen must be called with true before FIFREEZE on the filesystem that path names to Config.Thaw,
-// and with false after FITHAW.
-// In between, the supervisor thaws it if this worker dies or Config.FreezeTimeout passes. The worker's own FITHAW then
-// fails with EINVAL, which means that whatever it copied is not a point-in-time image.
-func (w *Worker) ReportFrozen(path string, frozen bool) error {
-	kind := thawedMessage
-	if frozen {
-		kind = frozenMessage
-	}
-	return w.control.send(message{Kind: kind, Path: []byte(path)})
-}
-
 // RequestUpgrade asks that this worker be replaced by the executable at the absolute path binary, with the same
 // arguments. After a nil result this process gets SIGTERM; it should finish its replies and exit, serving Connection
 // to the end. If the new worker does not become ready, the present executable starts again with UpgradeError set.

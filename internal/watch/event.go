@@ -7,13 +7,7 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-// Inode is an ext4 inode number. Zero means none.
-type Inode uint32
-
 type filesystemID [2]int32
-
-// handle is an inode number with its generation, in the byte order of a file handle.
-type handle uint64
 
 type event struct {
 	mask       uint64
@@ -24,7 +18,7 @@ type event struct {
 	name   []byte
 	object Inode
 	// directory is parent, or the object if that is a directory with no entry. It is 0 for a change of a link count.
-	directory, objectHandle handle
+	directory Inode
 }
 
 // Offsets in struct fanotify_event_info_fid, whose ext4 file handle starts with the inode number.
@@ -55,19 +49,18 @@ func parseEvent(buffer []byte) (parsed event, length int) {
 		parsed.filesystem = filesystemID{
 			int32(order.Uint32(records[filesystemOffset:])), int32(order.Uint32(records[filesystemOffset+4:])),
 		}
-		inode := Inode(order.Uint32(records[handleOffset:]))
+		inode := decodeHandle(records[handleOffset:])
 		name, _, _ := bytes.Cut(records[nameOffset:recordLength], []byte{0})
 		// An event on a directory itself has the name ".".
 		isDirectory := records[0] == unix.FAN_EVENT_INFO_TYPE_DFID_NAME
 		if isDirectory {
-			parsed.directory = handle(order.Uint64(records[handleOffset:]))
+			parsed.directory = inode
 		}
 		if isDirectory && string(name) != "." {
 			parsed.parent = inode
 			parsed.name = name
 		} else {
 			parsed.object = inode
-			parsed.objectHandle = handle(order.Uint64(records[handleOffset:]))
 		}
 		records = records[recordLength:]
 	}

@@ -41,7 +41,7 @@ func FuzzParseEvent(f *testing.F) {
 
 func newTestGroup() (*Group, *Subscription) {
 	subscription := &Subscription{hints: newHints()}
-	owner := &filesystem{subscriptions: map[Inode]*Subscription{rootInode: subscription}}
+	owner := &filesystem{rootInode: 2, subscriptions: map[Inode]*Subscription{2: subscription}}
 	return &Group{filesystems: map[filesystemID]*filesystem{{7, 0}: owner},
 		threads: map[int]*threadState{}}, subscription
 }

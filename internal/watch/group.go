@@ -107,7 +107,8 @@ func (g *Group) drainLocked() {
 func (g *Group) deliverEvents(buffer []byte) {
 	for len(buffer) > 0 {
 		event, length := parseEvent(buffer)
-		if length == 0 || event.mask&unix.FAN_Q_OVERFLOW != 0 {
+		// The kernel omits a file handle that it fails to encode.
+		if length == 0 || event.object == 0 || event.mask&unix.FAN_Q_OVERFLOW != 0 {
 			g.markAllIncomplete()
 			return
 		}

@@ -36,15 +36,18 @@ type Hints struct {
 	// NewDirectories has the directories that were created, and must be scanned whole.
 	// While the value is true, events inside the directory are not recorded.
 	NewDirectories map[Inode]bool
+	// UnroutedDirectories has the directories of any layer whose events were dropped, because that layer is unknown.
+	UnroutedDirectories map[Inode]struct{}
 
 	nameBytes int
 }
 
 func newHints() *Hints {
 	return &Hints{
-		Entries:        map[Inode]map[string]EntryEvents{},
-		Inodes:         map[Inode]struct{}{},
-		NewDirectories: map[Inode]bool{},
+		Entries:             map[Inode]map[string]EntryEvents{},
+		Inodes:              map[Inode]struct{}{},
+		NewDirectories:      map[Inode]bool{},
+		UnroutedDirectories: map[Inode]struct{}{},
 	}
 }
 
@@ -74,6 +77,13 @@ func (h *Hints) addEvent(event *event) {
 	h.enforceBounds()
 }
 
+func (h *Hints) addUnroutedDirectory(directory Inode) {
+	if !h.Incomplete {
+		h.UnroutedDirectories[directory] = struct{}{}
+		h.enforceBounds()
+	}
+}
+
 // addLater extends h by the hints of the interval that followed it.
 func (h *Hints) addLater(later *Hints) {
 	if h.Incomplete || later.Incomplete {
@@ -81,6 +91,7 @@ func (h *Hints) addLater(later *Hints) {
 		return
 	}
 	maps.Copy(h.Inodes, later.Inodes)
+	maps.Copy(h.UnroutedDirectories, later.UnroutedDirectories)
 	maps.Copy(h.NewDirectories, later.NewDirectories)
 	for directory, names := range later.Entries {
 		for name, events := range names {
@@ -91,7 +102,7 @@ func (h *Hints) addLater(later *Hints) {
 }
 
 func (h *Hints) enforceBounds() {
-	if h.nameBytes > maxNameBytes || len(h.Inodes)+len(h.NewDirectories) > maxInodeCount {
+	if h.nameBytes > maxNameBytes || len(h.Inodes)+len(h.NewDirectories)+len(h.UnroutedDirectories) > maxInodeCount {
 		h.markIncomplete()
 	}
 }

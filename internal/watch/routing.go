@@ -1,7 +1,7 @@
 package watch
 
 import (
-	"encoding/binary"
+	"errors"
 
 	"golang.org/x/sys/unix"
 
@@ -9,9 +9,6 @@ import (
 )
 
 const (
-	rootInode = 2
-	// handleType is FILEID_INO32_GEN.
-	handleType = 1
 	// Each of these caches is emptied at its bound.
 	maxDirectoryCount = 1 << 18
 	maxThreadCount    = 1 << 14
@@ -19,11 +16,12 @@ const (
 
 // filesystem finds the layer of an event. A layer is a whole filesystem, or a directory two levels below its root.
 type filesystem struct {
-	root int
+	root      int
+	rootInode Inode
 	// subscriptions are by the inode of the layer's directory.
 	subscriptions map[Inode]*Subscription
 	// layers caches that inode, or 0, for directories. No directory ever moves between layers.
-	layers map[handle]Inode
+	layers map[Inode]Inode
 }
 
 // threadState links the events of one system call. A change of a link count has an event with no directory, next to
@@ -34,41 +32,41 @@ type threadState struct {
 	opened       Inode
 }
 
-func (f *filesystem) open(target handle, flags int) (int, error) {
-	encoded := unix.NewFileHandle(handleType, binary.NativeEndian.AppendUint64(nil, uint64(target)))
-	return unix.OpenByHandleAt(f.root, encoded, flags|unix.O_CLOEXEC)
+func (f *filesystem) open(target Inode, flags int) (int, error) {
+	return unix.OpenByHandleAt(f.root, target.encodeHandle(), flags|unix.O_CLOEXEC)
 }
 
-// findLayer returns false if directory has been deleted and is not in the cache.
-func (f *filesystem) findLayer(directory handle) (layer Inode, isFound bool) {
-	if f.subscriptions[rootInode] != nil {
-		return rootInode, true
+// findLayer gives ESTALE or ENOENT if directory has been deleted and is not in the cache.
+func (f *filesystem) findLayer(directory Inode) (layer Inode, err error) {
+	if f.subscriptions[f.rootInode] != nil {
+		return f.rootInode, nil
 	}
-	layer, isFound = f.layers[directory]
-	if isFound {
-		return layer, true
+	if cached, isFound := f.layers[directory]; isFound {
+		return cached, nil
 	}
 	current, err := f.open(directory, unix.O_PATH)
-	var child Inode
+	var child, inode Inode
 	for err == nil {
 		parent := current
-		if _, inode := fd.GetIdentity(parent); inode == rootInode {
+		switch inode, err = ReadInode(parent, ""); {
+		case err != nil:
+		case inode == f.rootInode:
 			fd.Close(parent)
 			f.addDirectory(directory, layer)
-			return layer, true
-		} else if Inode(inode) == child {
+			return layer, nil
+		case inode == child:
 			err = unix.ESTALE // A deleted directory can be its own parent.
-		} else {
+		default:
 			layer = child
-			child = Inode(inode)
+			child = inode
 			current, err = unix.Openat(parent, "..", unix.O_PATH|unix.O_CLOEXEC, 0)
 		}
 		fd.Close(parent)
 	}
-	return 0, false
+	return 0, err
 }
 
-func (f *filesystem) addDirectory(directory handle, layer Inode) {
+func (f *filesystem) addDirectory(directory, layer Inode) {
 	if len(f.layers) == maxDirectoryCount {
 		clear(f.layers)
 	}
@@ -81,27 +79,23 @@ func (g *Group) routeEvent(current *event) {
 	if owner == nil {
 		return
 	}
-	thread := g.threads[current.thread]
-	if thread == nil {
-		if len(g.threads) == maxThreadCount {
-			clear(g.threads)
-		}
-		thread = &threadState{}
-		g.threads[current.thread] = thread
-	}
+	thread := g.getThread(current.thread)
 	if current.directory == 0 {
 		thread.relinked = current.object
 		thread.subscription.addEvent(&event{mask: current.mask, object: current.object})
+		if current.thread == 0 { // All threads outside the daemon's PID namespace share this state.
+			owner.broadcastInode(current.object)
+		}
 		return
 	}
-	layer, isFound := owner.findLayer(current.directory)
-	if !isFound && current.mask&unix.FAN_ONDIR == 0 && current.mask&^entryMask != 0 {
-		for _, subscription := range owner.subscriptions { // The file may have another name.
-			subscription.hints.addEvent(&event{mask: unix.FAN_OPEN, object: current.object})
-		}
+	layer, err := owner.findLayer(current.directory)
+	if errors.Is(err, unix.ESTALE) || errors.Is(err, unix.ENOENT) {
+		owner.broadcastUnroutedEvent(current)
+	} else if err != nil {
+		g.markAllIncomplete()
 	}
-	if layer > rootInode && current.mask&unix.FAN_ONDIR != 0 && current.mask&unix.FAN_CREATE != 0 {
-		owner.addDirectory(current.objectHandle, layer)
+	if layer != 0 && layer != owner.rootInode && current.mask&unix.FAN_ONDIR != 0 && current.mask&unix.FAN_CREATE != 0 {
+		owner.addDirectory(current.object, layer)
 	}
 	subscription := owner.subscriptions[layer]
 	if thread.relinked != 0 {
@@ -111,5 +105,40 @@ func (g *Group) routeEvent(current *event) {
 	*thread = threadState{subscription: subscription, opened: thread.opened}
 	if current.mask&unix.FAN_OPEN != 0 {
 		thread.opened = current.object
+	}
+}
+
+func (g *Group) getThread(id int) *threadState {
+	if g.threads[id] != nil {
+		return g.threads[id]
+	}
+	if len(g.threads) >= maxThreadCount {
+		for _, evicted := range g.threads {
+			if evicted.relinked == 0 {
+				continue
+			}
+			for _, owner := range g.filesystems {
+				owner.broadcastInode(evicted.relinked)
+			}
+		}
+		clear(g.threads)
+	}
+	g.threads[id] = &threadState{}
+	return g.threads[id]
+}
+
+func (f *filesystem) broadcastInode(inode Inode) {
+	for _, subscription := range f.subscriptions {
+		subscription.hints.addEvent(&event{mask: unix.FAN_OPEN, object: inode})
+	}
+}
+
+// broadcastUnroutedEvent tells every layer of an event in a directory that no longer exists.
+func (f *filesystem) broadcastUnroutedEvent(current *event) {
+	if current.mask&unix.FAN_ONDIR == 0 && current.mask&^entryMask != 0 {
+		f.broadcastInode(current.object) // The file may have another name.
+	}
+	for _, subscription := range f.subscriptions {
+		subscription.hints.addUnroutedDirectory(current.directory)
 	}
 }

@@ -1,19 +1,14 @@
 package watch
 
 import (
+	"errors"
 	"fmt"
-	"maps"
 	"os"
 	"runtime"
-	"slices"
 	"sync/atomic"
 
 	"golang.org/x/sys/unix"
-
-	"github.com/nuvola-labs/tine/internal/fd"
 )
-
-const maxWriterCount = 1024
 
 // Subscription accumulates the hints of one layer. A nil Subscription always gives incomplete hints.
 type Subscription struct {
@@ -24,9 +19,8 @@ type Subscription struct {
 	// changeCount grows with each event but an open, and removalCount with each that can free space.
 	changeCount, removalCount atomic.Uint64
 
-	// The group's mutex guards hints, and writers, which has the threads that changed something since TakeWriters.
-	hints   *Hints
-	writers map[int]struct{}
+	// The group's mutex guards hints.
+	hints *Hints
 }
 
 // Subscribe watches the directory layerRoot. filesystemRoot must stay open until the last of its subscriptions is
@@ -40,8 +34,12 @@ func (g *Group) Subscribe(filesystemRoot, layerRoot int) (*Subscription, error) 
 	if err := unix.Fstatfs(filesystemRoot, &stat); err != nil {
 		return nil, os.NewSyscallError("fstatfs", err)
 	}
-	_, inode := fd.GetIdentity(layerRoot)
-	s := &Subscription{group: g, id: stat.Fsid.Val, layer: Inode(inode), hints: newHints(), writers: map[int]struct{}{}}
+	layer, layerErr := ReadInode(layerRoot, "")
+	rootInode, rootErr := ReadInode(filesystemRoot, "")
+	if err := errors.Join(layerErr, rootErr); err != nil {
+		return nil, err
+	}
+	s := &Subscription{group: g, id: stat.Fsid.Val, layer: layer, hints: newHints()}
 	defer s.drain()()
 	s.owner = g.filesystems[s.id]
 	if s.owner == nil {
@@ -55,8 +53,8 @@ func (g *Group) Subscribe(filesystemRoot, layerRoot int) (*Subscription, error) 
 		if err != nil {
 			return nil, os.NewSyscallError("fanotify_mark", err)
 		}
-		s.owner = &filesystem{root: filesystemRoot, subscriptions: map[Inode]*Subscription{},
-			layers: map[handle]Inode{}}
+		s.owner = &filesystem{root: filesystemRoot, rootInode: rootInode, subscriptions: map[Inode]*Subscription{},
+			layers: map[Inode]Inode{}}
 		g.filesystems[s.id] = s.owner
 	} else if s.owner.root != filesystemRoot {
 		return nil, fmt.Errorf("another watched filesystem has the ID %x", s.id)
@@ -83,12 +81,6 @@ func (s *Subscription) addEvent(event *event) {
 	s.changeCount.Add(1)
 	if event.mask&(unix.FAN_DELETE|unix.FAN_MOVED_TO) != 0 {
 		s.removalCount.Add(1)
-	}
-	if len(s.writers) == maxWriterCount {
-		clear(s.writers) // Most have exited, and the others cause another event.
-	}
-	if event.thread != 0 {
-		s.writers[event.thread] = struct{}{}
 	}
 }
 
@@ -119,16 +111,6 @@ func (s *Subscription) AddInode(inode Inode) {
 		defer s.group.mutex.Unlock()
 		s.hints.addEvent(&event{mask: unix.FAN_OPEN, object: inode})
 	}
-}
-
-// TakeWriters returns the threads that changed something since the previous call.
-func (s *Subscription) TakeWriters() []int {
-	if s == nil {
-		return nil
-	}
-	defer s.drain()()
-	defer clear(s.writers)
-	return slices.Collect(maps.Keys(s.writers))
 }
 
 // Counts compares two states of a layer. Those of a nil Subscription never repeat.
@@ -164,10 +146,9 @@ func (s *Subscription) IdentifyOpen(open func()) Inode {
 	return thread.opened
 }
 
-// OpenInode opens a regular file of the layer for reading, even if it is unlinked. The caller keeps it from being
-// deleted, because its number can be reused.
+// OpenInode opens a regular file of the layer for reading, even if it is unlinked.
 func (s *Subscription) OpenInode(inode Inode) (int, error) {
-	return s.owner.open(handle(inode), unix.O_RDONLY|unix.O_NONBLOCK) // ext4 takes the generation 0 for any.
+	return s.owner.open(inode, unix.O_RDONLY|unix.O_NONBLOCK)
 }
 
 // Close ends the subscription. The kernel removes the marks with the filesystem.

@@ -45,6 +45,8 @@ type Layer interface {
 	FindBaseFiles(ctx context.Context, basePaths []string) ([]string, error)
 	HasWriter(path string) (bool, error)
 	ListUpper(path string) ([]string, error)
+	SetResidueMarker(path string) error
+	HasResidueMarker(path string) (bool, error)
 	Sync(attempt uint64) error
 	SyncCapture(captured *layer.Capture, attempt uint64) error
 	SyncedAttempt() uint64

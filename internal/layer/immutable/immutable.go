@@ -69,7 +69,7 @@ func (l Layer) SetFiles(ctx context.Context) error {
 	var mapped sync.Map // It has the inodes of the mapped files, and the names of those whose inode is unknown.
 	err := l.visitOpenFiles(handles.FindMappings, func(file openFile) error {
 		if file.inode != 0 {
-			mapped.Store(file.inode, true)
+			mapped.Store(file.inode.GetNumber(), true)
 		} else if path, err := os.Readlink(fd.GetPath(file.merged)); err == nil {
 			mapped.Store(filepath.Base(path), true)
 		}
@@ -86,7 +86,7 @@ func (l Layer) SetFiles(ctx context.Context) error {
 			if directory == overlay.WorkDirectory && !hasWriter {
 				return nil
 			}
-			_, isMapped := mapped.Load(watch.Inode(entry.Inode))
+			_, isMapped := mapped.Load(entry.Inode)
 			if _, mayBeMapped := mapped.Load(entry.Name); hasWriter && (isMapped || mayBeMapped) {
 				return nil
 			}

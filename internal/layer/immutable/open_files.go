@@ -103,11 +103,7 @@ func (f openFile) rejectDescriptorWrites() error {
 			return os.NewSyscallError("fgetxattr", err)
 		}
 		if paused == nil {
-			paused = pause.Start(pause.Config{
-				Root:        -1,
-				Processes:   f.writerPIDs,
-				TakeWriters: func() []int { return nil },
-			})
+			paused = pause.Start(f.writerPIDs)
 			defer paused.Resume()
 		}
 		paused.Settle()

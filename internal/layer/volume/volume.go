@@ -18,6 +18,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/nuvola-labs/tine/internal/fd"
+	"github.com/nuvola-labs/tine/internal/writers/freeze"
 )
 
 // Volume is a mounted filesystem. It is safe for concurrent use, until Close.
@@ -42,7 +43,7 @@ type Volume struct {
 	health       health
 }
 
-// Open mounts the image at path, or shares its filesystem if that is already mounted. It uses no sysfs.
+// Open mounts the image at path, or shares and thaws its filesystem if that is already mounted. It uses no sysfs.
 func Open(ctx context.Context, path string) (*Volume, error) {
 	image, err := os.OpenFile(path, os.O_RDWR, 0)
 	if err != nil {
@@ -61,6 +62,9 @@ func Open(ctx context.Context, path string) (*Volume, error) {
 	}
 	if err == nil {
 		v.root, err = fd.OpenDirectory(v.mount, ".")
+	}
+	if err == nil && v.WasMounted {
+		err = freeze.Thaw(v.root)
 	}
 	if err != nil {
 		v.Close()

@@ -1,8 +1,7 @@
-// Package pause holds the writers of one overlay, so that a capture can finish.
+// Package pause stops the threads of processes with ptrace, while a read-only switch makes their writes fail.
 //
-// A pause gives progress and no proof: it learns of a thread from the thread's last operation. Opens wait in a
-// fanotify group, and writing threads stop under ptrace. The kernel ends both if this process dies. Only a thread
-// that cannot be traced is stopped by a cgroup freezer, which gives EINTR to some system calls and needs a thaw.
+// A stop can shorten a system call, so nothing may use it on a job that is to go on undisturbed. The kernel resumes the
+// threads if this process dies.
 package pause
 
 import (
@@ -24,39 +23,23 @@ const (
 	stopTimeout = time.Millisecond
 )
 
-// Config says whose writes to hold.
-type Config struct {
-	// Root is a directory of the overlay, or -1.
-	Root int
-	// TakeWriters returns the threads that changed something since its last call.
-	TakeWriters func() []int
-	// Processes may write with no event. Each of their threads is stopped once it runs.
-	Processes []int
-	// Freezer may be nil.
-	Freezer *Freezer
-}
-
 // Pause is one interval in which writers are held. A goroutine owns its state, because ptrace belongs to one thread.
 type Pause struct {
-	config  Config
 	threads map[int]*thread
-	// frozen has, by process, the function that thaws it.
-	frozen  map[int]func()
 	settled chan struct{}
 	// Resume closes resuming, and waits for the goroutine to close resumed.
 	resuming, resumed chan struct{}
 	resumeOnce        sync.Once
 }
 
-// Start begins a pause. A mechanism that the kernel rejects is left out.
-func Start(config Config) *Pause {
+// Start begins a pause of the processes pids. Each of their threads is stopped once it runs, unless it has a tracer.
+func Start(pids []int) *Pause {
 	p := &Pause{
-		config: config, threads: map[int]*thread{}, frozen: map[int]func(){},
+		threads: map[int]*thread{},
 		settled: make(chan struct{}), resuming: make(chan struct{}), resumed: make(chan struct{}),
 	}
-	group := holdOpens(config.Root)
 	go fd.RunOnDisposableThread(func() error { //nolint:errcheck // This function returns nil.
-		p.run(group)
+		p.run(pids)
 		return nil
 	})
 	return p
@@ -76,18 +59,8 @@ func (p *Pause) Resume() {
 	<-p.resumed
 }
 
-// holdOpens returns a fanotify group whose closing admits the opens, or -1. Its events are never read, because a
-// read opens the file, and the kernel fails the job's open if that fails.
-func holdOpens(root int) int {
-	group, err := unix.FanotifyInit(unix.FAN_CLASS_CONTENT|unix.FAN_CLOEXEC, unix.O_RDONLY)
-	if err == nil {
-		_ = unix.FanotifyMark(group, unix.FAN_MARK_ADD|unix.FAN_MARK_FILESYSTEM, unix.FAN_OPEN_PERM, root, ".")
-	}
-	return group
-}
-
-func (p *Pause) run(group int) {
-	for _, pid := range p.config.Processes {
+func (p *Pause) run(pids []int) {
+	for _, pid := range pids {
 		p.watchProcess(pid)
 	}
 	for deadline := time.Now().Add(maxDuration); !isClosed(p.resuming) && time.Now().Before(deadline); sleep() {
@@ -98,11 +71,7 @@ func (p *Pause) run(group int) {
 			}
 		}
 	}
-	go fd.Close(group) // It admits the opens first, and then waits for a grace period.
 	isDetached := p.detachStopped()
-	for _, thaw := range p.frozen {
-		thaw()
-	}
 	close(p.resumed)
 	// A thread that was still in a system call stops at its end, and must not keep an EINTR from the interrupt.
 	for deadline := time.Now().Add(maxDuration); !isDetached && time.Now().Before(deadline); sleep() {
@@ -121,11 +90,6 @@ func (p *Pause) watchProcess(pid int) {
 
 // stopWriters reports whether no thread is expected to stop soon.
 func (p *Pause) stopWriters() (isSettled bool) {
-	for _, tid := range p.config.TakeWriters() {
-		if p.threads[tid] == nil {
-			p.threads[tid] = &thread{id: tid}
-		}
-	}
 	isSettled = true
 	for _, current := range p.threads {
 		if current.state == stateWatched {
@@ -153,9 +117,6 @@ func (p *Pause) interruptIfActive(current *thread) {
 	case readStatus(current.id).isTracedByDaemon(): // Another pause has it, and may end first.
 	default:
 		current.state = stateIgnored
-		if p.frozen[status.pid] == nil {
-			p.frozen[status.pid] = p.config.Freezer.freeze(current.id)
-		}
 	}
 }
 
