@@ -81,6 +81,58 @@ func (ClaimState) EnumDescriptor() ([]byte, []int) {
 	return file_tine_control_v1_lease_proto_rawDescGZIP(), []int{0}
 }
 
+type RestoreStep int32
+
+const (
+	RestoreStep_RESTORE_STEP_UNSPECIFIED RestoreStep = 0
+	// The checkpoint is the target of a restore, and keep_last must not trim it. A workspace keeps its newest 16 targets,
+	// until SetOptions sets keep_last.
+	RestoreStep_RESTORE_STEP_BEGIN RestoreStep = 1
+	// The restore has succeeded, so keep_last applies to the checkpoint again.
+	RestoreStep_RESTORE_STEP_END RestoreStep = 2
+)
+
+// Enum value maps for RestoreStep.
+var (
+	RestoreStep_name = map[int32]string{
+		0: "RESTORE_STEP_UNSPECIFIED",
+		1: "RESTORE_STEP_BEGIN",
+		2: "RESTORE_STEP_END",
+	}
+	RestoreStep_value = map[string]int32{
+		"RESTORE_STEP_UNSPECIFIED": 0,
+		"RESTORE_STEP_BEGIN":       1,
+		"RESTORE_STEP_END":         2,
+	}
+)
+
+func (x RestoreStep) Enum() *RestoreStep {
+	p := new(RestoreStep)
+	*p = x
+	return p
+}
+
+func (x RestoreStep) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (RestoreStep) Descriptor() protoreflect.EnumDescriptor {
+	return file_tine_control_v1_lease_proto_enumTypes[1].Descriptor()
+}
+
+func (RestoreStep) Type() protoreflect.EnumType {
+	return &file_tine_control_v1_lease_proto_enumTypes[1]
+}
+
+func (x RestoreStep) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use RestoreStep.Descriptor instead.
+func (RestoreStep) EnumDescriptor() ([]byte, []int) {
+	return file_tine_control_v1_lease_proto_rawDescGZIP(), []int{1}
+}
+
 type RenewRequest struct {
 	state           protoimpl.MessageState `protogen:"open.v1"`
 	HostId          string                 `protobuf:"bytes,1,opt,name=host_id,json=hostId,proto3" json:"host_id,omitempty"`
@@ -1030,7 +1082,11 @@ type PinRequest struct {
 	Mount *MountIdentity `protobuf:"bytes,2,opt,name=mount,proto3" json:"mount,omitempty"`
 	Ref   string         `protobuf:"bytes,3,opt,name=ref,proto3" json:"ref,omitempty"`
 	// The caller can read staged packs, and builds on nothing. Otherwise an incomplete checkpoint is not_stored.
-	AllowsStaged  bool `protobuf:"varint,4,opt,name=allows_staged,json=allowsStaged,proto3" json:"allows_staged,omitempty"`
+	AllowsStaged bool `protobuf:"varint,4,opt,name=allows_staged,json=allowsStaged,proto3" json:"allows_staged,omitempty"`
+	// The pin is a read-only mount, whose start and end restart the age of the workspace.
+	IsMount bool `protobuf:"varint,5,opt,name=is_mount,json=isMount,proto3" json:"is_mount,omitempty"`
+	// It has an effect only on a checkpoint of the workspace whose lease the mount holds.
+	RestoreStep   RestoreStep `protobuf:"varint,6,opt,name=restore_step,json=restoreStep,proto3,enum=tine.control.v1.RestoreStep" json:"restore_step,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1093,6 +1149,20 @@ func (x *PinRequest) GetAllowsStaged() bool {
 	return false
 }
 
+func (x *PinRequest) GetIsMount() bool {
+	if x != nil {
+		return x.IsMount
+	}
+	return false
+}
+
+func (x *PinRequest) GetRestoreStep() RestoreStep {
+	if x != nil {
+		return x.RestoreStep
+	}
+	return RestoreStep_RESTORE_STEP_UNSPECIFIED
+}
+
 type PinResponse struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Checkpoint    *Checkpoint            `protobuf:"bytes,1,opt,name=checkpoint,proto3" json:"checkpoint,omitempty"`
@@ -1149,9 +1219,14 @@ type ReleaseRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Mount *MountIdentity         `protobuf:"bytes,1,opt,name=mount,proto3" json:"mount,omitempty"`
 	// Ends only the lease. A later Release ends the pins.
-	KeepPins      bool `protobuf:"varint,20,opt,name=keep_pins,json=keepPins,proto3" json:"keep_pins,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	KeepPins bool `protobuf:"varint,20,opt,name=keep_pins,json=keepPins,proto3" json:"keep_pins,omitempty"`
+	// If not 0, the mount of this workspace was discarded. If the call ends the mount's lease, the mount may delete the
+	// workspace, in this call or a later one, until another mount takes the lease.
+	DiscardedWorkspaceId uint64 `protobuf:"varint,21,opt,name=discarded_workspace_id,json=discardedWorkspaceId,proto3" json:"discarded_workspace_id,omitempty"`
+	// Deletes that workspace if the mount may do so and the workspace is not protected. The release succeeds regardless.
+	DeleteWorkspace bool `protobuf:"varint,22,opt,name=delete_workspace,json=deleteWorkspace,proto3" json:"delete_workspace,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *ReleaseRequest) Reset() {
@@ -1198,10 +1273,26 @@ func (x *ReleaseRequest) GetKeepPins() bool {
 	return false
 }
 
+func (x *ReleaseRequest) GetDiscardedWorkspaceId() uint64 {
+	if x != nil {
+		return x.DiscardedWorkspaceId
+	}
+	return 0
+}
+
+func (x *ReleaseRequest) GetDeleteWorkspace() bool {
+	if x != nil {
+		return x.DeleteWorkspace
+	}
+	return false
+}
+
 type ReleaseResponse struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The workspace discarded_workspace_id does not exist after the call.
+	IsWorkspaceDeleted bool `protobuf:"varint,1,opt,name=is_workspace_deleted,json=isWorkspaceDeleted,proto3" json:"is_workspace_deleted,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *ReleaseResponse) Reset() {
@@ -1234,6 +1325,103 @@ func (*ReleaseResponse) Descriptor() ([]byte, []int) {
 	return file_tine_control_v1_lease_proto_rawDescGZIP(), []int{14}
 }
 
+func (x *ReleaseResponse) GetIsWorkspaceDeleted() bool {
+	if x != nil {
+		return x.IsWorkspaceDeleted
+	}
+	return false
+}
+
+type ConfirmCheckpointRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// With its epoch.
+	Id            *CheckpointID `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ConfirmCheckpointRequest) Reset() {
+	*x = ConfirmCheckpointRequest{}
+	mi := &file_tine_control_v1_lease_proto_msgTypes[15]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ConfirmCheckpointRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ConfirmCheckpointRequest) ProtoMessage() {}
+
+func (x *ConfirmCheckpointRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_tine_control_v1_lease_proto_msgTypes[15]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ConfirmCheckpointRequest.ProtoReflect.Descriptor instead.
+func (*ConfirmCheckpointRequest) Descriptor() ([]byte, []int) {
+	return file_tine_control_v1_lease_proto_rawDescGZIP(), []int{15}
+}
+
+func (x *ConfirmCheckpointRequest) GetId() *CheckpointID {
+	if x != nil {
+		return x.Id
+	}
+	return nil
+}
+
+type ConfirmCheckpointResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The catalog retains or pins the checkpoint, and no restore or recovery has lost a pack of it.
+	IsIntact      bool `protobuf:"varint,1,opt,name=is_intact,json=isIntact,proto3" json:"is_intact,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ConfirmCheckpointResponse) Reset() {
+	*x = ConfirmCheckpointResponse{}
+	mi := &file_tine_control_v1_lease_proto_msgTypes[16]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ConfirmCheckpointResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ConfirmCheckpointResponse) ProtoMessage() {}
+
+func (x *ConfirmCheckpointResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_tine_control_v1_lease_proto_msgTypes[16]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ConfirmCheckpointResponse.ProtoReflect.Descriptor instead.
+func (*ConfirmCheckpointResponse) Descriptor() ([]byte, []int) {
+	return file_tine_control_v1_lease_proto_rawDescGZIP(), []int{16}
+}
+
+func (x *ConfirmCheckpointResponse) GetIsIntact() bool {
+	if x != nil {
+		return x.IsIntact
+	}
+	return false
+}
+
 type RetainHeadRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Mount *MountIdentity         `protobuf:"bytes,1,opt,name=mount,proto3" json:"mount,omitempty"`
@@ -1247,7 +1435,7 @@ type RetainHeadRequest struct {
 
 func (x *RetainHeadRequest) Reset() {
 	*x = RetainHeadRequest{}
-	mi := &file_tine_control_v1_lease_proto_msgTypes[15]
+	mi := &file_tine_control_v1_lease_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1259,7 +1447,7 @@ func (x *RetainHeadRequest) String() string {
 func (*RetainHeadRequest) ProtoMessage() {}
 
 func (x *RetainHeadRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tine_control_v1_lease_proto_msgTypes[15]
+	mi := &file_tine_control_v1_lease_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1272,7 +1460,7 @@ func (x *RetainHeadRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RetainHeadRequest.ProtoReflect.Descriptor instead.
 func (*RetainHeadRequest) Descriptor() ([]byte, []int) {
-	return file_tine_control_v1_lease_proto_rawDescGZIP(), []int{15}
+	return file_tine_control_v1_lease_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *RetainHeadRequest) GetMount() *MountIdentity {
@@ -1304,7 +1492,7 @@ type RetainHeadResponse struct {
 
 func (x *RetainHeadResponse) Reset() {
 	*x = RetainHeadResponse{}
-	mi := &file_tine_control_v1_lease_proto_msgTypes[16]
+	mi := &file_tine_control_v1_lease_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1316,7 +1504,7 @@ func (x *RetainHeadResponse) String() string {
 func (*RetainHeadResponse) ProtoMessage() {}
 
 func (x *RetainHeadResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tine_control_v1_lease_proto_msgTypes[16]
+	mi := &file_tine_control_v1_lease_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1329,7 +1517,7 @@ func (x *RetainHeadResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RetainHeadResponse.ProtoReflect.Descriptor instead.
 func (*RetainHeadResponse) Descriptor() ([]byte, []int) {
-	return file_tine_control_v1_lease_proto_rawDescGZIP(), []int{16}
+	return file_tine_control_v1_lease_proto_rawDescGZIP(), []int{18}
 }
 
 type PublishRequest struct {
@@ -1367,7 +1555,7 @@ type PublishRequest struct {
 
 func (x *PublishRequest) Reset() {
 	*x = PublishRequest{}
-	mi := &file_tine_control_v1_lease_proto_msgTypes[17]
+	mi := &file_tine_control_v1_lease_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1379,7 +1567,7 @@ func (x *PublishRequest) String() string {
 func (*PublishRequest) ProtoMessage() {}
 
 func (x *PublishRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tine_control_v1_lease_proto_msgTypes[17]
+	mi := &file_tine_control_v1_lease_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1392,7 +1580,7 @@ func (x *PublishRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PublishRequest.ProtoReflect.Descriptor instead.
 func (*PublishRequest) Descriptor() ([]byte, []int) {
-	return file_tine_control_v1_lease_proto_rawDescGZIP(), []int{17}
+	return file_tine_control_v1_lease_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *PublishRequest) GetRequestId() string {
@@ -1542,7 +1730,7 @@ type PublishResponse struct {
 
 func (x *PublishResponse) Reset() {
 	*x = PublishResponse{}
-	mi := &file_tine_control_v1_lease_proto_msgTypes[18]
+	mi := &file_tine_control_v1_lease_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1554,7 +1742,7 @@ func (x *PublishResponse) String() string {
 func (*PublishResponse) ProtoMessage() {}
 
 func (x *PublishResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tine_control_v1_lease_proto_msgTypes[18]
+	mi := &file_tine_control_v1_lease_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1567,7 +1755,7 @@ func (x *PublishResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PublishResponse.ProtoReflect.Descriptor instead.
 func (*PublishResponse) Descriptor() ([]byte, []int) {
-	return file_tine_control_v1_lease_proto_rawDescGZIP(), []int{18}
+	return file_tine_control_v1_lease_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *PublishResponse) GetCheckpoint() *Checkpoint {
@@ -1644,7 +1832,7 @@ type ConfirmLeaseRequest struct {
 
 func (x *ConfirmLeaseRequest) Reset() {
 	*x = ConfirmLeaseRequest{}
-	mi := &file_tine_control_v1_lease_proto_msgTypes[19]
+	mi := &file_tine_control_v1_lease_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1656,7 +1844,7 @@ func (x *ConfirmLeaseRequest) String() string {
 func (*ConfirmLeaseRequest) ProtoMessage() {}
 
 func (x *ConfirmLeaseRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tine_control_v1_lease_proto_msgTypes[19]
+	mi := &file_tine_control_v1_lease_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1669,7 +1857,7 @@ func (x *ConfirmLeaseRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ConfirmLeaseRequest.ProtoReflect.Descriptor instead.
 func (*ConfirmLeaseRequest) Descriptor() ([]byte, []int) {
-	return file_tine_control_v1_lease_proto_rawDescGZIP(), []int{19}
+	return file_tine_control_v1_lease_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *ConfirmLeaseRequest) GetMount() *MountIdentity {
@@ -1701,7 +1889,7 @@ type ConfirmLeaseResponse struct {
 
 func (x *ConfirmLeaseResponse) Reset() {
 	*x = ConfirmLeaseResponse{}
-	mi := &file_tine_control_v1_lease_proto_msgTypes[20]
+	mi := &file_tine_control_v1_lease_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1713,7 +1901,7 @@ func (x *ConfirmLeaseResponse) String() string {
 func (*ConfirmLeaseResponse) ProtoMessage() {}
 
 func (x *ConfirmLeaseResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tine_control_v1_lease_proto_msgTypes[20]
+	mi := &file_tine_control_v1_lease_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1726,7 +1914,7 @@ func (x *ConfirmLeaseResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ConfirmLeaseResponse.ProtoReflect.Descriptor instead.
 func (*ConfirmLeaseResponse) Descriptor() ([]byte, []int) {
-	return file_tine_control_v1_lease_proto_rawDescGZIP(), []int{20}
+	return file_tine_control_v1_lease_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *ConfirmLeaseResponse) GetCheckpoint() *Checkpoint {
@@ -1773,7 +1961,7 @@ type LookupRequestRequest struct {
 
 func (x *LookupRequestRequest) Reset() {
 	*x = LookupRequestRequest{}
-	mi := &file_tine_control_v1_lease_proto_msgTypes[21]
+	mi := &file_tine_control_v1_lease_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1785,7 +1973,7 @@ func (x *LookupRequestRequest) String() string {
 func (*LookupRequestRequest) ProtoMessage() {}
 
 func (x *LookupRequestRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tine_control_v1_lease_proto_msgTypes[21]
+	mi := &file_tine_control_v1_lease_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1798,7 +1986,7 @@ func (x *LookupRequestRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LookupRequestRequest.ProtoReflect.Descriptor instead.
 func (*LookupRequestRequest) Descriptor() ([]byte, []int) {
-	return file_tine_control_v1_lease_proto_rawDescGZIP(), []int{21}
+	return file_tine_control_v1_lease_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *LookupRequestRequest) GetRequestId() string {
@@ -1829,7 +2017,7 @@ type LookupRequestResponse struct {
 
 func (x *LookupRequestResponse) Reset() {
 	*x = LookupRequestResponse{}
-	mi := &file_tine_control_v1_lease_proto_msgTypes[22]
+	mi := &file_tine_control_v1_lease_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1841,7 +2029,7 @@ func (x *LookupRequestResponse) String() string {
 func (*LookupRequestResponse) ProtoMessage() {}
 
 func (x *LookupRequestResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tine_control_v1_lease_proto_msgTypes[22]
+	mi := &file_tine_control_v1_lease_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1854,7 +2042,7 @@ func (x *LookupRequestResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LookupRequestResponse.ProtoReflect.Descriptor instead.
 func (*LookupRequestResponse) Descriptor() ([]byte, []int) {
-	return file_tine_control_v1_lease_proto_rawDescGZIP(), []int{22}
+	return file_tine_control_v1_lease_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *LookupRequestResponse) GetKind() string {
@@ -2002,23 +2190,32 @@ const file_tine_control_v1_lease_proto_rawDesc = "" +
 	"\x0fAcquireResponse\x128\n" +
 	"\tworkspace\x18\x01 \x01(\v2\x1a.tine.control.v1.WorkspaceR\tworkspace\x12\x1a\n" +
 	"\breplayed\x18\x02 \x01(\bR\breplayed\x12?\n" +
-	"\frewrite_hint\x18\x03 \x01(\v2\x1c.tine.control.v1.RewriteHintR\vrewriteHint\"\x98\x01\n" +
+	"\frewrite_hint\x18\x03 \x01(\v2\x1c.tine.control.v1.RewriteHintR\vrewriteHint\"\xf4\x01\n" +
 	"\n" +
 	"PinRequest\x12\x1d\n" +
 	"\n" +
 	"request_id\x18\x01 \x01(\tR\trequestId\x124\n" +
 	"\x05mount\x18\x02 \x01(\v2\x1e.tine.control.v1.MountIdentityR\x05mount\x12\x10\n" +
 	"\x03ref\x18\x03 \x01(\tR\x03ref\x12#\n" +
-	"\rallows_staged\x18\x04 \x01(\bR\fallowsStaged\"\x87\x01\n" +
+	"\rallows_staged\x18\x04 \x01(\bR\fallowsStaged\x12\x19\n" +
+	"\bis_mount\x18\x05 \x01(\bR\aisMount\x12?\n" +
+	"\frestore_step\x18\x06 \x01(\x0e2\x1c.tine.control.v1.RestoreStepR\vrestoreStep\"\x87\x01\n" +
 	"\vPinResponse\x12;\n" +
 	"\n" +
 	"checkpoint\x18\x01 \x01(\v2\x1b.tine.control.v1.CheckpointR\n" +
 	"checkpoint\x12;\n" +
-	"\aoptions\x18\x02 \x01(\v2!.tine.control.v1.WorkspaceOptionsR\aoptions\"c\n" +
+	"\aoptions\x18\x02 \x01(\v2!.tine.control.v1.WorkspaceOptionsR\aoptions\"\xc4\x01\n" +
 	"\x0eReleaseRequest\x124\n" +
 	"\x05mount\x18\x01 \x01(\v2\x1e.tine.control.v1.MountIdentityR\x05mount\x12\x1b\n" +
-	"\tkeep_pins\x18\x14 \x01(\bR\bkeepPins\"\x11\n" +
-	"\x0fReleaseResponse\"\xa4\x01\n" +
+	"\tkeep_pins\x18\x14 \x01(\bR\bkeepPins\x124\n" +
+	"\x16discarded_workspace_id\x18\x15 \x01(\x04R\x14discardedWorkspaceId\x12)\n" +
+	"\x10delete_workspace\x18\x16 \x01(\bR\x0fdeleteWorkspace\"C\n" +
+	"\x0fReleaseResponse\x120\n" +
+	"\x14is_workspace_deleted\x18\x01 \x01(\bR\x12isWorkspaceDeleted\"I\n" +
+	"\x18ConfirmCheckpointRequest\x12-\n" +
+	"\x02id\x18\x01 \x01(\v2\x1d.tine.control.v1.CheckpointIDR\x02id\"8\n" +
+	"\x19ConfirmCheckpointResponse\x12\x1b\n" +
+	"\tis_intact\x18\x01 \x01(\bR\bisIntact\"\xa4\x01\n" +
 	"\x11RetainHeadRequest\x124\n" +
 	"\x05mount\x18\x01 \x01(\v2\x1e.tine.control.v1.MountIdentityR\x05mount\x12\x1a\n" +
 	"\bsequence\x18\x02 \x01(\x04R\bsequence\x12=\n" +
@@ -2092,7 +2289,11 @@ const file_tine_control_v1_lease_proto_rawDesc = "" +
 	"\x10CLAIM_STATE_HELD\x10\x01\x12\x14\n" +
 	"\x10CLAIM_STATE_LOST\x10\x02\x12\x16\n" +
 	"\x12CLAIM_STATE_PINNED\x10\x03\x12\x17\n" +
-	"\x13CLAIM_STATE_UNKNOWN\x10\x04B5Z3github.com/nuvola-labs/tine/api/controlv1;controlv1b\x06proto3"
+	"\x13CLAIM_STATE_UNKNOWN\x10\x04*Y\n" +
+	"\vRestoreStep\x12\x1c\n" +
+	"\x18RESTORE_STEP_UNSPECIFIED\x10\x00\x12\x16\n" +
+	"\x12RESTORE_STEP_BEGIN\x10\x01\x12\x14\n" +
+	"\x10RESTORE_STEP_END\x10\x02B5Z3github.com/nuvola-labs/tine/api/controlv1;controlv1b\x06proto3"
 
 var (
 	file_tine_control_v1_lease_proto_rawDescOnce sync.Once
@@ -2106,91 +2307,96 @@ func file_tine_control_v1_lease_proto_rawDescGZIP() []byte {
 	return file_tine_control_v1_lease_proto_rawDescData
 }
 
-var file_tine_control_v1_lease_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_tine_control_v1_lease_proto_msgTypes = make([]protoimpl.MessageInfo, 24)
+var file_tine_control_v1_lease_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
+var file_tine_control_v1_lease_proto_msgTypes = make([]protoimpl.MessageInfo, 26)
 var file_tine_control_v1_lease_proto_goTypes = []any{
-	(ClaimState)(0),               // 0: tine.control.v1.ClaimState
-	(*RenewRequest)(nil),          // 1: tine.control.v1.RenewRequest
-	(*RenewResponse)(nil),         // 2: tine.control.v1.RenewResponse
-	(*SessionHolder)(nil),         // 3: tine.control.v1.SessionHolder
-	(*Claim)(nil),                 // 4: tine.control.v1.Claim
-	(*ReconcileRequest)(nil),      // 5: tine.control.v1.ReconcileRequest
-	(*ClaimResult)(nil),           // 6: tine.control.v1.ClaimResult
-	(*ReconcileResponse)(nil),     // 7: tine.control.v1.ReconcileResponse
-	(*ForkRequest)(nil),           // 8: tine.control.v1.ForkRequest
-	(*ForkResponse)(nil),          // 9: tine.control.v1.ForkResponse
-	(*AcquireRequest)(nil),        // 10: tine.control.v1.AcquireRequest
-	(*AcquireResponse)(nil),       // 11: tine.control.v1.AcquireResponse
-	(*PinRequest)(nil),            // 12: tine.control.v1.PinRequest
-	(*PinResponse)(nil),           // 13: tine.control.v1.PinResponse
-	(*ReleaseRequest)(nil),        // 14: tine.control.v1.ReleaseRequest
-	(*ReleaseResponse)(nil),       // 15: tine.control.v1.ReleaseResponse
-	(*RetainHeadRequest)(nil),     // 16: tine.control.v1.RetainHeadRequest
-	(*RetainHeadResponse)(nil),    // 17: tine.control.v1.RetainHeadResponse
-	(*PublishRequest)(nil),        // 18: tine.control.v1.PublishRequest
-	(*PublishResponse)(nil),       // 19: tine.control.v1.PublishResponse
-	(*ConfirmLeaseRequest)(nil),   // 20: tine.control.v1.ConfirmLeaseRequest
-	(*ConfirmLeaseResponse)(nil),  // 21: tine.control.v1.ConfirmLeaseResponse
-	(*LookupRequestRequest)(nil),  // 22: tine.control.v1.LookupRequestRequest
-	(*LookupRequestResponse)(nil), // 23: tine.control.v1.LookupRequestResponse
-	nil,                           // 24: tine.control.v1.RenewResponse.LostReasonsEntry
-	(*Peer)(nil),                  // 25: tine.control.v1.Peer
-	(*StagingServers)(nil),        // 26: tine.control.v1.StagingServers
-	(*Workspace)(nil),             // 27: tine.control.v1.Workspace
-	(*Checkpoint)(nil),            // 28: tine.control.v1.Checkpoint
-	(*WorkspaceOptions)(nil),      // 29: tine.control.v1.WorkspaceOptions
-	(*MountIdentity)(nil),         // 30: tine.control.v1.MountIdentity
-	(*RewriteHint)(nil),           // 31: tine.control.v1.RewriteHint
-	(Purpose)(0),                  // 32: tine.control.v1.Purpose
-	(*timestamppb.Timestamp)(nil), // 33: google.protobuf.Timestamp
-	(*Pack)(nil),                  // 34: tine.control.v1.Pack
-	(*CheckpointID)(nil),          // 35: tine.control.v1.CheckpointID
-	(*PackID)(nil),                // 36: tine.control.v1.PackID
-	(*Staging)(nil),               // 37: tine.control.v1.Staging
+	(ClaimState)(0),                   // 0: tine.control.v1.ClaimState
+	(RestoreStep)(0),                  // 1: tine.control.v1.RestoreStep
+	(*RenewRequest)(nil),              // 2: tine.control.v1.RenewRequest
+	(*RenewResponse)(nil),             // 3: tine.control.v1.RenewResponse
+	(*SessionHolder)(nil),             // 4: tine.control.v1.SessionHolder
+	(*Claim)(nil),                     // 5: tine.control.v1.Claim
+	(*ReconcileRequest)(nil),          // 6: tine.control.v1.ReconcileRequest
+	(*ClaimResult)(nil),               // 7: tine.control.v1.ClaimResult
+	(*ReconcileResponse)(nil),         // 8: tine.control.v1.ReconcileResponse
+	(*ForkRequest)(nil),               // 9: tine.control.v1.ForkRequest
+	(*ForkResponse)(nil),              // 10: tine.control.v1.ForkResponse
+	(*AcquireRequest)(nil),            // 11: tine.control.v1.AcquireRequest
+	(*AcquireResponse)(nil),           // 12: tine.control.v1.AcquireResponse
+	(*PinRequest)(nil),                // 13: tine.control.v1.PinRequest
+	(*PinResponse)(nil),               // 14: tine.control.v1.PinResponse
+	(*ReleaseRequest)(nil),            // 15: tine.control.v1.ReleaseRequest
+	(*ReleaseResponse)(nil),           // 16: tine.control.v1.ReleaseResponse
+	(*ConfirmCheckpointRequest)(nil),  // 17: tine.control.v1.ConfirmCheckpointRequest
+	(*ConfirmCheckpointResponse)(nil), // 18: tine.control.v1.ConfirmCheckpointResponse
+	(*RetainHeadRequest)(nil),         // 19: tine.control.v1.RetainHeadRequest
+	(*RetainHeadResponse)(nil),        // 20: tine.control.v1.RetainHeadResponse
+	(*PublishRequest)(nil),            // 21: tine.control.v1.PublishRequest
+	(*PublishResponse)(nil),           // 22: tine.control.v1.PublishResponse
+	(*ConfirmLeaseRequest)(nil),       // 23: tine.control.v1.ConfirmLeaseRequest
+	(*ConfirmLeaseResponse)(nil),      // 24: tine.control.v1.ConfirmLeaseResponse
+	(*LookupRequestRequest)(nil),      // 25: tine.control.v1.LookupRequestRequest
+	(*LookupRequestResponse)(nil),     // 26: tine.control.v1.LookupRequestResponse
+	nil,                               // 27: tine.control.v1.RenewResponse.LostReasonsEntry
+	(*Peer)(nil),                      // 28: tine.control.v1.Peer
+	(*StagingServers)(nil),            // 29: tine.control.v1.StagingServers
+	(*Workspace)(nil),                 // 30: tine.control.v1.Workspace
+	(*Checkpoint)(nil),                // 31: tine.control.v1.Checkpoint
+	(*WorkspaceOptions)(nil),          // 32: tine.control.v1.WorkspaceOptions
+	(*MountIdentity)(nil),             // 33: tine.control.v1.MountIdentity
+	(*RewriteHint)(nil),               // 34: tine.control.v1.RewriteHint
+	(Purpose)(0),                      // 35: tine.control.v1.Purpose
+	(*CheckpointID)(nil),              // 36: tine.control.v1.CheckpointID
+	(*timestamppb.Timestamp)(nil),     // 37: google.protobuf.Timestamp
+	(*Pack)(nil),                      // 38: tine.control.v1.Pack
+	(*PackID)(nil),                    // 39: tine.control.v1.PackID
+	(*Staging)(nil),                   // 40: tine.control.v1.Staging
 }
 var file_tine_control_v1_lease_proto_depIdxs = []int32{
-	24, // 0: tine.control.v1.RenewResponse.lost_reasons:type_name -> tine.control.v1.RenewResponse.LostReasonsEntry
-	25, // 1: tine.control.v1.RenewResponse.peers:type_name -> tine.control.v1.Peer
-	3,  // 2: tine.control.v1.RenewResponse.other_instance:type_name -> tine.control.v1.SessionHolder
-	26, // 3: tine.control.v1.RenewResponse.staging_servers:type_name -> tine.control.v1.StagingServers
-	4,  // 4: tine.control.v1.ReconcileRequest.claims:type_name -> tine.control.v1.Claim
+	27, // 0: tine.control.v1.RenewResponse.lost_reasons:type_name -> tine.control.v1.RenewResponse.LostReasonsEntry
+	28, // 1: tine.control.v1.RenewResponse.peers:type_name -> tine.control.v1.Peer
+	4,  // 2: tine.control.v1.RenewResponse.other_instance:type_name -> tine.control.v1.SessionHolder
+	29, // 3: tine.control.v1.RenewResponse.staging_servers:type_name -> tine.control.v1.StagingServers
+	5,  // 4: tine.control.v1.ReconcileRequest.claims:type_name -> tine.control.v1.Claim
 	0,  // 5: tine.control.v1.ClaimResult.state:type_name -> tine.control.v1.ClaimState
-	27, // 6: tine.control.v1.ClaimResult.workspace:type_name -> tine.control.v1.Workspace
-	28, // 7: tine.control.v1.ClaimResult.published:type_name -> tine.control.v1.Checkpoint
-	28, // 8: tine.control.v1.ClaimResult.base:type_name -> tine.control.v1.Checkpoint
-	6,  // 9: tine.control.v1.ReconcileResponse.results:type_name -> tine.control.v1.ClaimResult
-	29, // 10: tine.control.v1.ForkRequest.options:type_name -> tine.control.v1.WorkspaceOptions
-	30, // 11: tine.control.v1.ForkRequest.mount:type_name -> tine.control.v1.MountIdentity
-	27, // 12: tine.control.v1.ForkResponse.workspace:type_name -> tine.control.v1.Workspace
-	31, // 13: tine.control.v1.ForkResponse.rewrite_hint:type_name -> tine.control.v1.RewriteHint
-	30, // 14: tine.control.v1.AcquireRequest.mount:type_name -> tine.control.v1.MountIdentity
-	32, // 15: tine.control.v1.AcquireRequest.purpose:type_name -> tine.control.v1.Purpose
-	29, // 16: tine.control.v1.AcquireRequest.options:type_name -> tine.control.v1.WorkspaceOptions
-	27, // 17: tine.control.v1.AcquireResponse.workspace:type_name -> tine.control.v1.Workspace
-	31, // 18: tine.control.v1.AcquireResponse.rewrite_hint:type_name -> tine.control.v1.RewriteHint
-	30, // 19: tine.control.v1.PinRequest.mount:type_name -> tine.control.v1.MountIdentity
-	28, // 20: tine.control.v1.PinResponse.checkpoint:type_name -> tine.control.v1.Checkpoint
-	29, // 21: tine.control.v1.PinResponse.options:type_name -> tine.control.v1.WorkspaceOptions
-	30, // 22: tine.control.v1.ReleaseRequest.mount:type_name -> tine.control.v1.MountIdentity
-	30, // 23: tine.control.v1.RetainHeadRequest.mount:type_name -> tine.control.v1.MountIdentity
-	33, // 24: tine.control.v1.RetainHeadRequest.restore_time:type_name -> google.protobuf.Timestamp
-	30, // 25: tine.control.v1.PublishRequest.mount:type_name -> tine.control.v1.MountIdentity
-	34, // 26: tine.control.v1.PublishRequest.packs:type_name -> tine.control.v1.Pack
-	35, // 27: tine.control.v1.PublishRequest.sources:type_name -> tine.control.v1.CheckpointID
-	36, // 28: tine.control.v1.PublishRequest.unconfirmed_packs:type_name -> tine.control.v1.PackID
-	37, // 29: tine.control.v1.PublishRequest.staging:type_name -> tine.control.v1.Staging
-	28, // 30: tine.control.v1.PublishResponse.checkpoint:type_name -> tine.control.v1.Checkpoint
-	29, // 31: tine.control.v1.PublishResponse.options:type_name -> tine.control.v1.WorkspaceOptions
-	31, // 32: tine.control.v1.PublishResponse.rewrite_hint:type_name -> tine.control.v1.RewriteHint
-	30, // 33: tine.control.v1.ConfirmLeaseRequest.mount:type_name -> tine.control.v1.MountIdentity
-	28, // 34: tine.control.v1.ConfirmLeaseResponse.checkpoint:type_name -> tine.control.v1.Checkpoint
-	29, // 35: tine.control.v1.ConfirmLeaseResponse.options:type_name -> tine.control.v1.WorkspaceOptions
-	28, // 36: tine.control.v1.LookupRequestResponse.checkpoint:type_name -> tine.control.v1.Checkpoint
-	37, // [37:37] is the sub-list for method output_type
-	37, // [37:37] is the sub-list for method input_type
-	37, // [37:37] is the sub-list for extension type_name
-	37, // [37:37] is the sub-list for extension extendee
-	0,  // [0:37] is the sub-list for field type_name
+	30, // 6: tine.control.v1.ClaimResult.workspace:type_name -> tine.control.v1.Workspace
+	31, // 7: tine.control.v1.ClaimResult.published:type_name -> tine.control.v1.Checkpoint
+	31, // 8: tine.control.v1.ClaimResult.base:type_name -> tine.control.v1.Checkpoint
+	7,  // 9: tine.control.v1.ReconcileResponse.results:type_name -> tine.control.v1.ClaimResult
+	32, // 10: tine.control.v1.ForkRequest.options:type_name -> tine.control.v1.WorkspaceOptions
+	33, // 11: tine.control.v1.ForkRequest.mount:type_name -> tine.control.v1.MountIdentity
+	30, // 12: tine.control.v1.ForkResponse.workspace:type_name -> tine.control.v1.Workspace
+	34, // 13: tine.control.v1.ForkResponse.rewrite_hint:type_name -> tine.control.v1.RewriteHint
+	33, // 14: tine.control.v1.AcquireRequest.mount:type_name -> tine.control.v1.MountIdentity
+	35, // 15: tine.control.v1.AcquireRequest.purpose:type_name -> tine.control.v1.Purpose
+	32, // 16: tine.control.v1.AcquireRequest.options:type_name -> tine.control.v1.WorkspaceOptions
+	30, // 17: tine.control.v1.AcquireResponse.workspace:type_name -> tine.control.v1.Workspace
+	34, // 18: tine.control.v1.AcquireResponse.rewrite_hint:type_name -> tine.control.v1.RewriteHint
+	33, // 19: tine.control.v1.PinRequest.mount:type_name -> tine.control.v1.MountIdentity
+	1,  // 20: tine.control.v1.PinRequest.restore_step:type_name -> tine.control.v1.RestoreStep
+	31, // 21: tine.control.v1.PinResponse.checkpoint:type_name -> tine.control.v1.Checkpoint
+	32, // 22: tine.control.v1.PinResponse.options:type_name -> tine.control.v1.WorkspaceOptions
+	33, // 23: tine.control.v1.ReleaseRequest.mount:type_name -> tine.control.v1.MountIdentity
+	36, // 24: tine.control.v1.ConfirmCheckpointRequest.id:type_name -> tine.control.v1.CheckpointID
+	33, // 25: tine.control.v1.RetainHeadRequest.mount:type_name -> tine.control.v1.MountIdentity
+	37, // 26: tine.control.v1.RetainHeadRequest.restore_time:type_name -> google.protobuf.Timestamp
+	33, // 27: tine.control.v1.PublishRequest.mount:type_name -> tine.control.v1.MountIdentity
+	38, // 28: tine.control.v1.PublishRequest.packs:type_name -> tine.control.v1.Pack
+	36, // 29: tine.control.v1.PublishRequest.sources:type_name -> tine.control.v1.CheckpointID
+	39, // 30: tine.control.v1.PublishRequest.unconfirmed_packs:type_name -> tine.control.v1.PackID
+	40, // 31: tine.control.v1.PublishRequest.staging:type_name -> tine.control.v1.Staging
+	31, // 32: tine.control.v1.PublishResponse.checkpoint:type_name -> tine.control.v1.Checkpoint
+	32, // 33: tine.control.v1.PublishResponse.options:type_name -> tine.control.v1.WorkspaceOptions
+	34, // 34: tine.control.v1.PublishResponse.rewrite_hint:type_name -> tine.control.v1.RewriteHint
+	33, // 35: tine.control.v1.ConfirmLeaseRequest.mount:type_name -> tine.control.v1.MountIdentity
+	31, // 36: tine.control.v1.ConfirmLeaseResponse.checkpoint:type_name -> tine.control.v1.Checkpoint
+	32, // 37: tine.control.v1.ConfirmLeaseResponse.options:type_name -> tine.control.v1.WorkspaceOptions
+	31, // 38: tine.control.v1.LookupRequestResponse.checkpoint:type_name -> tine.control.v1.Checkpoint
+	39, // [39:39] is the sub-list for method output_type
+	39, // [39:39] is the sub-list for method input_type
+	39, // [39:39] is the sub-list for extension type_name
+	39, // [39:39] is the sub-list for extension extendee
+	0,  // [0:39] is the sub-list for field type_name
 }
 
 func init() { file_tine_control_v1_lease_proto_init() }
@@ -2205,8 +2411,8 @@ func file_tine_control_v1_lease_proto_init() {
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_tine_control_v1_lease_proto_rawDesc), len(file_tine_control_v1_lease_proto_rawDesc)),
-			NumEnums:      1,
-			NumMessages:   24,
+			NumEnums:      2,
+			NumMessages:   26,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -238,7 +238,7 @@ type WorkspaceFilter struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Comma-separated terms that must all hold: KEY=VALUE, KEY!=VALUE, KEY or !KEY.
 	Selector string `protobuf:"bytes,1,opt,name=selector,proto3" json:"selector,omitempty"`
-	// Compared with Workspace.updated_at.
+	// The least age. It runs from Workspace.updated_at, but only while the control service has a leader.
 	OlderThan     *durationpb.Duration `protobuf:"bytes,2,opt,name=older_than,json=olderThan,proto3" json:"older_than,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -748,8 +748,12 @@ type SetOptionsRequest struct {
 	// Removes the present patterns before add_exclude_patterns are appended.
 	ClearExcludePatterns bool     `protobuf:"varint,8,opt,name=clear_exclude_patterns,json=clearExcludePatterns,proto3" json:"clear_exclude_patterns,omitempty"`
 	AddExcludePatterns   []string `protobuf:"bytes,9,rep,name=add_exclude_patterns,json=addExcludePatterns,proto3" json:"add_exclude_patterns,omitempty"`
-	unknownFields        protoimpl.UnknownFields
-	sizeCache            protoimpl.SizeCache
+	// ttl replaces only a shorter one.
+	KeepLongerTtl bool `protobuf:"varint,10,opt,name=keep_longer_ttl,json=keepLongerTtl,proto3" json:"keep_longer_ttl,omitempty"`
+	// If not 0, the call fails with not_found unless the name still belongs to this workspace.
+	WorkspaceId   uint64 `protobuf:"varint,11,opt,name=workspace_id,json=workspaceId,proto3" json:"workspace_id,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *SetOptionsRequest) Reset() {
@@ -843,6 +847,20 @@ func (x *SetOptionsRequest) GetAddExcludePatterns() []string {
 		return x.AddExcludePatterns
 	}
 	return nil
+}
+
+func (x *SetOptionsRequest) GetKeepLongerTtl() bool {
+	if x != nil {
+		return x.KeepLongerTtl
+	}
+	return false
+}
+
+func (x *SetOptionsRequest) GetWorkspaceId() uint64 {
+	if x != nil {
+		return x.WorkspaceId
+	}
+	return 0
 }
 
 type SetOptionsResponse struct {
@@ -946,7 +964,7 @@ const file_tine_control_v1_workspace_proto_rawDesc = "" +
 	"\x16DeleteMatchingResponse\x12#\n" +
 	"\rdeleted_names\x18\x01 \x03(\tR\fdeletedNames\x12#\n" +
 	"\rskipped_names\x18\x02 \x03(\tR\fskippedNames\x12&\n" +
-	"\x0fnext_page_token\x18\x03 \x01(\tR\rnextPageToken\"\xeb\x03\n" +
+	"\x0fnext_page_token\x18\x03 \x01(\tR\rnextPageToken\"\xb6\x04\n" +
 	"\x11SetOptionsRequest\x12\x1d\n" +
 	"\n" +
 	"request_id\x18\x01 \x01(\tR\trequestId\x12\x12\n" +
@@ -958,7 +976,10 @@ const file_tine_control_v1_workspace_proto_rawDesc = "" +
 	"\x03ttl\x18\x06 \x01(\v2\x19.google.protobuf.DurationR\x03ttl\x12\x1d\n" +
 	"\aprotect\x18\a \x01(\bH\x01R\aprotect\x88\x01\x01\x124\n" +
 	"\x16clear_exclude_patterns\x18\b \x01(\bR\x14clearExcludePatterns\x120\n" +
-	"\x14add_exclude_patterns\x18\t \x03(\tR\x12addExcludePatterns\x1a<\n" +
+	"\x14add_exclude_patterns\x18\t \x03(\tR\x12addExcludePatterns\x12&\n" +
+	"\x0fkeep_longer_ttl\x18\n" +
+	" \x01(\bR\rkeepLongerTtl\x12!\n" +
+	"\fworkspace_id\x18\v \x01(\x04R\vworkspaceId\x1a<\n" +
 	"\x0eSetLabelsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01B\f\n" +

@@ -1,5 +1,5 @@
 // Package catalog is the control service's deterministic state machine: workspaces, checkpoints, leases, pins, packs,
-// and the references between workspaces. It has no clock and does no I/O but on the Pebble batch that it is given.
+// and the references between workspaces. Apply reads no clock, and does no I/O but on the Pebble batch it is given.
 package catalog
 
 import (
@@ -14,13 +14,14 @@ import (
 
 // FormatVersion is the version of the commands and rows that this release writes, and the newest that it reads.
 // A change to the effect of an existing command needs a new version, or replicas would diverge.
-const FormatVersion = 2
+const FormatVersion = 3
 
 // Result is the outcome of a command. A command with a Rejection has had no effect.
 type Result struct {
 	// Response has the type of the reply to the command's request in package controlv1. It is a uint64 count for
 	// ExpireRequests and ExpireWorkspaces, the []uint64 of the workspaces that it queued for Collect, and otherwise
-	// nil. RetireStaging has a uint64 index, BeginFlush a map[pack.ID]uint64 of key numbers, and RollBack a checkpoint.
+	// nil. RetireStaging and BeginBackup have a uint64 index, BeginFlush a map[pack.ID]uint64 of key numbers, and
+	// RollBack a checkpoint.
 	Response  any
 	Rejection error
 }
@@ -67,6 +68,7 @@ func applyCommand(reader *Reader, batch rowWriter, index uint64, encoded []byte)
 	}
 	var result Result
 	if t.err == nil {
+		t.advanceSteadyTime()
 		result.Response, result.Rejection = t.execute()
 	}
 	if t.hasWrites {
@@ -155,6 +157,10 @@ func (t *transaction) execute() (any, error) {
 		return t.expireRequests(operation.ExpireRequests), nil
 	case *catalogv1.Command_ExpireWorkspaces:
 		return t.expireWorkspaces(operation.ExpireWorkspaces)
+	case *catalogv1.Command_BeginBackup:
+		return t.beginBackup(), nil
+	case *catalogv1.Command_EndBackup:
+		t.endBackup(operation.EndBackup)
 	case *catalogv1.Command_Collect:
 		err := t.recordCollection(operation.Collect)
 		return t.queuedIDs, err
@@ -166,6 +172,9 @@ func (t *transaction) execute() (any, error) {
 
 // isVersion1 reports whether release 0.1.0 logged the command, which must then have the effect that it had there.
 func (t *transaction) isVersion1() bool { return t.command.GetFormatVersion() < 2 }
+
+// isBeforeVersion3 is isVersion1 for releases 0.1.0 and 0.2.0.
+func (t *transaction) isBeforeVersion3() bool { return t.command.GetFormatVersion() < 3 }
 
 func (t *transaction) put(k key, message proto.Message) {
 	value, err := proto.MarshalOptions{Deterministic: true}.Marshal(message)

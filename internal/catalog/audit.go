@@ -70,8 +70,7 @@ func (r *Reader) checkIntact(checkpoint *controlv1.Checkpoint) error {
 	}
 	switch r.getIntegrity(getCheckpointID(checkpoint)) {
 	case unverified:
-		return errcode.Unavailable.Errorf("checkpoint %s has not been audited since the restore of the catalog; retry",
-			FormatRef(checkpoint))
+		return newUnauditedError(checkpoint)
 	case corrupt:
 		return errcode.Corrupt.Errorf("checkpoint %s has lost packs: it was collected after the state to which the "+
 			"catalog was restored; use a checkpoint that `tine log` does not mark as corrupt, `tine rescue` a fenced "+
@@ -79,6 +78,11 @@ func (r *Reader) checkIntact(checkpoint *controlv1.Checkpoint) error {
 	default:
 		return nil
 	}
+}
+
+func newUnauditedError(checkpoint *controlv1.Checkpoint) error {
+	return errcode.Unavailable.Errorf("checkpoint %s has not been audited since the restore of the catalog; retry",
+		FormatRef(checkpoint))
 }
 
 // ListAuditsNeeded returns the checkpoints that command would build on and that are not known to be intact.
@@ -110,6 +114,59 @@ func (r *Reader) ListAuditsNeeded(command *catalogv1.Command) ([]*controlv1.Chec
 		}
 	}
 	return needed, r.err
+}
+
+// ListAuditsToConfirm returns the checkpoint of request, if ConfirmCheckpoint needs an audit of it.
+func (r *Reader) ListAuditsToConfirm(request *controlv1.ConfirmCheckpointRequest) ([]*controlv1.Checkpoint, error) {
+	checkpoint := r.findHeld(request.GetId())
+	if checkpoint == nil || checkpoint.GetIncomplete() || r.getIntegrity(request.GetId()) == intact {
+		return nil, r.err
+	}
+	return []*controlv1.Checkpoint{checkpoint}, r.err
+}
+
+// findHeld returns the checkpoint with id and its epoch if that is retained or pinned, and otherwise nil.
+func (r *Reader) findHeld(id *controlv1.CheckpointID) *controlv1.Checkpoint {
+	checkpoint := r.getCheckpointByID(id)
+	if !r.isRetainedOrPinned(id) || checkpoint.GetEpoch() != id.GetEpoch() {
+		return nil
+	}
+	return checkpoint
+}
+
+// ConfirmCheckpoint reports whether the cluster still has all of a checkpoint.
+func (r *Reader) ConfirmCheckpoint(
+	request *controlv1.ConfirmCheckpointRequest,
+) (*controlv1.ConfirmCheckpointResponse, error) {
+	id := request.GetId()
+	checkpoint := r.findHeld(id)
+	if checkpoint == nil {
+		return &controlv1.ConfirmCheckpointResponse{}, r.err
+	}
+	// A pack that was staged before a recovery may be on none of the present servers.
+	mayLackStagedPack := checkpoint.GetIncomplete() && r.precedesRestore(id.GetWorkspaceId(), id.GetSequence())
+	if mayLackStagedPack || r.getIntegrity(id) == unverified {
+		return nil, r.finish(newUnauditedError(checkpoint))
+	}
+	return &controlv1.ConfirmCheckpointResponse{IsIntact: !checkpoint.GetCorrupt()}, r.err
+}
+
+// ListCorrupt returns the retained or pinned checkpoints that are corrupt, among up to limit audit rows from start on.
+// start may be nil. next is where to continue, or nil at the end.
+func (r *Reader) ListCorrupt(
+	start *controlv1.CheckpointID, limit int,
+) (page []*controlv1.Checkpoint, next *controlv1.CheckpointID, err error) {
+	for suffix := range r.scanRange(1, newAuditKey(start), newKey(auditTable).getPrefixEnd()) {
+		id := &controlv1.CheckpointID{WorkspaceId: suffix.getNumber(0), Sequence: suffix.getNumber(1)}
+		if limit == 0 {
+			return page, id, r.err
+		}
+		limit--
+		if checkpoint := r.getCheckpointByID(id); checkpoint.GetCorrupt() && r.isRetainedOrPinned(id) {
+			page = append(page, checkpoint)
+		}
+	}
+	return page, nil, r.err
 }
 
 // ListUnaudited returns the next checkpoints of the audit, and the cursor that follows them.

@@ -80,7 +80,7 @@ func TestEachRestoreNeedsItsOwnAudit(t *testing.T) {
 	require.Equal(t, "between", byDigest.GetWorkspace())
 }
 
-func TestNamesChosenDuringARecoveryStartAboveLostSequences(t *testing.T) {
+func TestNamesChosenAfterARecoveryStartAboveLostSequences(t *testing.T) {
 	f := newFixture(t)
 	a := f.newHost("a")
 	a.createWorkspace("main")
@@ -98,5 +98,7 @@ func TestNamesChosenDuringARecoveryStartAboveLostSequences(t *testing.T) {
 	}
 	require.Equal(t, []uint64{fenceIndex, 0, fenceIndex}, listFirstSequences("during"))
 	f.requireApplied("", &controlv1.SetCollectionRequest{Suspended: false})
-	require.Equal(t, []uint64{0, 0, 1}, listFirstSequences("after"))
+	require.Equal(t, []uint64{fenceIndex, 0, fenceIndex}, listFirstSequences("after"))
+	f.isVersion2 = true
+	require.Equal(t, []uint64{0, 0, 1}, listFirstSequences("version2"))
 }

@@ -29,7 +29,6 @@ func (t *transaction) setCollection(request *controlv1.SetCollectionRequest) (*c
 	}
 	_, _, err := t.executeOnce(c, func() (*catalogv1.Request, error) {
 		t.cluster.CollectionSuspended = request.GetSuspended()
-		// Collection deletes the packs of lost workspaces, so from here on their names are those of deleted ones.
 		t.cluster.IsRecovering = t.cluster.GetIsRecovering() && request.GetSuspended()
 		return &catalogv1.Request{}, nil
 	})
@@ -46,6 +45,9 @@ func (t *transaction) recordCollection(command *catalogv1.Collect) error {
 	if command.OrphanCursor != nil {
 		t.cluster.OrphanCursor = command.GetOrphanCursor()
 		t.hasWrites = true
+	}
+	for _, id := range command.GetReleasedPacks() {
+		t.deleteRow(newDeferredPackKey(DecodePackID(id)))
 	}
 	for _, collection := range command.GetWorkspaces() {
 		for _, dependentID := range collection.GetDependantsToNarrow() {
@@ -79,6 +81,9 @@ func (t *transaction) deleteDeadRows(workspace *catalogv1.Workspace, collection 
 		if row := getRow[catalogv1.Pack](t.Reader, packKey); row != nil {
 			t.deletePack(workspace, packKey, row)
 		}
+	}
+	for _, id := range collection.GetDeferredPacks() {
+		t.deferPack(workspace, DecodePackID(id))
 	}
 }
 

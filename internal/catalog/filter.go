@@ -51,5 +51,5 @@ func (f filter) matchWorkspace(workspace *catalogv1.Workspace, now int64) bool {
 			return false
 		}
 	}
-	return f.minimumAge == 0 || now-workspace.GetUpdatedAt() >= int64(f.minimumAge)
+	return f.minimumAge == 0 || now-getAgeStart(workspace) >= int64(f.minimumAge)
 }

@@ -26,6 +26,11 @@ type fixture struct {
 	now      time.Time
 	// isVersion1 logs commands as release 0.1.0 did.
 	isVersion1 bool
+	// isVersion2 does so for release 0.2.0.
+	isVersion2 bool
+	// wallClockStep is added to now on the leader's wall clock only. Each leader has its own monotonic clock.
+	wallClockStep time.Duration
+	leaderIndex   uint64
 	// log holds the applied commands.
 	log [][]byte
 }
@@ -65,14 +70,23 @@ func (f *fixture) applyEncoded(batch *pebble.Batch, encoded []byte) Result {
 	return result
 }
 
+func (f *fixture) readClock() ClockReading {
+	uptime := f.now.AddDate(int(f.leaderIndex), 0, 0).UnixNano()
+	return ClockReading{id: f.leaderIndex + 1, uptime: uptime, wallTime: f.now.Add(f.wallClockStep).UnixNano()}
+}
+
 func (f *fixture) applyCommand(command *catalogv1.Command) (any, error) {
-	command.Time = f.now.UnixNano()
+	f.readClock().StampCommand(command)
 	encoded, err := EncodeCommand(command)
 	if err != nil {
 		return nil, err
 	}
-	if f.isVersion1 {
-		command.FormatVersion = 1
+	if f.isVersion1 || f.isVersion2 {
+		ClockReading{wallTime: command.GetTime()}.StampCommand(command)
+		command.FormatVersion = 2
+		if f.isVersion1 {
+			command.FormatVersion = 1
+		}
 		encoded, err = proto.Marshal(command)
 		require.NoError(f.t, err)
 	}
@@ -80,7 +94,7 @@ func (f *fixture) applyCommand(command *catalogv1.Command) (any, error) {
 	f.log = append(f.log, encoded)
 	batch := f.database.NewIndexedBatch()
 	result := f.applyEncoded(batch, encoded)
-	if result.Rejection != nil && !command.GetIsInDoubt() {
+	if result.Rejection != nil && !command.GetIsInDoubt() && command.RejectionIndex == nil {
 		require.True(f.t, batch.Empty(), "a rejection wrote rows: %v", result.Rejection)
 	}
 	require.NoError(f.t, batch.Commit(pebble.NoSync))

@@ -9,7 +9,7 @@ import (
 )
 
 // A workspace retains the sequences from FirstRetained to HeadSequence that are in none of its Gaps,
-// and its ExemptSequences.
+// its ExemptSequences and its RestoreTargets.
 
 // MaxExemptCount is the number of checkpoints that a workspace retains beyond keep_last.
 const MaxExemptCount = 16
@@ -20,7 +20,8 @@ func isRetained(workspace *catalogv1.Workspace, sequence uint64) bool {
 		return false
 	}
 	if sequence < workspace.GetFirstRetained() {
-		return slices.Contains(workspace.GetExemptSequences(), sequence)
+		return slices.Contains(workspace.GetExemptSequences(), sequence) ||
+			slices.Contains(workspace.GetRestoreTargets(), sequence)
 	}
 	return sequence <= workspace.GetHeadSequence() && !isSkipped(workspace, sequence)
 }
@@ -45,7 +46,9 @@ func findRetainedAtOrBefore(workspace *catalogv1.Workspace, limit uint64) (seque
 	if sequence >= workspace.GetFirstRetained() {
 		return sequence, true
 	}
-	for _, exempt := range slices.Backward(workspace.GetExemptSequences()) {
+	exemptSequences := slices.Concat(workspace.GetExemptSequences(), workspace.GetRestoreTargets())
+	slices.Sort(exemptSequences)
+	for _, exempt := range slices.Backward(exemptSequences) {
 		if exempt <= sequence {
 			return exempt, true
 		}
@@ -63,10 +66,10 @@ func newNotRetainedError(workspace *catalogv1.Workspace, ref Ref) error {
 		ref, workspace.GetFirstRetained(), workspace.GetHeadSequence())
 }
 
-// startHistory sets the first sequence of a workspace whose name a user chose: normally first. During a recovery
+// startHistory sets the first sequence of a workspace whose name a user chose: normally first. After a recovery
 // the name may be that of a workspace which the catalog has lost, so the sequences start above all of its own.
 func (t *transaction) startHistory(workspace *catalogv1.Workspace, first uint64) {
-	if t.cluster.GetIsRecovering() {
+	if t.cluster.GetIsRecovering() || (t.cluster.GetAuditIndex() != 0 && !t.isBeforeVersion3()) {
 		first = t.cluster.GetAuditIndex()
 	}
 	workspace.FirstRetained = first
@@ -145,10 +148,39 @@ func addRestore(workspace *catalogv1.Workspace, added *controlv1.Restore) {
 
 // dropExemptions keeps the newest keptCount exemptions of workspace, which the caller stores.
 func (t *transaction) dropExemptions(workspace *catalogv1.Workspace, keptCount int) {
-	for len(workspace.ExemptSequences) > keptCount {
-		if workspace.ExemptSequences[0] < workspace.GetFirstRetained() {
+	workspace.ExemptSequences = t.dropOldest(workspace, workspace.GetExemptSequences(), keptCount)
+}
+
+// recordRestoreStep keeps target from being trimmed by the checkpoints that its own restore makes, so that a restore
+// which fails can be repeated.
+func (t *transaction) recordRestoreStep(
+	mount *catalogv1.Mount, target *controlv1.Checkpoint, step controlv1.RestoreStep,
+) {
+	workspace := t.getLeasedWorkspace(mount)
+	if step == controlv1.RestoreStep_RESTORE_STEP_UNSPECIFIED || workspace.GetId() != target.GetWorkspaceId() {
+		return
+	}
+	workspace.RestoreTargets = slices.DeleteFunc(workspace.RestoreTargets, func(sequence uint64) bool {
+		return sequence == target.GetSequence()
+	})
+	if step == controlv1.RestoreStep_RESTORE_STEP_BEGIN {
+		workspace.RestoreTargets = append(workspace.RestoreTargets, target.GetSequence())
+		t.dropRestoreTargets(workspace, MaxExemptCount)
+	}
+	t.putWorkspace(workspace) // mount pins target, and the end of that pin queues the workspace.
+}
+
+// dropRestoreTargets keeps the newest keptCount restore targets of workspace, which the caller stores.
+func (t *transaction) dropRestoreTargets(workspace *catalogv1.Workspace, keptCount int) {
+	workspace.RestoreTargets = t.dropOldest(workspace, workspace.GetRestoreTargets(), keptCount)
+}
+
+// dropOldest returns the last keptCount of sequences, and queues workspace if that releases a checkpoint.
+func (t *transaction) dropOldest(workspace *catalogv1.Workspace, sequences []uint64, keptCount int) []uint64 {
+	for ; len(sequences) > keptCount; sequences = sequences[1:] {
+		if sequences[0] < workspace.GetFirstRetained() {
 			t.queueTask(workspace, 1)
 		}
-		workspace.ExemptSequences = workspace.ExemptSequences[1:]
 	}
+	return sequences
 }

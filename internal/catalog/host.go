@@ -1,10 +1,15 @@
 package catalog
 
 import (
+	"errors"
+
 	"github.com/nuvola-labs/tine/api/controlv1"
 	"github.com/nuvola-labs/tine/internal/catalog/catalogv1"
 	"github.com/nuvola-labs/tine/internal/errcode"
 )
+
+// ErrHostRemoved is in the rejection of a host whose id or certificate name an operator has removed.
+var ErrHostRemoved = errors.New("was removed from the cluster")
 
 // HostState is a host's row, and whether its leases are valid.
 type HostState struct {
@@ -17,7 +22,7 @@ type HostState struct {
 func (r *Reader) CheckCaller(name string) error {
 	if name != "" && r.hasRow(newKey(removedNameTable).addStrings(name)) {
 		return r.finish(errcode.PermissionDenied.Errorf(
-			"host %q was removed from the cluster; issue it a certificate with a new name", name,
+			"host %q %w; issue it a certificate with a new name", name, ErrHostRemoved,
 		))
 	}
 	return r.err
@@ -38,7 +43,7 @@ func (r *Reader) authenticateHost(hostID, caller string) (*catalogv1.Host, error
 	switch {
 	case host.GetIsRemoved() || (host == nil && r.hasRow(newRemovedHostKey(hostID))):
 		return nil, errcode.PermissionDenied.Errorf(
-			"host id %q was removed from the cluster; start the host on an empty data directory", hostID,
+			"host id %q %w; start the host on an empty data directory", hostID, ErrHostRemoved,
 		)
 	case caller == "":
 		return nil, errcode.PermissionDenied.Errorf("acting as host id %q needs a host's certificate", hostID)
@@ -109,6 +114,7 @@ func (t *transaction) lapseHost(command *catalogv1.Lapse) {
 	host.LapseIndex = t.index
 	if !t.isVersion1() {
 		host.LapsedAt = t.command.GetTime()
+		host.SteadyLapsedAt = t.getSteadyTimestamp()
 	}
 	t.cluster.PeerListVersion = t.index
 	t.putHost(host)

@@ -1,6 +1,7 @@
 package catalog
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -57,7 +58,8 @@ func (t *transaction) removeNamedHost(
 		}
 		// A machine that lost its disk returns with a new id under the same name, and must keep working.
 		isNameShared := slices.ContainsFunc(hosts, func(other HostState) bool {
-			return other.GetName() == host.GetName() && !isMatch(other)
+			isSuperseded := !t.isBeforeVersion3() && !other.IsLive && other.GetSession() <= host.GetSession()
+			return other.GetName() == host.GetName() && !isMatch(other) && !isSuperseded
 		})
 		if !isNameShared {
 			t.rejectHostName(host.GetName())
@@ -78,9 +80,10 @@ func (t *transaction) removeNamedHost(
 // return finds its mounts fenced, with their changes.
 func (t *transaction) removeLapsedHosts(hosts []HostState, minimumAge time.Duration) *catalogv1.Request {
 	result := &catalogv1.Request{}
-	limit := t.command.GetTime() - int64(minimumAge)
+	limit := t.getAgeEnd() - int64(minimumAge)
 	for _, host := range hosts {
-		if host.hasLapsedBefore(limit) && result.GetMountCount() < maxReleasedMountCount {
+		lapsedAt := cmp.Or(host.GetSteadyLapsedAt(), host.GetLapsedAt())
+		if !host.IsLive && lapsedAt != 0 && lapsedAt <= limit && result.GetMountCount() < maxReleasedMountCount {
 			t.releaseHost(host.Host, result)
 			t.deleteRow(newHostKey(host.GetId()))
 		}
@@ -154,6 +157,7 @@ func (t *transaction) expireHosts(command *catalogv1.ExpireHosts) {
 		case host.GetLapsedAt() == 0:
 			// A restore, and a lapse in format version 1, record no time.
 			host.LapsedAt = t.command.GetTime()
+			host.SteadyLapsedAt = t.getSteadyTimestamp()
 			t.putHost(host.Host)
 		default:
 			t.deleteRow(newHostKey(id))

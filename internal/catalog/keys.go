@@ -39,6 +39,7 @@ const (
 	stagedSequenceTable  = 'S' // (workspace, sequence) -> index of the Publish
 	stagingRegistryTable = 'J' // () -> StagingRegistry
 	rollBackTable        = 'b' // (workspace)
+	deferredPackTable    = 'd' // (workspace, epoch, attempt, nonce) -> Pack
 )
 
 const numberLength = 8

@@ -63,7 +63,8 @@ func (t *transaction) grantLease(
 	workspace *catalogv1.Workspace, host *catalogv1.Host, mountID string, purpose controlv1.Purpose,
 ) {
 	workspace.Lease = &catalogv1.Lease{HostId: host.GetId(), MountId: mountID, Purpose: purpose}
-	workspace.UpdatedAt = t.command.GetTime()
+	workspace.DiscardedLease = nil
+	t.markUpdated(workspace)
 	t.startEpoch(workspace)
 	mount := t.getOrCreateMount(host, mountID)
 	if mount.GetBase() != nil {
@@ -106,7 +107,7 @@ const UnmountedReason = "it was unmounted"
 // finishLease stores workspace with no lease, or deletes it if it never had a checkpoint.
 func (t *transaction) finishLease(workspace *catalogv1.Workspace) {
 	workspace.Lease = nil
-	workspace.UpdatedAt = t.command.GetTime()
+	t.markUpdated(workspace)
 	if workspace.HeadSequence == nil {
 		t.markDeleted(workspace)
 		return

@@ -68,7 +68,7 @@ func (r *Reader) findMatches(
 	return matches, ""
 }
 
-// ListWorkspaces returns one page of the workspaces that pass a filter at the time now.
+// ListWorkspaces returns one page of the workspaces that pass a filter at the steady time now.
 func (r *Reader) ListWorkspaces(
 	request *controlv1.ListWorkspacesRequest, now time.Time,
 ) (*controlv1.ListWorkspacesResponse, error) {

@@ -58,6 +58,11 @@ func (r *Reader) findPinnedSequences(workspaceID uint64) map[uint64]bool {
 	return sequences
 }
 
+func (r *Reader) isRetainedOrPinned(id *controlv1.CheckpointID) bool {
+	return isRetained(r.getWorkspace(id.GetWorkspaceId()), id.GetSequence()) ||
+		r.findPinnedSequences(id.GetWorkspaceId())[id.GetSequence()]
+}
+
 func (r *Reader) listMounts(hostID string) []*catalogv1.Mount {
 	var mounts []*catalogv1.Mount
 	for _, value := range r.scan(newKey(mountTable).addStrings(hostID)) {
@@ -82,6 +87,8 @@ func (t *transaction) getOrCreateMount(host *catalogv1.Host, mountID string) *ca
 func (t *transaction) deleteMount(host *catalogv1.Host, mount *catalogv1.Mount) {
 	if workspace := t.getLeasedWorkspace(mount); workspace != nil {
 		t.finishLease(workspace)
+	} else if mount.GetIsReadOnlyMount() || (mount.GetWorkspaceId() != 0 && mount.GetLostReason() != UnmountedReason) {
+		t.recordUse(t.getWorkspace(getMountedID(mount)))
 	}
 	for _, pin := range listPins(mount) {
 		t.releaseCheckpoint(pin)
@@ -99,18 +106,59 @@ func (t *transaction) deleteMount(host *catalogv1.Host, mount *catalogv1.Mount) 
 	host.MountCount--
 }
 
+// recordUse restarts the age of workspace, which may be nil, at the start or the end of a mount that has no lease.
+func (t *transaction) recordUse(workspace *catalogv1.Workspace) {
+	if !t.isBeforeVersion3() && workspace != nil && !workspace.GetIsDeleted() {
+		t.markUpdated(workspace)
+		t.putWorkspace(workspace)
+	}
+}
+
 func (t *transaction) releaseMount(request *controlv1.ReleaseRequest) (*controlv1.ReleaseResponse, error) {
 	host, err := t.checkSession(request.GetMount(), t.command.GetCaller())
 	if err != nil {
 		return nil, err
 	}
-	if mount := t.getMount(host.GetId(), request.GetMount().GetMountId()); request.GetKeepPins() {
+	mount := t.getMount(host.GetId(), request.GetMount().GetMountId())
+	if request.GetDiscardedWorkspaceId() != 0 {
+		t.recordDiscard(mount)
+	}
+	if request.GetKeepPins() {
 		t.endLease(mount)
 	} else if mount != nil {
 		t.deleteMount(host, mount)
 		t.putHost(host)
 	}
-	return &controlv1.ReleaseResponse{}, nil
+	return &controlv1.ReleaseResponse{IsWorkspaceDeleted: t.deleteDiscarded(request)}, nil
+}
+
+// recordDiscard gives mount the right to delete its workspace, if the lease still names mount. A host whose mount was
+// unmounted or fenced never gets that right, whatever its disk or its delayed calls say.
+func (t *transaction) recordDiscard(mount *catalogv1.Mount) {
+	if workspace := t.getLeasedWorkspace(mount); workspace != nil {
+		workspace.DiscardedLease = workspace.GetLease()
+		t.putWorkspace(workspace)
+	}
+}
+
+// deleteDiscarded carries out the deletion in request, if any, and reports whether the workspace is gone.
+func (t *transaction) deleteDiscarded(request *controlv1.ReleaseRequest) bool {
+	if request.GetDiscardedWorkspaceId() == 0 {
+		return false
+	}
+	workspace := t.getWorkspace(request.GetDiscardedWorkspaceId())
+	if workspace == nil || workspace.GetIsDeleted() {
+		return true
+	}
+	lease := workspace.GetDiscardedLease()
+	// The log that a restore of the catalog lost may have given the workspace to another mount.
+	mayDelete := lease.GetHostId() == request.GetMount().GetHostId() &&
+		lease.GetMountId() == request.GetMount().GetMountId() && lease.GetIndex() > t.cluster.GetFenceIndex()
+	if !request.GetDeleteWorkspace() || !mayDelete || t.checkDeletable(workspace) != nil {
+		return false
+	}
+	t.markDeleted(workspace)
+	return true
 }
 
 func (t *transaction) pinCheckpoint(request *controlv1.PinRequest) (*controlv1.PinResponse, error) {
@@ -134,7 +182,13 @@ func (t *transaction) pinCheckpoint(request *controlv1.PinRequest) (*controlv1.P
 				return nil, err
 			}
 		}
-		t.addPin(t.getOrCreateMount(host, mountID), getCheckpointID(checkpoint))
+		mount := t.getOrCreateMount(host, mountID)
+		if request.GetIsMount() {
+			mount.IsReadOnlyMount = true
+			t.recordUse(workspace)
+		}
+		t.addPin(mount, getCheckpointID(checkpoint))
+		t.recordRestoreStep(mount, checkpoint, request.GetRestoreStep())
 		return &catalogv1.Request{
 			WorkspaceId: workspace.GetId(),
 			Workspace:   workspace.GetName(),

@@ -99,8 +99,7 @@ func (r *Reader) checkSources(mount *catalogv1.Mount, request *controlv1.Publish
 		return nil
 	}
 	for _, source := range request.GetSources() {
-		if !hasPin(mount, source) && !isRetained(r.getWorkspace(source.GetWorkspaceId()), source.GetSequence()) &&
-			!r.findPinnedSequences(source.GetWorkspaceId())[source.GetSequence()] {
+		if !hasPin(mount, source) && !r.isRetainedOrPinned(source) {
 			return errcode.SourceGone.Errorf("source checkpoint %d of workspace id %d is neither retained nor pinned",
 				source.GetSequence(), source.GetWorkspaceId())
 		}
@@ -123,7 +122,7 @@ func (t *transaction) appendCheckpoint(
 	workspace *catalogv1.Workspace, mount *catalogv1.Mount, request *controlv1.PublishRequest,
 ) *catalogv1.Request {
 	t.advanceHead(workspace)
-	workspace.UpdatedAt = t.command.GetTime()
+	t.markUpdated(workspace)
 	checkpoint := &controlv1.Checkpoint{
 		Digest: request.GetDigest(), Root: request.GetRoot(), Message: request.GetMessage(),
 		GitCommit: request.GetGitCommit(), MountPath: request.GetMountPath(),
@@ -138,7 +137,7 @@ func (t *transaction) appendCheckpoint(
 		Attempt:     request.GetAttempt(),
 	}
 	for _, added := range request.GetPacks() {
-		t.put(newPackKey(DecodePackID(added.GetId())), &catalogv1.Pack{Size: added.GetSize()})
+		t.put(newPackKey(DecodePackID(added.GetId())), t.newPackRow(added))
 		result.UploadedBytes += added.GetSize()
 	}
 	t.addStagedPack(workspace, request)
@@ -158,6 +157,14 @@ func (t *transaction) appendCheckpoint(
 	t.trimHistory(workspace)
 	t.putWorkspace(workspace)
 	return result
+}
+
+func (t *transaction) newPackRow(added *controlv1.Pack) *catalogv1.Pack {
+	row := &catalogv1.Pack{Size: added.GetSize()}
+	if !t.isBeforeVersion3() {
+		row.RegisteredIndex = t.index
+	}
+	return row
 }
 
 // putHead stores checkpoint at the head sequence of workspace, and fills in the fields that follow from that.

@@ -72,6 +72,7 @@ func (t *transaction) startSession(host *catalogv1.Host, request *controlv1.Reco
 	host.InstanceId = request.GetInstanceId()
 	host.SessionToken = request.GetSessionToken()
 	host.LapsedAt = 0
+	host.SteadyLapsedAt = 0
 	for _, mount := range mounts {
 		if claim := claims[mount.GetId()]; claim == nil {
 			t.deleteMount(host, mount)

@@ -75,10 +75,19 @@ func (r *Reader) findResult(c call, stored *catalogv1.Request) (*catalogv1.Reque
 	return stored, nil
 }
 
+// StaleTryError rejects a try that may have been sent before the last rejection of its request id.
+// A caller that still waits sends the command again with RejectionIndex.
+type StaleTryError struct{ RejectionIndex uint64 }
+
+func (e *StaleTryError) Error() string {
+	return fmt.Sprintf("another try was rejected at index %d; repeat the request", e.RejectionIndex)
+}
+
 // executeOnce returns the recorded result of c, after calling execute if there was none.
 //
-// A rejection is not recorded, so the request id can be used again. But the caller takes a rejection as final, and an
-// earlier try of the same call may reach the log later, when it would succeed. So then the call id is blocked.
+// A rejection leaves the request id free. But the caller takes it as final, and an earlier try, from any host, may reach
+// the log later, when it would succeed. So a try executes only if it names the index of the id's last rejection, which
+// no earlier try can know. A caller before release 0.3.0 names none: a rejection then blocks only its own call id.
 func (t *transaction) executeOnce(
 	c call, execute func() (*catalogv1.Request, error),
 ) (result *catalogv1.Request, isReplayed bool, err error) {
@@ -93,6 +102,11 @@ func (t *transaction) executeOnce(
 			"another try of request %q was rejected; repeat the request", c.requestID,
 		)
 	}
+	namesRejection := t.command.RejectionIndex != nil
+	if namesRejection && t.command.GetRejectionIndex() < stored.GetRejectionIndex() {
+		return nil, false, errcode.Unavailable.Errorf("request %q: %w",
+			c.requestID, &StaleTryError{RejectionIndex: stored.GetRejectionIndex()})
+	}
 	result, err = execute()
 	switch {
 	case err == nil:
@@ -100,12 +114,16 @@ func (t *transaction) executeOnce(
 		result.SubjectHash = hashText(c.subject)
 		result.Fingerprint = c.fingerprint
 		t.putRequest(c.requestID, result)
+	case namesRejection:
+		t.putRequest(c.requestID, &catalogv1.Request{RefusedCallIds: rejectedCallIDs, RejectionIndex: t.index})
 	case t.command.GetIsInDoubt() && len(rejectedCallIDs) >= maxRejectedCallCount:
 		err = errcode.OutcomeUnknown.Errorf(
 			"an earlier try of request %q may still commit; the last one failed: %s", c.requestID, err.Error(),
 		)
 	case t.command.GetIsInDoubt():
-		t.putRequest(c.requestID, &catalogv1.Request{RefusedCallIds: append(rejectedCallIDs, t.command.GetCallId())})
+		t.putRequest(c.requestID, &catalogv1.Request{
+			RefusedCallIds: append(rejectedCallIDs, t.command.GetCallId()), RejectionIndex: stored.GetRejectionIndex(),
+		})
 	}
 	return result, false, err
 }

@@ -39,20 +39,24 @@ func (r *Reader) checkDeletable(workspace *catalogv1.Workspace) error {
 	return nil
 }
 
+// requireWorkspaceWithID is requireWorkspace for a name that must still belong to id, unless id is 0.
+func (r *Reader) requireWorkspaceWithID(name string, id uint64) (*catalogv1.Workspace, error) {
+	workspace, err := r.requireWorkspace(name)
+	if err == nil && id != 0 && id != workspace.GetId() {
+		return nil, errcode.NotFound.Errorf(
+			"workspace id %d does not exist; the name %q now belongs to id %d", id, name, workspace.GetId())
+	}
+	return workspace, err
+}
+
 func (t *transaction) deleteWorkspace(
 	request *controlv1.DeleteWorkspaceRequest,
 ) (*controlv1.DeleteWorkspaceResponse, error) {
 	c := call{requestID: request.GetRequestId(), kind: "delete", subject: request.GetName()}
 	_, _, err := t.executeOnce(c, func() (*catalogv1.Request, error) {
-		workspace, err := t.requireWorkspace(request.GetName())
+		workspace, err := t.requireWorkspaceWithID(request.GetName(), request.GetWorkspaceId())
 		if err != nil {
 			return nil, err
-		}
-		if id := request.GetWorkspaceId(); id != 0 && id != workspace.GetId() {
-			return nil, errcode.NotFound.Errorf(
-				"workspace id %d does not exist; the name %q now belongs to id %d",
-				id, request.GetName(), workspace.GetId(),
-			)
 		}
 		if epoch := request.GetEpoch(); epoch != 0 && epoch != workspace.GetEpoch() {
 			return nil, errcode.NotFound.Errorf("workspace %q has epoch %d, expected %d",
@@ -81,11 +85,11 @@ func (t *transaction) deleteMatching(
 			return nil, err
 		}
 		matches, nextPageToken := t.findMatches(
-			parsed, t.command.GetTime(), request.GetPageToken(), maxPageSize, maxPageSize,
+			parsed, t.getAgeEnd(), request.GetPageToken(), maxPageSize, maxPageSize,
 		)
 		response := &controlv1.DeleteMatchingResponse{NextPageToken: nextPageToken}
 		for _, workspace := range matches {
-			if t.checkDeletable(workspace) != nil {
+			if t.checkDeletable(workspace) != nil || t.isExemptFromSelection(workspace, parsed) {
 				response.SkippedNames = append(response.SkippedNames, workspace.GetName())
 				continue
 			}
@@ -97,25 +101,48 @@ func (t *transaction) deleteMatching(
 	return result.GetDeleted(), err
 }
 
+// isExemptFromSelection reports whether a match of f is in use, whether or not its lease is in force. Unlike expiry,
+// a selection takes a workspace whose only layer is unmounted, because it may directly follow that unmount.
+func (t *transaction) isExemptFromSelection(workspace *catalogv1.Workspace, f filter) bool {
+	if t.isBeforeVersion3() {
+		return false
+	}
+	isMounted := func(mount *catalogv1.Mount) bool {
+		return isMountOf(mount, workspace) && mount.GetLostReason() != UnmountedReason
+	}
+	return (f.minimumAge != 0 && t.isWaitingForStore(workspace)) ||
+		slices.ContainsFunc(t.listPinningMounts(workspace.GetId()), isMounted)
+}
+
+// isWaitingForStore reports whether workspace cannot be mounted until the store has its head. It has no age until then.
+func (t *transaction) isWaitingForStore(workspace *catalogv1.Workspace) bool {
+	return !t.isBeforeVersion3() && isIncomplete(workspace, workspace.GetHeadSequence())
+}
+
 func (t *transaction) setOptions(request *controlv1.SetOptionsRequest) (*controlv1.SetOptionsResponse, error) {
 	c := call{requestID: request.GetRequestId(), kind: "set", subject: request.GetName()}
 	c.fingerprint = t.hashArguments(mergeOptions(nil, request), fmt.Sprintf("%q", request.GetRemoveLabels()),
 		request.KeepLast != nil, request.GetTtl() != nil, request.Protect != nil, request.GetClearExcludePatterns())
 	result, _, err := t.executeOnce(c, func() (*catalogv1.Request, error) {
-		workspace, err := t.requireWorkspace(request.GetName())
+		workspace, err := t.requireWorkspaceWithID(request.GetName(), request.GetWorkspaceId())
 		if err != nil {
 			return nil, err
 		}
 		oldKeepLast := workspace.GetOptions().GetKeepLast()
+		oldTTL := workspace.GetOptions().GetTtl()
 		workspace.Options = mergeOptions(workspace.GetOptions(), request)
-		workspace.UpdatedAt = t.command.GetTime()
+		if ttl := oldTTL.AsDuration(); request.GetKeepLongerTtl() && (ttl == 0 || ttl > request.GetTtl().AsDuration()) {
+			workspace.Options.Ttl = oldTTL
+		}
+		t.markUpdated(workspace)
 		if err := checkOptionCounts(workspace.GetOptions()); err != nil {
 			return nil, err
 		}
-		t.scheduleExpiry(workspace, workspace.GetUpdatedAt())
+		t.scheduleExpiry(workspace, getAgeStart(workspace))
 		// A higher limit, or none, asks for more history, and must delete nothing.
 		if keepLast := request.GetKeepLast(); keepLast != 0 && (keepLast <= oldKeepLast || oldKeepLast == 0) {
 			t.dropExemptions(workspace, 0)
+			t.dropRestoreTargets(workspace, 0)
 		}
 		t.trimHistory(workspace)
 		t.putWorkspace(workspace)
@@ -163,16 +190,25 @@ func (t *transaction) scheduleExpiry(workspace *catalogv1.Workspace, start int64
 func (r *Reader) isInUse(workspace *catalogv1.Workspace) bool {
 	return workspace.GetOptions().GetProtect() ||
 		slices.ContainsFunc(r.listPinningMounts(workspace.GetId()), func(mount *catalogv1.Mount) bool {
-			return cmp.Or(mount.GetWorkspaceId(), mount.GetBase().GetWorkspaceId()) == workspace.GetId()
+			return isMountOf(mount, workspace)
 		})
+}
+
+func isMountOf(mount *catalogv1.Mount, workspace *catalogv1.Workspace) bool {
+	return getMountedID(mount) == workspace.GetId()
+}
+
+// getMountedID returns the id of the workspace that mount shows.
+func getMountedID(mount *catalogv1.Mount) uint64 {
+	return cmp.Or(mount.GetWorkspaceId(), mount.GetBase().GetWorkspaceId())
 }
 
 func hasOutlivedTTL(workspace *catalogv1.Workspace, now int64) bool {
 	ttl := workspace.GetOptions().GetTtl().AsDuration()
-	return ttl > 0 && now-workspace.GetUpdatedAt() >= int64(ttl)
+	return ttl > 0 && now-getAgeStart(workspace) >= int64(ttl)
 }
 
-// ListExpiryChecks returns up to limit workspaces that are due for ExpireWorkspaces at the time now.
+// ListExpiryChecks returns up to limit workspaces that are due for ExpireWorkspaces at the steady time now.
 func (r *Reader) ListExpiryChecks(now time.Time, limit int) (ids []uint64, err error) {
 	for suffix := range r.scanRange(1, newKey(expiryTable), newKey(expiryTable, uint64(now.UnixNano())+1)) {
 		ids = append(ids, suffix.getNumber(1))
@@ -189,12 +225,12 @@ func (t *transaction) expireWorkspaces(command *catalogv1.ExpireWorkspaces) (cou
 	}
 	for _, id := range command.GetWorkspaceIds() {
 		workspace := t.getWorkspace(id)
-		switch now := t.command.GetTime(); {
+		switch now := t.getAgeEnd(); {
 		case workspace.GetExpiryCheckAt() == 0:
 			continue
 		case !hasOutlivedTTL(workspace, now):
-			t.scheduleExpiry(workspace, workspace.GetUpdatedAt())
-		case t.isInUse(workspace):
+			t.scheduleExpiry(workspace, getAgeStart(workspace))
+		case t.isInUse(workspace) || t.isWaitingForStore(workspace):
 			t.scheduleExpiry(workspace, now)
 		default:
 			t.markDeleted(workspace)

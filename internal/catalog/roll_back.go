@@ -100,7 +100,7 @@ func (t *transaction) appendCopy(workspace *catalogv1.Workspace, origin *control
 	}
 	t.advanceEpoch(workspace)
 	t.advanceHead(workspace)
-	workspace.UpdatedAt = t.command.GetTime()
+	t.markUpdated(workspace)
 	t.putHead(workspace, checkpoint)
 	t.trimHistory(workspace)
 	registry := t.getStagingRegistry()

@@ -62,7 +62,9 @@ func (t *transaction) addStagedPack(workspace *catalogv1.Workspace, request *con
 		return
 	}
 	added := findStagedPack(request)
-	t.put(newPackKey(DecodePackID(added.GetId())), &catalogv1.Pack{Size: added.GetSize(), StagedIndex: t.index})
+	row := t.newPackRow(added)
+	row.StagedIndex = t.index
+	t.put(newPackKey(DecodePackID(added.GetId())), row)
 	t.put(newKey(stagedTable, t.index), &catalogv1.StagedPack{
 		Index: t.index, Id: added.GetId(), Size: added.GetSize(), Crc32C: request.GetStaging().GetCrc32C(),
 		Sequence: workspace.GetHeadSequence(), ParentSequence: request.GetParentSequence(),
@@ -98,6 +100,8 @@ func (t *transaction) advanceCompleteSequence(workspace *catalogv1.Workspace) {
 	workspace.CompleteSequence = nil
 	if len(remaining) > 0 {
 		workspace.CompleteSequence = new(remaining[0].GetParentSequence())
+	} else {
+		workspace.AgeStart = t.getSteadyTimestamp() // Nobody could mount the workspace until now.
 	}
 }
 

@@ -93,10 +93,10 @@ func (t *transaction) createWorkspace(name string, options *controlv1.WorkspaceO
 	if abandoned := t.getWorkspaceByName(name); abandoned != nil {
 		t.markDeleted(abandoned)
 	}
-	now := t.command.GetTime()
-	workspace := &catalogv1.Workspace{Id: t.index, Name: name, Options: options, CreatedAt: now, UpdatedAt: now}
+	workspace := &catalogv1.Workspace{Id: t.index, Name: name, Options: options, CreatedAt: t.command.GetTime()}
+	t.markUpdated(workspace)
 	t.putValue(newKey(nameTable).addStrings(name), key(nil).addNumbers(workspace.Id))
-	t.scheduleExpiry(workspace, now)
+	t.scheduleExpiry(workspace, getAgeStart(workspace))
 	t.cluster.WorkspaceCount++
 	return workspace
 }

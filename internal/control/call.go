@@ -41,6 +41,9 @@ type policy struct {
 	isRemoval bool
 	// startsMount selects Client.mountWindow.
 	startsMount bool
+	// recordsRejection keeps every earlier try of the request id from committing after a rejection, whichever host
+	// or call it belongs to.
+	recordsRejection bool
 }
 
 type method[Request, Response any] = func(
@@ -53,6 +56,8 @@ type call struct {
 	policy
 	id        string
 	isInDoubt bool
+	// rejectionIndex is the last RejectionIndexHeader that a server has sent.
+	rejectionIndex string
 	// outageDeadline ends the call. It moves whenever a leader shows that it is alive.
 	outageDeadline time.Time
 	retryDelay     time.Duration
@@ -81,6 +86,9 @@ func invoke[Request, Response any](
 			if c.isInDoubt {
 				request.Header().Set(InDoubtHeader, "1")
 			}
+		}
+		if p.recordsRejection {
+			request.Header().Set(RejectionIndexHeader, cmp.Or(c.rejectionIndex, "0"))
 		}
 		reply, err := send(leader, ctx, request)
 		if err == nil {
@@ -225,6 +233,10 @@ func (c *call) prepareRetry(ctx context.Context, r *route, wasSent bool, err err
 	c.lastError = cmp.Or(reply, err)
 	if ctx.Err() != nil {
 		return false
+	}
+	if index := getErrorHeader(err, RejectionIndexHeader); index != "" {
+		c.rejectionIndex = index
+		return true
 	}
 	if c.isLongRunning && wasSent && reply == nil {
 		c.outageDeadline = time.Now().Add(c.config.OutageTimeout) // The leader was making progress until now.

@@ -25,6 +25,11 @@ func ensureRequestID[Request interface {
 	return request
 }
 
+// newRepeatablePolicy returns the policy of a command that a user may repeat with requestID, unless that is empty.
+func newRepeatablePolicy(name, requestID string) policy {
+	return policy{name: name, isMutating: true, recordsRejection: requestID != ""}
+}
+
 // Renew extends all of the host's leases.
 func (c *Client) Renew(ctx context.Context, request *controlv1.RenewRequest) (*controlv1.RenewResponse, error) {
 	return invoke(ctx, c, policy{name: "Renew", isPriority: true}, service.Renew, request)
@@ -39,13 +44,15 @@ func (c *Client) Reconcile(
 
 // Fork creates a workspace, and optionally takes its lease.
 func (c *Client) Fork(ctx context.Context, request *controlv1.ForkRequest) (*controlv1.ForkResponse, error) {
-	p := policy{name: "Fork", isMutating: true, startsMount: true}
+	p := newRepeatablePolicy("Fork", request.GetRequestId())
+	p.startsMount = true
 	return invoke(ctx, c, p, service.Fork, ensureRequestID(request))
 }
 
 // Acquire takes a workspace's lease.
 func (c *Client) Acquire(ctx context.Context, request *controlv1.AcquireRequest) (*controlv1.AcquireResponse, error) {
-	p := policy{name: "Acquire", isMutating: true, startsMount: true}
+	p := newRepeatablePolicy("Acquire", request.GetRequestId())
+	p.startsMount = true
 	return invoke(ctx, c, p, service.Acquire, ensureRequestID(request))
 }
 
@@ -114,6 +121,13 @@ func (c *Client) ConfirmLease(
 	return invoke(ctx, c, policy{name: "ConfirmLease"}, service.ConfirmLease, request)
 }
 
+// ConfirmCheckpoint reports whether the cluster still has all of a checkpoint.
+func (c *Client) ConfirmCheckpoint(
+	ctx context.Context, request *controlv1.ConfirmCheckpointRequest,
+) (*controlv1.ConfirmCheckpointResponse, error) {
+	return invoke(ctx, c, policy{name: "ConfirmCheckpoint"}, service.ConfirmCheckpoint, request)
+}
+
 // LookupRequest returns the result of a committed request id.
 func (c *Client) LookupRequest(
 	ctx context.Context, request *controlv1.LookupRequestRequest,
@@ -151,25 +165,24 @@ func (c *Client) ListRetained(
 func (c *Client) DeleteWorkspace(
 	ctx context.Context, request *controlv1.DeleteWorkspaceRequest,
 ) (*controlv1.DeleteWorkspaceResponse, error) {
-	return invoke(
-		ctx, c, policy{name: "DeleteWorkspace", isMutating: true}, service.DeleteWorkspace, ensureRequestID(request),
-	)
+	p := newRepeatablePolicy("DeleteWorkspace", request.GetRequestId())
+	return invoke(ctx, c, p, service.DeleteWorkspace, ensureRequestID(request))
 }
 
 // DeleteMatching deletes one page of the workspaces that match a filter.
 func (c *Client) DeleteMatching(
 	ctx context.Context, request *controlv1.DeleteMatchingRequest,
 ) (*controlv1.DeleteMatchingResponse, error) {
-	return invoke(
-		ctx, c, policy{name: "DeleteMatching", isMutating: true}, service.DeleteMatching, ensureRequestID(request),
-	)
+	p := newRepeatablePolicy("DeleteMatching", request.GetRequestId())
+	return invoke(ctx, c, p, service.DeleteMatching, ensureRequestID(request))
 }
 
 // SetOptions changes a workspace's labels and retention.
 func (c *Client) SetOptions(
 	ctx context.Context, request *controlv1.SetOptionsRequest,
 ) (*controlv1.SetOptionsResponse, error) {
-	return invoke(ctx, c, policy{name: "SetOptions", isMutating: true}, service.SetOptions, ensureRequestID(request))
+	p := newRepeatablePolicy("SetOptions", request.GetRequestId())
+	return invoke(ctx, c, p, service.SetOptions, ensureRequestID(request))
 }
 
 // Collect runs one collection. An interrupted one may have deleted some garbage.
@@ -181,9 +194,8 @@ func (c *Client) Collect(ctx context.Context, request *controlv1.CollectRequest)
 func (c *Client) SetCollection(
 	ctx context.Context, request *controlv1.SetCollectionRequest,
 ) (*controlv1.SetCollectionResponse, error) {
-	return invoke(
-		ctx, c, policy{name: "SetCollection", isMutating: true}, service.SetCollection, ensureRequestID(request),
-	)
+	p := newRepeatablePolicy("SetCollection", request.GetRequestId())
+	return invoke(ctx, c, p, service.SetCollection, ensureRequestID(request))
 }
 
 // GetClusterStatus describes the servers, the hosts and the catalog.
@@ -197,7 +209,8 @@ func (c *Client) GetClusterStatus(
 func (c *Client) RemoveHost(
 	ctx context.Context, request *controlv1.RemoveHostRequest,
 ) (*controlv1.RemoveHostResponse, error) {
-	return invoke(ctx, c, policy{name: "RemoveHost", isMutating: true}, service.RemoveHost, ensureRequestID(request))
+	p := newRepeatablePolicy("RemoveHost", request.GetRequestId())
+	return invoke(ctx, c, p, service.RemoveHost, ensureRequestID(request))
 }
 
 // AddServer returns once the new server has caught up and votes.

@@ -15,6 +15,9 @@ const (
 	CatalogVersionHeader = "Tine-Catalog-Version"
 	// InDoubtHeader is present if an earlier try of the call may have reached a server.
 	InDoubtHeader = "Tine-In-Doubt"
+	// RejectionIndexHeader holds the index of the last rejection of a request id: in a request the last that the caller
+	// knows of, or 0, and in an error a later one, with which the caller may try again.
+	RejectionIndexHeader = "Tine-Rejection-Index"
 	// NotLeaderHeader is on a rejection by a server that is not the leader.
 	NotLeaderHeader = "Tine-Not-Leader"
 	// RetryAfterHeader is on a rejection by an overloaded leader, and holds the least delay in milliseconds.

@@ -10,6 +10,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/nuvola-labs/tine/api/controlv1"
+	"github.com/nuvola-labs/tine/internal/catalog"
 	"github.com/nuvola-labs/tine/internal/catalog/catalogv1"
 	"github.com/nuvola-labs/tine/internal/pack"
 )
@@ -65,13 +66,16 @@ func (c *cycle) collectAll(ctx context.Context) error {
 }
 
 func (c *cycle) expireWorkspaces(ctx context.Context) error {
-	// A check is rescheduled to after the command's time, so the loop ends unless the clock is stepped back.
+	// A check is rescheduled to after the command's time, so the loop ends.
+	var startTime time.Time
 	for {
 		var ids []uint64
 		err := c.target.readView(ctx, func(v view) (err error) {
-			ids, err = v.newReader().ListExpiryChecks(
-				time.Unix(0, min(c.startedAt.UnixNano(), time.Now().UnixNano())), expiryBatchSize,
-			)
+			reader := v.newReader()
+			if startTime.IsZero() {
+				startTime = reader.GetSteadyTime(catalog.ReadClock())
+			}
+			ids, err = reader.ListExpiryChecks(startTime, expiryBatchSize)
 			return err
 		})
 		if err != nil || len(ids) == 0 {

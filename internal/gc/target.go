@@ -3,7 +3,6 @@ package gc
 import (
 	"context"
 	"errors"
-	"time"
 
 	"github.com/nuvola-labs/tine/internal/catalog"
 	"github.com/nuvola-labs/tine/internal/catalog/catalogv1"
@@ -75,7 +74,7 @@ func (t *simulatedTarget) readView(ctx context.Context, use func(view) error) er
 }
 
 func (t *simulatedTarget) executeCommand(_ context.Context, command *catalogv1.Command, _ int) (any, error) {
-	command.Time = time.Now().UnixNano()
+	catalog.ReadClock().StampCommand(command)
 	return t.simulation.Execute(command)
 }
 

@@ -10,6 +10,7 @@ import (
 
 	"connectrpc.com/connect"
 
+	"github.com/nuvola-labs/tine/internal/catalog"
 	"github.com/nuvola-labs/tine/internal/consensus"
 	"github.com/nuvola-labs/tine/internal/control"
 	"github.com/nuvola-labs/tine/internal/errcode"
@@ -96,7 +97,7 @@ func (a *admission) getLimiter(method string) *limiter {
 		return a.reconciliations
 	case "ConfirmLease", "LookupRequest", "Resolve", "ListCheckpoints", "ListWorkspaces", "ListRetained", "FindProbe":
 		return a.reads
-	case "ConfirmPack":
+	case "ConfirmPack", "ConfirmCheckpoint":
 		return a.confirmations
 	case "Collect", "SetCollection", "GetClusterStatus", "RemoveHost", "AddServer", "RemoveServer", "Backup":
 		return a.operations
@@ -128,6 +129,8 @@ func (s *server) interceptCall(next connect.UnaryFunc) connect.UnaryFunc {
 			code = "overloaded"
 		} else if errors.Is(err, errStoreFailure) || errors.Is(err, storeid.ErrNoStoreID) {
 			converted.Meta().Set(control.StoreFailureHeader, "1")
+		} else if stale, isStale := errors.AsType[*catalog.StaleTryError](err); isStale {
+			converted.Meta().Set(control.RejectionIndexHeader, strconv.FormatUint(stale.RejectionIndex, 10))
 		}
 		s.metrics.callSeconds.WithLabelValues(method, code).Observe(time.Since(start).Seconds())
 		return nil, converted

@@ -73,14 +73,17 @@ func (a *audits) finishAudit(audit *requestedAudit, err error) {
 	close(audit.done)
 }
 
-// waitForAudits has the checkpoints audited that command builds on. It only avoids a rejection of the call:
+// waitForAudits has the checkpoints audited that listNeeded returns for request. It only avoids a rejection:
 // the catalog accepts no command on top of a checkpoint that is not known to be intact.
-func (s *server) waitForAudits(ctx context.Context, command *catalogv1.Command) error {
+func waitForAudits[Request any](
+	ctx context.Context, s *server, request Request,
+	listNeeded func(*catalog.Reader, Request) ([]*controlv1.Checkpoint, error),
+) error {
 	if s.audits.isFinished.Load() {
 		return nil
 	}
 	needed, err := readLocal(ctx, s, func(reader *catalog.Reader) ([]*controlv1.Checkpoint, error) {
-		return reader.ListAuditsNeeded(command)
+		return listNeeded(reader, request)
 	})
 	if err != nil {
 		return err

@@ -5,7 +5,6 @@ import (
 	"errors"
 	"net/http"
 	"strconv"
-	"time"
 
 	"connectrpc.com/connect"
 
@@ -18,7 +17,7 @@ import (
 
 // proposeCommand commits command and returns its response. A term other than 0 is the only one in which it may commit.
 func (s *server) proposeCommand(ctx context.Context, term uint64, command *catalogv1.Command) (any, error) {
-	command.Time = time.Now().UnixNano()
+	catalog.ReadClock().StampCommand(command)
 	encoded, err := catalog.EncodeCommand(command)
 	if err != nil {
 		return nil, err
@@ -42,7 +41,10 @@ func executeCall[Response any](
 	command.CallId, _ = strconv.ParseUint(header.Get(control.CallIDHeader), 10, 64)
 	command.Caller = getHostName(ctx)
 	command.IsInDoubt = command.CallId != 0 && header.Get(control.InDoubtHeader) != ""
-	if err := s.waitForAudits(ctx, command); err != nil {
+	if index, err := strconv.ParseUint(header.Get(control.RejectionIndexHeader), 10, 64); err == nil {
+		command.RejectionIndex = &index
+	}
+	if err := waitForAudits(ctx, s, command, (*catalog.Reader).ListAuditsNeeded); err != nil {
 		return nil, newEarlyRejection(header, err)
 	}
 	result, err := s.proposeCommand(ctx, 0, command)

@@ -2,7 +2,6 @@ package server
 
 import (
 	"context"
-	"time"
 
 	"connectrpc.com/connect"
 
@@ -113,7 +112,7 @@ func (s *server) ListWorkspaces(
 	return serveQuery(ctx, s, request, func(
 		reader *catalog.Reader, message *controlv1.ListWorkspacesRequest,
 	) (*controlv1.ListWorkspacesResponse, error) {
-		return reader.ListWorkspaces(message, time.Now())
+		return reader.ListWorkspaces(message, reader.GetSteadyTime(catalog.ReadClock()))
 	})
 }
 
@@ -125,4 +124,13 @@ func (s *server) ConfirmLease(
 	) (*controlv1.ConfirmLeaseResponse, error) {
 		return reader.ConfirmLease(message, getHostName(ctx))
 	})
+}
+
+func (s *server) ConfirmCheckpoint(
+	ctx context.Context, request *connect.Request[controlv1.ConfirmCheckpointRequest],
+) (*connect.Response[controlv1.ConfirmCheckpointResponse], error) {
+	if err := waitForAudits(ctx, s, request.Msg, (*catalog.Reader).ListAuditsToConfirm); err != nil {
+		return nil, err
+	}
+	return serveQuery(ctx, s, request, (*catalog.Reader).ConfirmCheckpoint)
 }

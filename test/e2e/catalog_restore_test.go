@@ -150,6 +150,6 @@ func TestNoRefGetsASecondMeaning(t *testing.T) {
 		require.Equal(t, []change{{"file", "modified"}}, second.runTine("diff", "job").Changes)
 
 		second.runTine("cluster", "resume-gc")
-		require.Zero(t, second.runTine("fork", "main", "--name", "later").Sequence)
+		require.NotZero(t, second.runTine("fork", "main", "--name", "later").Sequence)
 	})
 }

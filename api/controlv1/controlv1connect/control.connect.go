@@ -54,6 +54,9 @@ const (
 	// ControlServiceConfirmLeaseProcedure is the fully-qualified name of the ControlService's
 	// ConfirmLease RPC.
 	ControlServiceConfirmLeaseProcedure = "/tine.control.v1.ControlService/ConfirmLease"
+	// ControlServiceConfirmCheckpointProcedure is the fully-qualified name of the ControlService's
+	// ConfirmCheckpoint RPC.
+	ControlServiceConfirmCheckpointProcedure = "/tine.control.v1.ControlService/ConfirmCheckpoint"
 	// ControlServiceLookupRequestProcedure is the fully-qualified name of the ControlService's
 	// LookupRequest RPC.
 	ControlServiceLookupRequestProcedure = "/tine.control.v1.ControlService/LookupRequest"
@@ -136,6 +139,8 @@ type ControlServiceClient interface {
 	// exemptions, until SetOptions sets keep_last. It is idempotent.
 	RetainHead(context.Context, *connect.Request[controlv1.RetainHeadRequest]) (*connect.Response[controlv1.RetainHeadResponse], error)
 	ConfirmLease(context.Context, *connect.Request[controlv1.ConfirmLeaseRequest]) (*connect.Response[controlv1.ConfirmLeaseResponse], error)
+	// ConfirmCheckpoint precedes the deletion of a layer that has no lease. It is unavailable until an audit has decided.
+	ConfirmCheckpoint(context.Context, *connect.Request[controlv1.ConfirmCheckpointRequest]) (*connect.Response[controlv1.ConfirmCheckpointResponse], error)
 	LookupRequest(context.Context, *connect.Request[controlv1.LookupRequestRequest]) (*connect.Response[controlv1.LookupRequestResponse], error)
 	// RegisterStaging starts a new incarnation of the calling server. Receipts of earlier ones no longer count.
 	RegisterStaging(context.Context, *connect.Request[controlv1.RegisterStagingRequest]) (*connect.Response[controlv1.RegisterStagingResponse], error)
@@ -232,6 +237,12 @@ func NewControlServiceClient(httpClient connect.HTTPClient, baseURL string, opts
 			httpClient,
 			baseURL+ControlServiceConfirmLeaseProcedure,
 			connect.WithSchema(controlServiceMethods.ByName("ConfirmLease")),
+			connect.WithClientOptions(opts...),
+		),
+		confirmCheckpoint: connect.NewClient[controlv1.ConfirmCheckpointRequest, controlv1.ConfirmCheckpointResponse](
+			httpClient,
+			baseURL+ControlServiceConfirmCheckpointProcedure,
+			connect.WithSchema(controlServiceMethods.ByName("ConfirmCheckpoint")),
 			connect.WithClientOptions(opts...),
 		),
 		lookupRequest: connect.NewClient[controlv1.LookupRequestRequest, controlv1.LookupRequestResponse](
@@ -365,36 +376,37 @@ func NewControlServiceClient(httpClient connect.HTTPClient, baseURL string, opts
 
 // controlServiceClient implements ControlServiceClient.
 type controlServiceClient struct {
-	renew            *connect.Client[controlv1.RenewRequest, controlv1.RenewResponse]
-	reconcile        *connect.Client[controlv1.ReconcileRequest, controlv1.ReconcileResponse]
-	fork             *connect.Client[controlv1.ForkRequest, controlv1.ForkResponse]
-	acquire          *connect.Client[controlv1.AcquireRequest, controlv1.AcquireResponse]
-	pin              *connect.Client[controlv1.PinRequest, controlv1.PinResponse]
-	release          *connect.Client[controlv1.ReleaseRequest, controlv1.ReleaseResponse]
-	publish          *connect.Client[controlv1.PublishRequest, controlv1.PublishResponse]
-	retainHead       *connect.Client[controlv1.RetainHeadRequest, controlv1.RetainHeadResponse]
-	confirmLease     *connect.Client[controlv1.ConfirmLeaseRequest, controlv1.ConfirmLeaseResponse]
-	lookupRequest    *connect.Client[controlv1.LookupRequestRequest, controlv1.LookupRequestResponse]
-	registerStaging  *connect.Client[controlv1.RegisterStagingRequest, controlv1.RegisterStagingResponse]
-	recordStored     *connect.Client[controlv1.RecordStoredRequest, controlv1.RecordStoredResponse]
-	waitForStored    *connect.Client[controlv1.WaitForStoredRequest, controlv1.WaitForStoredResponse]
-	resolve          *connect.Client[controlv1.ResolveRequest, controlv1.ResolveResponse]
-	listCheckpoints  *connect.Client[controlv1.ListCheckpointsRequest, controlv1.ListCheckpointsResponse]
-	listWorkspaces   *connect.Client[controlv1.ListWorkspacesRequest, controlv1.ListWorkspacesResponse]
-	listRetained     *connect.Client[controlv1.ListRetainedRequest, controlv1.ListRetainedResponse]
-	deleteWorkspace  *connect.Client[controlv1.DeleteWorkspaceRequest, controlv1.DeleteWorkspaceResponse]
-	deleteMatching   *connect.Client[controlv1.DeleteMatchingRequest, controlv1.DeleteMatchingResponse]
-	setOptions       *connect.Client[controlv1.SetOptionsRequest, controlv1.SetOptionsResponse]
-	collect          *connect.Client[controlv1.CollectRequest, controlv1.CollectResponse]
-	setCollection    *connect.Client[controlv1.SetCollectionRequest, controlv1.SetCollectionResponse]
-	findProbe        *connect.Client[controlv1.FindProbeRequest, controlv1.FindProbeResponse]
-	confirmPack      *connect.Client[controlv1.ConfirmPackRequest, controlv1.ConfirmPackResponse]
-	getLeader        *connect.Client[controlv1.GetLeaderRequest, controlv1.GetLeaderResponse]
-	getClusterStatus *connect.Client[controlv1.GetClusterStatusRequest, controlv1.GetClusterStatusResponse]
-	removeHost       *connect.Client[controlv1.RemoveHostRequest, controlv1.RemoveHostResponse]
-	addServer        *connect.Client[controlv1.AddServerRequest, controlv1.AddServerResponse]
-	removeServer     *connect.Client[controlv1.RemoveServerRequest, controlv1.RemoveServerResponse]
-	backup           *connect.Client[controlv1.BackupRequest, controlv1.BackupResponse]
+	renew             *connect.Client[controlv1.RenewRequest, controlv1.RenewResponse]
+	reconcile         *connect.Client[controlv1.ReconcileRequest, controlv1.ReconcileResponse]
+	fork              *connect.Client[controlv1.ForkRequest, controlv1.ForkResponse]
+	acquire           *connect.Client[controlv1.AcquireRequest, controlv1.AcquireResponse]
+	pin               *connect.Client[controlv1.PinRequest, controlv1.PinResponse]
+	release           *connect.Client[controlv1.ReleaseRequest, controlv1.ReleaseResponse]
+	publish           *connect.Client[controlv1.PublishRequest, controlv1.PublishResponse]
+	retainHead        *connect.Client[controlv1.RetainHeadRequest, controlv1.RetainHeadResponse]
+	confirmLease      *connect.Client[controlv1.ConfirmLeaseRequest, controlv1.ConfirmLeaseResponse]
+	confirmCheckpoint *connect.Client[controlv1.ConfirmCheckpointRequest, controlv1.ConfirmCheckpointResponse]
+	lookupRequest     *connect.Client[controlv1.LookupRequestRequest, controlv1.LookupRequestResponse]
+	registerStaging   *connect.Client[controlv1.RegisterStagingRequest, controlv1.RegisterStagingResponse]
+	recordStored      *connect.Client[controlv1.RecordStoredRequest, controlv1.RecordStoredResponse]
+	waitForStored     *connect.Client[controlv1.WaitForStoredRequest, controlv1.WaitForStoredResponse]
+	resolve           *connect.Client[controlv1.ResolveRequest, controlv1.ResolveResponse]
+	listCheckpoints   *connect.Client[controlv1.ListCheckpointsRequest, controlv1.ListCheckpointsResponse]
+	listWorkspaces    *connect.Client[controlv1.ListWorkspacesRequest, controlv1.ListWorkspacesResponse]
+	listRetained      *connect.Client[controlv1.ListRetainedRequest, controlv1.ListRetainedResponse]
+	deleteWorkspace   *connect.Client[controlv1.DeleteWorkspaceRequest, controlv1.DeleteWorkspaceResponse]
+	deleteMatching    *connect.Client[controlv1.DeleteMatchingRequest, controlv1.DeleteMatchingResponse]
+	setOptions        *connect.Client[controlv1.SetOptionsRequest, controlv1.SetOptionsResponse]
+	collect           *connect.Client[controlv1.CollectRequest, controlv1.CollectResponse]
+	setCollection     *connect.Client[controlv1.SetCollectionRequest, controlv1.SetCollectionResponse]
+	findProbe         *connect.Client[controlv1.FindProbeRequest, controlv1.FindProbeResponse]
+	confirmPack       *connect.Client[controlv1.ConfirmPackRequest, controlv1.ConfirmPackResponse]
+	getLeader         *connect.Client[controlv1.GetLeaderRequest, controlv1.GetLeaderResponse]
+	getClusterStatus  *connect.Client[controlv1.GetClusterStatusRequest, controlv1.GetClusterStatusResponse]
+	removeHost        *connect.Client[controlv1.RemoveHostRequest, controlv1.RemoveHostResponse]
+	addServer         *connect.Client[controlv1.AddServerRequest, controlv1.AddServerResponse]
+	removeServer      *connect.Client[controlv1.RemoveServerRequest, controlv1.RemoveServerResponse]
+	backup            *connect.Client[controlv1.BackupRequest, controlv1.BackupResponse]
 }
 
 // Renew calls tine.control.v1.ControlService.Renew.
@@ -440,6 +452,11 @@ func (c *controlServiceClient) RetainHead(ctx context.Context, req *connect.Requ
 // ConfirmLease calls tine.control.v1.ControlService.ConfirmLease.
 func (c *controlServiceClient) ConfirmLease(ctx context.Context, req *connect.Request[controlv1.ConfirmLeaseRequest]) (*connect.Response[controlv1.ConfirmLeaseResponse], error) {
 	return c.confirmLease.CallUnary(ctx, req)
+}
+
+// ConfirmCheckpoint calls tine.control.v1.ControlService.ConfirmCheckpoint.
+func (c *controlServiceClient) ConfirmCheckpoint(ctx context.Context, req *connect.Request[controlv1.ConfirmCheckpointRequest]) (*connect.Response[controlv1.ConfirmCheckpointResponse], error) {
+	return c.confirmCheckpoint.CallUnary(ctx, req)
 }
 
 // LookupRequest calls tine.control.v1.ControlService.LookupRequest.
@@ -567,6 +584,8 @@ type ControlServiceHandler interface {
 	// exemptions, until SetOptions sets keep_last. It is idempotent.
 	RetainHead(context.Context, *connect.Request[controlv1.RetainHeadRequest]) (*connect.Response[controlv1.RetainHeadResponse], error)
 	ConfirmLease(context.Context, *connect.Request[controlv1.ConfirmLeaseRequest]) (*connect.Response[controlv1.ConfirmLeaseResponse], error)
+	// ConfirmCheckpoint precedes the deletion of a layer that has no lease. It is unavailable until an audit has decided.
+	ConfirmCheckpoint(context.Context, *connect.Request[controlv1.ConfirmCheckpointRequest]) (*connect.Response[controlv1.ConfirmCheckpointResponse], error)
 	LookupRequest(context.Context, *connect.Request[controlv1.LookupRequestRequest]) (*connect.Response[controlv1.LookupRequestResponse], error)
 	// RegisterStaging starts a new incarnation of the calling server. Receipts of earlier ones no longer count.
 	RegisterStaging(context.Context, *connect.Request[controlv1.RegisterStagingRequest]) (*connect.Response[controlv1.RegisterStagingResponse], error)
@@ -659,6 +678,12 @@ func NewControlServiceHandler(svc ControlServiceHandler, opts ...connect.Handler
 		ControlServiceConfirmLeaseProcedure,
 		svc.ConfirmLease,
 		connect.WithSchema(controlServiceMethods.ByName("ConfirmLease")),
+		connect.WithHandlerOptions(opts...),
+	)
+	controlServiceConfirmCheckpointHandler := connect.NewUnaryHandler(
+		ControlServiceConfirmCheckpointProcedure,
+		svc.ConfirmCheckpoint,
+		connect.WithSchema(controlServiceMethods.ByName("ConfirmCheckpoint")),
 		connect.WithHandlerOptions(opts...),
 	)
 	controlServiceLookupRequestHandler := connect.NewUnaryHandler(
@@ -807,6 +832,8 @@ func NewControlServiceHandler(svc ControlServiceHandler, opts ...connect.Handler
 			controlServiceRetainHeadHandler.ServeHTTP(w, r)
 		case ControlServiceConfirmLeaseProcedure:
 			controlServiceConfirmLeaseHandler.ServeHTTP(w, r)
+		case ControlServiceConfirmCheckpointProcedure:
+			controlServiceConfirmCheckpointHandler.ServeHTTP(w, r)
 		case ControlServiceLookupRequestProcedure:
 			controlServiceLookupRequestHandler.ServeHTTP(w, r)
 		case ControlServiceRegisterStagingProcedure:
@@ -892,6 +919,10 @@ func (UnimplementedControlServiceHandler) RetainHead(context.Context, *connect.R
 
 func (UnimplementedControlServiceHandler) ConfirmLease(context.Context, *connect.Request[controlv1.ConfirmLeaseRequest]) (*connect.Response[controlv1.ConfirmLeaseResponse], error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("tine.control.v1.ControlService.ConfirmLease is not implemented"))
+}
+
+func (UnimplementedControlServiceHandler) ConfirmCheckpoint(context.Context, *connect.Request[controlv1.ConfirmCheckpointRequest]) (*connect.Response[controlv1.ConfirmCheckpointResponse], error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("tine.control.v1.ControlService.ConfirmCheckpoint is not implemented"))
 }
 
 func (UnimplementedControlServiceHandler) LookupRequest(context.Context, *connect.Request[controlv1.LookupRequestRequest]) (*connect.Response[controlv1.LookupRequestResponse], error) {

@@ -38,6 +38,11 @@ type Command struct {
 	IsInDoubt bool `protobuf:"varint,5,opt,name=is_in_doubt,json=isInDoubt,proto3" json:"is_in_doubt,omitempty"`
 	// The members of the cluster, in the commands that count or register the servers' staged copies.
 	ServerNames []string `protobuf:"bytes,6,rep,name=server_names,json=serverNames,proto3" json:"server_names,omitempty"`
+	// The leader's monotonic clock: a random id of its process, and that process's age in nanoseconds.
+	ClockId uint64 `protobuf:"fixed64,7,opt,name=clock_id,json=clockId,proto3" json:"clock_id,omitempty"`
+	Uptime  int64  `protobuf:"varint,8,opt,name=uptime,proto3" json:"uptime,omitempty"`
+	// If present, a rejection is recorded, and the command executes only if this is the Request.rejection_index of its id.
+	RejectionIndex *uint64 `protobuf:"varint,9,opt,name=rejection_index,json=rejectionIndex,proto3,oneof" json:"rejection_index,omitempty"`
 	// Types that are valid to be assigned to Operation:
 	//
 	//	*Command_Reconcile
@@ -60,6 +65,8 @@ type Command struct {
 	//	*Command_BindStore
 	//	*Command_RecordAudit
 	//	*Command_ExpireHosts
+	//	*Command_BeginBackup
+	//	*Command_EndBackup
 	//	*Command_RegisterStaging
 	//	*Command_RetireStaging
 	//	*Command_BeginFlush
@@ -141,6 +148,27 @@ func (x *Command) GetServerNames() []string {
 		return x.ServerNames
 	}
 	return nil
+}
+
+func (x *Command) GetClockId() uint64 {
+	if x != nil {
+		return x.ClockId
+	}
+	return 0
+}
+
+func (x *Command) GetUptime() int64 {
+	if x != nil {
+		return x.Uptime
+	}
+	return 0
+}
+
+func (x *Command) GetRejectionIndex() uint64 {
+	if x != nil && x.RejectionIndex != nil {
+		return *x.RejectionIndex
+	}
+	return 0
 }
 
 func (x *Command) GetOperation() isCommand_Operation {
@@ -330,6 +358,24 @@ func (x *Command) GetExpireHosts() *ExpireHosts {
 	return nil
 }
 
+func (x *Command) GetBeginBackup() *BeginBackup {
+	if x != nil {
+		if x, ok := x.Operation.(*Command_BeginBackup); ok {
+			return x.BeginBackup
+		}
+	}
+	return nil
+}
+
+func (x *Command) GetEndBackup() *EndBackup {
+	if x != nil {
+		if x, ok := x.Operation.(*Command_EndBackup); ok {
+			return x.EndBackup
+		}
+	}
+	return nil
+}
+
 func (x *Command) GetRegisterStaging() *RegisterStaging {
 	if x != nil {
 		if x, ok := x.Operation.(*Command_RegisterStaging); ok {
@@ -468,6 +514,14 @@ type Command_ExpireHosts struct {
 	ExpireHosts *ExpireHosts `protobuf:"bytes,37,opt,name=expire_hosts,json=expireHosts,proto3,oneof"`
 }
 
+type Command_BeginBackup struct {
+	BeginBackup *BeginBackup `protobuf:"bytes,38,opt,name=begin_backup,json=beginBackup,proto3,oneof"`
+}
+
+type Command_EndBackup struct {
+	EndBackup *EndBackup `protobuf:"bytes,39,opt,name=end_backup,json=endBackup,proto3,oneof"`
+}
+
 type Command_RegisterStaging struct {
 	RegisterStaging *RegisterStaging `protobuf:"bytes,50,opt,name=register_staging,json=registerStaging,proto3,oneof"`
 }
@@ -531,6 +585,10 @@ func (*Command_BindStore) isCommand_Operation() {}
 func (*Command_RecordAudit) isCommand_Operation() {}
 
 func (*Command_ExpireHosts) isCommand_Operation() {}
+
+func (*Command_BeginBackup) isCommand_Operation() {}
+
+func (*Command_EndBackup) isCommand_Operation() {}
 
 func (*Command_RegisterStaging) isCommand_Operation() {}
 
@@ -912,19 +970,112 @@ func (x *ExpireWorkspaces) GetWorkspaceIds() []uint64 {
 	return nil
 }
 
+// BeginBackup precedes the view that a backup copies.
+type BeginBackup struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *BeginBackup) Reset() {
+	*x = BeginBackup{}
+	mi := &file_tine_catalog_v1_command_proto_msgTypes[8]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *BeginBackup) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*BeginBackup) ProtoMessage() {}
+
+func (x *BeginBackup) ProtoReflect() protoreflect.Message {
+	mi := &file_tine_catalog_v1_command_proto_msgTypes[8]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use BeginBackup.ProtoReflect.Descriptor instead.
+func (*BeginBackup) Descriptor() ([]byte, []int) {
+	return file_tine_catalog_v1_command_proto_rawDescGZIP(), []int{8}
+}
+
+// EndBackup follows a backup, whether or not that is complete.
+type EndBackup struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The index of its BeginBackup.
+	BeginIndex    uint64 `protobuf:"varint,1,opt,name=begin_index,json=beginIndex,proto3" json:"begin_index,omitempty"`
+	IsComplete    bool   `protobuf:"varint,2,opt,name=is_complete,json=isComplete,proto3" json:"is_complete,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *EndBackup) Reset() {
+	*x = EndBackup{}
+	mi := &file_tine_catalog_v1_command_proto_msgTypes[9]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *EndBackup) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*EndBackup) ProtoMessage() {}
+
+func (x *EndBackup) ProtoReflect() protoreflect.Message {
+	mi := &file_tine_catalog_v1_command_proto_msgTypes[9]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use EndBackup.ProtoReflect.Descriptor instead.
+func (*EndBackup) Descriptor() ([]byte, []int) {
+	return file_tine_catalog_v1_command_proto_rawDescGZIP(), []int{9}
+}
+
+func (x *EndBackup) GetBeginIndex() uint64 {
+	if x != nil {
+		return x.BeginIndex
+	}
+	return 0
+}
+
+func (x *EndBackup) GetIsComplete() bool {
+	if x != nil {
+		return x.IsComplete
+	}
+	return false
+}
+
 // Collect records what the collector did with the view at view_index.
 type Collect struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	ViewIndex     uint64                 `protobuf:"varint,1,opt,name=view_index,json=viewIndex,proto3" json:"view_index,omitempty"`
-	Workspaces    []*WorkspaceCollection `protobuf:"bytes,2,rep,name=workspaces,proto3" json:"workspaces,omitempty"`
-	OrphanCursor  *string                `protobuf:"bytes,3,opt,name=orphan_cursor,json=orphanCursor,proto3,oneof" json:"orphan_cursor,omitempty"`
+	state        protoimpl.MessageState `protogen:"open.v1"`
+	ViewIndex    uint64                 `protobuf:"varint,1,opt,name=view_index,json=viewIndex,proto3" json:"view_index,omitempty"`
+	Workspaces   []*WorkspaceCollection `protobuf:"bytes,2,rep,name=workspaces,proto3" json:"workspaces,omitempty"`
+	OrphanCursor *string                `protobuf:"bytes,3,opt,name=orphan_cursor,json=orphanCursor,proto3,oneof" json:"orphan_cursor,omitempty"`
+	// Deferred packs that are now deleted from the store.
+	ReleasedPacks []*controlv1.PackID `protobuf:"bytes,4,rep,name=released_packs,json=releasedPacks,proto3" json:"released_packs,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Collect) Reset() {
 	*x = Collect{}
-	mi := &file_tine_catalog_v1_command_proto_msgTypes[8]
+	mi := &file_tine_catalog_v1_command_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -936,7 +1087,7 @@ func (x *Collect) String() string {
 func (*Collect) ProtoMessage() {}
 
 func (x *Collect) ProtoReflect() protoreflect.Message {
-	mi := &file_tine_catalog_v1_command_proto_msgTypes[8]
+	mi := &file_tine_catalog_v1_command_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -949,7 +1100,7 @@ func (x *Collect) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Collect.ProtoReflect.Descriptor instead.
 func (*Collect) Descriptor() ([]byte, []int) {
-	return file_tine_catalog_v1_command_proto_rawDescGZIP(), []int{8}
+	return file_tine_catalog_v1_command_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Collect) GetViewIndex() uint64 {
@@ -973,12 +1124,21 @@ func (x *Collect) GetOrphanCursor() string {
 	return ""
 }
 
+func (x *Collect) GetReleasedPacks() []*controlv1.PackID {
+	if x != nil {
+		return x.ReleasedPacks
+	}
+	return nil
+}
+
 type WorkspaceCollection struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	WorkspaceId   uint64                 `protobuf:"varint,1,opt,name=workspace_id,json=workspaceId,proto3" json:"workspace_id,omitempty"`
 	DeadSequences []uint64               `protobuf:"varint,2,rep,packed,name=dead_sequences,json=deadSequences,proto3" json:"dead_sequences,omitempty"`
 	// Already deleted from the store.
 	DeadPacks []*controlv1.PackID `protobuf:"bytes,3,rep,name=dead_packs,json=deadPacks,proto3" json:"dead_packs,omitempty"`
+	// Dead, but left in the store because a backup may need them.
+	DeferredPacks []*controlv1.PackID `protobuf:"bytes,12,rep,name=deferred_packs,json=deferredPacks,proto3" json:"deferred_packs,omitempty"`
 	// Dependents that hold a checkpoint which is no longer retained.
 	DependantsToNarrow []uint64 `protobuf:"varint,8,rep,packed,name=dependants_to_narrow,json=dependantsToNarrow,proto3" json:"dependants_to_narrow,omitempty"`
 	// The remaining fields are set in a workspace's last part only.
@@ -998,7 +1158,7 @@ type WorkspaceCollection struct {
 
 func (x *WorkspaceCollection) Reset() {
 	*x = WorkspaceCollection{}
-	mi := &file_tine_catalog_v1_command_proto_msgTypes[9]
+	mi := &file_tine_catalog_v1_command_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1010,7 +1170,7 @@ func (x *WorkspaceCollection) String() string {
 func (*WorkspaceCollection) ProtoMessage() {}
 
 func (x *WorkspaceCollection) ProtoReflect() protoreflect.Message {
-	mi := &file_tine_catalog_v1_command_proto_msgTypes[9]
+	mi := &file_tine_catalog_v1_command_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1023,7 +1183,7 @@ func (x *WorkspaceCollection) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WorkspaceCollection.ProtoReflect.Descriptor instead.
 func (*WorkspaceCollection) Descriptor() ([]byte, []int) {
-	return file_tine_catalog_v1_command_proto_rawDescGZIP(), []int{9}
+	return file_tine_catalog_v1_command_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *WorkspaceCollection) GetWorkspaceId() uint64 {
@@ -1043,6 +1203,13 @@ func (x *WorkspaceCollection) GetDeadSequences() []uint64 {
 func (x *WorkspaceCollection) GetDeadPacks() []*controlv1.PackID {
 	if x != nil {
 		return x.DeadPacks
+	}
+	return nil
+}
+
+func (x *WorkspaceCollection) GetDeferredPacks() []*controlv1.PackID {
+	if x != nil {
+		return x.DeferredPacks
 	}
 	return nil
 }
@@ -1115,7 +1282,7 @@ type RegisterStaging struct {
 
 func (x *RegisterStaging) Reset() {
 	*x = RegisterStaging{}
-	mi := &file_tine_catalog_v1_command_proto_msgTypes[10]
+	mi := &file_tine_catalog_v1_command_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1127,7 +1294,7 @@ func (x *RegisterStaging) String() string {
 func (*RegisterStaging) ProtoMessage() {}
 
 func (x *RegisterStaging) ProtoReflect() protoreflect.Message {
-	mi := &file_tine_catalog_v1_command_proto_msgTypes[10]
+	mi := &file_tine_catalog_v1_command_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1140,7 +1307,7 @@ func (x *RegisterStaging) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RegisterStaging.ProtoReflect.Descriptor instead.
 func (*RegisterStaging) Descriptor() ([]byte, []int) {
-	return file_tine_catalog_v1_command_proto_rawDescGZIP(), []int{10}
+	return file_tine_catalog_v1_command_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *RegisterStaging) GetServerName() string {
@@ -1167,7 +1334,7 @@ type RetireStaging struct {
 
 func (x *RetireStaging) Reset() {
 	*x = RetireStaging{}
-	mi := &file_tine_catalog_v1_command_proto_msgTypes[11]
+	mi := &file_tine_catalog_v1_command_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1179,7 +1346,7 @@ func (x *RetireStaging) String() string {
 func (*RetireStaging) ProtoMessage() {}
 
 func (x *RetireStaging) ProtoReflect() protoreflect.Message {
-	mi := &file_tine_catalog_v1_command_proto_msgTypes[11]
+	mi := &file_tine_catalog_v1_command_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1192,7 +1359,7 @@ func (x *RetireStaging) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RetireStaging.ProtoReflect.Descriptor instead.
 func (*RetireStaging) Descriptor() ([]byte, []int) {
-	return file_tine_catalog_v1_command_proto_rawDescGZIP(), []int{11}
+	return file_tine_catalog_v1_command_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *RetireStaging) GetServerName() string {
@@ -1212,7 +1379,7 @@ type BeginFlush struct {
 
 func (x *BeginFlush) Reset() {
 	*x = BeginFlush{}
-	mi := &file_tine_catalog_v1_command_proto_msgTypes[12]
+	mi := &file_tine_catalog_v1_command_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1224,7 +1391,7 @@ func (x *BeginFlush) String() string {
 func (*BeginFlush) ProtoMessage() {}
 
 func (x *BeginFlush) ProtoReflect() protoreflect.Message {
-	mi := &file_tine_catalog_v1_command_proto_msgTypes[12]
+	mi := &file_tine_catalog_v1_command_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1237,7 +1404,7 @@ func (x *BeginFlush) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BeginFlush.ProtoReflect.Descriptor instead.
 func (*BeginFlush) Descriptor() ([]byte, []int) {
-	return file_tine_catalog_v1_command_proto_rawDescGZIP(), []int{12}
+	return file_tine_catalog_v1_command_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *BeginFlush) GetPacks() []*controlv1.PackID {
@@ -1257,7 +1424,7 @@ type RecordStored struct {
 
 func (x *RecordStored) Reset() {
 	*x = RecordStored{}
-	mi := &file_tine_catalog_v1_command_proto_msgTypes[13]
+	mi := &file_tine_catalog_v1_command_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1269,7 +1436,7 @@ func (x *RecordStored) String() string {
 func (*RecordStored) ProtoMessage() {}
 
 func (x *RecordStored) ProtoReflect() protoreflect.Message {
-	mi := &file_tine_catalog_v1_command_proto_msgTypes[13]
+	mi := &file_tine_catalog_v1_command_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1282,7 +1449,7 @@ func (x *RecordStored) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecordStored.ProtoReflect.Descriptor instead.
 func (*RecordStored) Descriptor() ([]byte, []int) {
-	return file_tine_catalog_v1_command_proto_rawDescGZIP(), []int{13}
+	return file_tine_catalog_v1_command_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *RecordStored) GetPacks() []*StoredPack {
@@ -1302,7 +1469,7 @@ type StoredPack struct {
 
 func (x *StoredPack) Reset() {
 	*x = StoredPack{}
-	mi := &file_tine_catalog_v1_command_proto_msgTypes[14]
+	mi := &file_tine_catalog_v1_command_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1314,7 +1481,7 @@ func (x *StoredPack) String() string {
 func (*StoredPack) ProtoMessage() {}
 
 func (x *StoredPack) ProtoReflect() protoreflect.Message {
-	mi := &file_tine_catalog_v1_command_proto_msgTypes[14]
+	mi := &file_tine_catalog_v1_command_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1327,7 +1494,7 @@ func (x *StoredPack) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StoredPack.ProtoReflect.Descriptor instead.
 func (*StoredPack) Descriptor() ([]byte, []int) {
-	return file_tine_catalog_v1_command_proto_rawDescGZIP(), []int{14}
+	return file_tine_catalog_v1_command_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *StoredPack) GetId() *controlv1.PackID {
@@ -1356,7 +1523,7 @@ type RecordLost struct {
 
 func (x *RecordLost) Reset() {
 	*x = RecordLost{}
-	mi := &file_tine_catalog_v1_command_proto_msgTypes[15]
+	mi := &file_tine_catalog_v1_command_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1368,7 +1535,7 @@ func (x *RecordLost) String() string {
 func (*RecordLost) ProtoMessage() {}
 
 func (x *RecordLost) ProtoReflect() protoreflect.Message {
-	mi := &file_tine_catalog_v1_command_proto_msgTypes[15]
+	mi := &file_tine_catalog_v1_command_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1381,7 +1548,7 @@ func (x *RecordLost) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecordLost.ProtoReflect.Descriptor instead.
 func (*RecordLost) Descriptor() ([]byte, []int) {
-	return file_tine_catalog_v1_command_proto_rawDescGZIP(), []int{15}
+	return file_tine_catalog_v1_command_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *RecordLost) GetRegistryIndex() uint64 {
@@ -1410,7 +1577,7 @@ type RollBack struct {
 
 func (x *RollBack) Reset() {
 	*x = RollBack{}
-	mi := &file_tine_catalog_v1_command_proto_msgTypes[16]
+	mi := &file_tine_catalog_v1_command_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1422,7 +1589,7 @@ func (x *RollBack) String() string {
 func (*RollBack) ProtoMessage() {}
 
 func (x *RollBack) ProtoReflect() protoreflect.Message {
-	mi := &file_tine_catalog_v1_command_proto_msgTypes[16]
+	mi := &file_tine_catalog_v1_command_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1435,7 +1602,7 @@ func (x *RollBack) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RollBack.ProtoReflect.Descriptor instead.
 func (*RollBack) Descriptor() ([]byte, []int) {
-	return file_tine_catalog_v1_command_proto_rawDescGZIP(), []int{16}
+	return file_tine_catalog_v1_command_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *RollBack) GetWorkspaceId() uint64 {
@@ -1456,14 +1623,17 @@ var File_tine_catalog_v1_command_proto protoreflect.FileDescriptor
 
 const file_tine_catalog_v1_command_proto_rawDesc = "" +
 	"\n" +
-	"\x1dtine/catalog/v1/command.proto\x12\x0ftine.catalog.v1\x1a\x1atine/catalog/v1/rows.proto\x1a\x1dtine/control/v1/cluster.proto\x1a\x1btine/control/v1/lease.proto\x1a\x1btine/control/v1/types.proto\x1a\x1ftine/control/v1/workspace.proto\"\x81\x0f\n" +
+	"\x1dtine/catalog/v1/command.proto\x12\x0ftine.catalog.v1\x1a\x1atine/catalog/v1/rows.proto\x1a\x1dtine/control/v1/cluster.proto\x1a\x1btine/control/v1/lease.proto\x1a\x1btine/control/v1/types.proto\x1a\x1ftine/control/v1/workspace.proto\"\xf6\x10\n" +
 	"\aCommand\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12\x12\n" +
 	"\x04time\x18\x02 \x01(\x03R\x04time\x12\x16\n" +
 	"\x06caller\x18\x03 \x01(\tR\x06caller\x12\x17\n" +
 	"\acall_id\x18\x04 \x01(\x06R\x06callId\x12\x1e\n" +
 	"\vis_in_doubt\x18\x05 \x01(\bR\tisInDoubt\x12!\n" +
-	"\fserver_names\x18\x06 \x03(\tR\vserverNames\x12A\n" +
+	"\fserver_names\x18\x06 \x03(\tR\vserverNames\x12\x19\n" +
+	"\bclock_id\x18\a \x01(\x06R\aclockId\x12\x16\n" +
+	"\x06uptime\x18\b \x01(\x03R\x06uptime\x12,\n" +
+	"\x0frejection_index\x18\t \x01(\x04H\x01R\x0erejectionIndex\x88\x01\x01\x12A\n" +
 	"\treconcile\x18\n" +
 	" \x01(\v2!.tine.control.v1.ReconcileRequestH\x00R\treconcile\x122\n" +
 	"\x04fork\x18\v \x01(\v2\x1c.tine.control.v1.ForkRequestH\x00R\x04fork\x12;\n" +
@@ -1488,7 +1658,10 @@ const file_tine_catalog_v1_command_proto_rawDesc = "" +
 	"\n" +
 	"bind_store\x18# \x01(\v2\x1a.tine.catalog.v1.BindStoreH\x00R\tbindStore\x12A\n" +
 	"\frecord_audit\x18$ \x01(\v2\x1c.tine.catalog.v1.RecordAuditH\x00R\vrecordAudit\x12A\n" +
-	"\fexpire_hosts\x18% \x01(\v2\x1c.tine.catalog.v1.ExpireHostsH\x00R\vexpireHosts\x12M\n" +
+	"\fexpire_hosts\x18% \x01(\v2\x1c.tine.catalog.v1.ExpireHostsH\x00R\vexpireHosts\x12A\n" +
+	"\fbegin_backup\x18& \x01(\v2\x1c.tine.catalog.v1.BeginBackupH\x00R\vbeginBackup\x12;\n" +
+	"\n" +
+	"end_backup\x18' \x01(\v2\x1a.tine.catalog.v1.EndBackupH\x00R\tendBackup\x12M\n" +
 	"\x10register_staging\x182 \x01(\v2 .tine.catalog.v1.RegisterStagingH\x00R\x0fregisterStaging\x12G\n" +
 	"\x0eretire_staging\x183 \x01(\v2\x1e.tine.catalog.v1.RetireStagingH\x00R\rretireStaging\x12>\n" +
 	"\vbegin_flush\x184 \x01(\v2\x1b.tine.catalog.v1.BeginFlushH\x00R\n" +
@@ -1497,7 +1670,8 @@ const file_tine_catalog_v1_command_proto_rawDesc = "" +
 	"\vrecord_lost\x186 \x01(\v2\x1b.tine.catalog.v1.RecordLostH\x00R\n" +
 	"recordLost\x128\n" +
 	"\troll_back\x187 \x01(\v2\x19.tine.catalog.v1.RollBackH\x00R\brollBackB\v\n" +
-	"\toperation\":\n" +
+	"\toperationB\x12\n" +
+	"\x10_rejection_index\":\n" +
 	"\x05Lapse\x12\x17\n" +
 	"\ahost_id\x18\x01 \x01(\tR\x06hostId\x12\x18\n" +
 	"\asession\x18\x02 \x01(\x04R\asession\"\"\n" +
@@ -1518,20 +1692,28 @@ const file_tine_catalog_v1_command_proto_rawDesc = "" +
 	"\x0eExpireRequests\x12\x1c\n" +
 	"\twatermark\x18\x01 \x01(\x03R\twatermark\"7\n" +
 	"\x10ExpireWorkspaces\x12#\n" +
-	"\rworkspace_ids\x18\x01 \x03(\x04R\fworkspaceIds\"\xaa\x01\n" +
+	"\rworkspace_ids\x18\x01 \x03(\x04R\fworkspaceIds\"\r\n" +
+	"\vBeginBackup\"M\n" +
+	"\tEndBackup\x12\x1f\n" +
+	"\vbegin_index\x18\x01 \x01(\x04R\n" +
+	"beginIndex\x12\x1f\n" +
+	"\vis_complete\x18\x02 \x01(\bR\n" +
+	"isComplete\"\xea\x01\n" +
 	"\aCollect\x12\x1d\n" +
 	"\n" +
 	"view_index\x18\x01 \x01(\x04R\tviewIndex\x12D\n" +
 	"\n" +
 	"workspaces\x18\x02 \x03(\v2$.tine.catalog.v1.WorkspaceCollectionR\n" +
 	"workspaces\x12(\n" +
-	"\rorphan_cursor\x18\x03 \x01(\tH\x00R\forphanCursor\x88\x01\x01B\x10\n" +
-	"\x0e_orphan_cursor\"\x87\x04\n" +
+	"\rorphan_cursor\x18\x03 \x01(\tH\x00R\forphanCursor\x88\x01\x01\x12>\n" +
+	"\x0ereleased_packs\x18\x04 \x03(\v2\x17.tine.control.v1.PackIDR\rreleasedPacksB\x10\n" +
+	"\x0e_orphan_cursor\"\xc7\x04\n" +
 	"\x13WorkspaceCollection\x12!\n" +
 	"\fworkspace_id\x18\x01 \x01(\x04R\vworkspaceId\x12%\n" +
 	"\x0edead_sequences\x18\x02 \x03(\x04R\rdeadSequences\x126\n" +
 	"\n" +
-	"dead_packs\x18\x03 \x03(\v2\x17.tine.control.v1.PackIDR\tdeadPacks\x120\n" +
+	"dead_packs\x18\x03 \x03(\v2\x17.tine.control.v1.PackIDR\tdeadPacks\x12>\n" +
+	"\x0edeferred_packs\x18\f \x03(\v2\x17.tine.control.v1.PackIDR\rdeferredPacks\x120\n" +
 	"\x14dependants_to_narrow\x18\b \x03(\x04R\x12dependantsToNarrow\x12\x1f\n" +
 	"\vis_complete\x18\x04 \x01(\bR\n" +
 	"isComplete\x12%\n" +
@@ -1582,7 +1764,7 @@ func file_tine_catalog_v1_command_proto_rawDescGZIP() []byte {
 	return file_tine_catalog_v1_command_proto_rawDescData
 }
 
-var file_tine_catalog_v1_command_proto_msgTypes = make([]protoimpl.MessageInfo, 17)
+var file_tine_catalog_v1_command_proto_msgTypes = make([]protoimpl.MessageInfo, 19)
 var file_tine_catalog_v1_command_proto_goTypes = []any{
 	(*Command)(nil),                          // 0: tine.catalog.v1.Command
 	(*Lapse)(nil),                            // 1: tine.catalog.v1.Lapse
@@ -1592,76 +1774,82 @@ var file_tine_catalog_v1_command_proto_goTypes = []any{
 	(*ExpireHosts)(nil),                      // 5: tine.catalog.v1.ExpireHosts
 	(*ExpireRequests)(nil),                   // 6: tine.catalog.v1.ExpireRequests
 	(*ExpireWorkspaces)(nil),                 // 7: tine.catalog.v1.ExpireWorkspaces
-	(*Collect)(nil),                          // 8: tine.catalog.v1.Collect
-	(*WorkspaceCollection)(nil),              // 9: tine.catalog.v1.WorkspaceCollection
-	(*RegisterStaging)(nil),                  // 10: tine.catalog.v1.RegisterStaging
-	(*RetireStaging)(nil),                    // 11: tine.catalog.v1.RetireStaging
-	(*BeginFlush)(nil),                       // 12: tine.catalog.v1.BeginFlush
-	(*RecordStored)(nil),                     // 13: tine.catalog.v1.RecordStored
-	(*StoredPack)(nil),                       // 14: tine.catalog.v1.StoredPack
-	(*RecordLost)(nil),                       // 15: tine.catalog.v1.RecordLost
-	(*RollBack)(nil),                         // 16: tine.catalog.v1.RollBack
-	(*controlv1.ReconcileRequest)(nil),       // 17: tine.control.v1.ReconcileRequest
-	(*controlv1.ForkRequest)(nil),            // 18: tine.control.v1.ForkRequest
-	(*controlv1.AcquireRequest)(nil),         // 19: tine.control.v1.AcquireRequest
-	(*controlv1.PinRequest)(nil),             // 20: tine.control.v1.PinRequest
-	(*controlv1.ReleaseRequest)(nil),         // 21: tine.control.v1.ReleaseRequest
-	(*controlv1.PublishRequest)(nil),         // 22: tine.control.v1.PublishRequest
-	(*controlv1.DeleteWorkspaceRequest)(nil), // 23: tine.control.v1.DeleteWorkspaceRequest
-	(*controlv1.DeleteMatchingRequest)(nil),  // 24: tine.control.v1.DeleteMatchingRequest
-	(*controlv1.SetOptionsRequest)(nil),      // 25: tine.control.v1.SetOptionsRequest
-	(*controlv1.SetCollectionRequest)(nil),   // 26: tine.control.v1.SetCollectionRequest
-	(*controlv1.RemoveHostRequest)(nil),      // 27: tine.control.v1.RemoveHostRequest
-	(*controlv1.RetainHeadRequest)(nil),      // 28: tine.control.v1.RetainHeadRequest
-	(*controlv1.CheckpointID)(nil),           // 29: tine.control.v1.CheckpointID
-	(*controlv1.PackID)(nil),                 // 30: tine.control.v1.PackID
-	(*Frontier)(nil),                         // 31: tine.catalog.v1.Frontier
-	(*controlv1.RewriteHint)(nil),            // 32: tine.control.v1.RewriteHint
+	(*BeginBackup)(nil),                      // 8: tine.catalog.v1.BeginBackup
+	(*EndBackup)(nil),                        // 9: tine.catalog.v1.EndBackup
+	(*Collect)(nil),                          // 10: tine.catalog.v1.Collect
+	(*WorkspaceCollection)(nil),              // 11: tine.catalog.v1.WorkspaceCollection
+	(*RegisterStaging)(nil),                  // 12: tine.catalog.v1.RegisterStaging
+	(*RetireStaging)(nil),                    // 13: tine.catalog.v1.RetireStaging
+	(*BeginFlush)(nil),                       // 14: tine.catalog.v1.BeginFlush
+	(*RecordStored)(nil),                     // 15: tine.catalog.v1.RecordStored
+	(*StoredPack)(nil),                       // 16: tine.catalog.v1.StoredPack
+	(*RecordLost)(nil),                       // 17: tine.catalog.v1.RecordLost
+	(*RollBack)(nil),                         // 18: tine.catalog.v1.RollBack
+	(*controlv1.ReconcileRequest)(nil),       // 19: tine.control.v1.ReconcileRequest
+	(*controlv1.ForkRequest)(nil),            // 20: tine.control.v1.ForkRequest
+	(*controlv1.AcquireRequest)(nil),         // 21: tine.control.v1.AcquireRequest
+	(*controlv1.PinRequest)(nil),             // 22: tine.control.v1.PinRequest
+	(*controlv1.ReleaseRequest)(nil),         // 23: tine.control.v1.ReleaseRequest
+	(*controlv1.PublishRequest)(nil),         // 24: tine.control.v1.PublishRequest
+	(*controlv1.DeleteWorkspaceRequest)(nil), // 25: tine.control.v1.DeleteWorkspaceRequest
+	(*controlv1.DeleteMatchingRequest)(nil),  // 26: tine.control.v1.DeleteMatchingRequest
+	(*controlv1.SetOptionsRequest)(nil),      // 27: tine.control.v1.SetOptionsRequest
+	(*controlv1.SetCollectionRequest)(nil),   // 28: tine.control.v1.SetCollectionRequest
+	(*controlv1.RemoveHostRequest)(nil),      // 29: tine.control.v1.RemoveHostRequest
+	(*controlv1.RetainHeadRequest)(nil),      // 30: tine.control.v1.RetainHeadRequest
+	(*controlv1.CheckpointID)(nil),           // 31: tine.control.v1.CheckpointID
+	(*controlv1.PackID)(nil),                 // 32: tine.control.v1.PackID
+	(*Frontier)(nil),                         // 33: tine.catalog.v1.Frontier
+	(*controlv1.RewriteHint)(nil),            // 34: tine.control.v1.RewriteHint
 }
 var file_tine_catalog_v1_command_proto_depIdxs = []int32{
-	17, // 0: tine.catalog.v1.Command.reconcile:type_name -> tine.control.v1.ReconcileRequest
-	18, // 1: tine.catalog.v1.Command.fork:type_name -> tine.control.v1.ForkRequest
-	19, // 2: tine.catalog.v1.Command.acquire:type_name -> tine.control.v1.AcquireRequest
-	20, // 3: tine.catalog.v1.Command.pin:type_name -> tine.control.v1.PinRequest
-	21, // 4: tine.catalog.v1.Command.release:type_name -> tine.control.v1.ReleaseRequest
-	22, // 5: tine.catalog.v1.Command.publish:type_name -> tine.control.v1.PublishRequest
-	23, // 6: tine.catalog.v1.Command.delete_workspace:type_name -> tine.control.v1.DeleteWorkspaceRequest
-	24, // 7: tine.catalog.v1.Command.delete_matching:type_name -> tine.control.v1.DeleteMatchingRequest
-	25, // 8: tine.catalog.v1.Command.set_options:type_name -> tine.control.v1.SetOptionsRequest
-	26, // 9: tine.catalog.v1.Command.set_collection:type_name -> tine.control.v1.SetCollectionRequest
-	27, // 10: tine.catalog.v1.Command.remove_host:type_name -> tine.control.v1.RemoveHostRequest
-	28, // 11: tine.catalog.v1.Command.retain_head:type_name -> tine.control.v1.RetainHeadRequest
+	19, // 0: tine.catalog.v1.Command.reconcile:type_name -> tine.control.v1.ReconcileRequest
+	20, // 1: tine.catalog.v1.Command.fork:type_name -> tine.control.v1.ForkRequest
+	21, // 2: tine.catalog.v1.Command.acquire:type_name -> tine.control.v1.AcquireRequest
+	22, // 3: tine.catalog.v1.Command.pin:type_name -> tine.control.v1.PinRequest
+	23, // 4: tine.catalog.v1.Command.release:type_name -> tine.control.v1.ReleaseRequest
+	24, // 5: tine.catalog.v1.Command.publish:type_name -> tine.control.v1.PublishRequest
+	25, // 6: tine.catalog.v1.Command.delete_workspace:type_name -> tine.control.v1.DeleteWorkspaceRequest
+	26, // 7: tine.catalog.v1.Command.delete_matching:type_name -> tine.control.v1.DeleteMatchingRequest
+	27, // 8: tine.catalog.v1.Command.set_options:type_name -> tine.control.v1.SetOptionsRequest
+	28, // 9: tine.catalog.v1.Command.set_collection:type_name -> tine.control.v1.SetCollectionRequest
+	29, // 10: tine.catalog.v1.Command.remove_host:type_name -> tine.control.v1.RemoveHostRequest
+	30, // 11: tine.catalog.v1.Command.retain_head:type_name -> tine.control.v1.RetainHeadRequest
 	1,  // 12: tine.catalog.v1.Command.lapse:type_name -> tine.catalog.v1.Lapse
 	2,  // 13: tine.catalog.v1.Command.fence:type_name -> tine.catalog.v1.Fence
 	6,  // 14: tine.catalog.v1.Command.expire_requests:type_name -> tine.catalog.v1.ExpireRequests
 	7,  // 15: tine.catalog.v1.Command.expire_workspaces:type_name -> tine.catalog.v1.ExpireWorkspaces
-	8,  // 16: tine.catalog.v1.Command.collect:type_name -> tine.catalog.v1.Collect
+	10, // 16: tine.catalog.v1.Command.collect:type_name -> tine.catalog.v1.Collect
 	3,  // 17: tine.catalog.v1.Command.bind_store:type_name -> tine.catalog.v1.BindStore
 	4,  // 18: tine.catalog.v1.Command.record_audit:type_name -> tine.catalog.v1.RecordAudit
 	5,  // 19: tine.catalog.v1.Command.expire_hosts:type_name -> tine.catalog.v1.ExpireHosts
-	10, // 20: tine.catalog.v1.Command.register_staging:type_name -> tine.catalog.v1.RegisterStaging
-	11, // 21: tine.catalog.v1.Command.retire_staging:type_name -> tine.catalog.v1.RetireStaging
-	12, // 22: tine.catalog.v1.Command.begin_flush:type_name -> tine.catalog.v1.BeginFlush
-	13, // 23: tine.catalog.v1.Command.record_stored:type_name -> tine.catalog.v1.RecordStored
-	15, // 24: tine.catalog.v1.Command.record_lost:type_name -> tine.catalog.v1.RecordLost
-	16, // 25: tine.catalog.v1.Command.roll_back:type_name -> tine.catalog.v1.RollBack
-	29, // 26: tine.catalog.v1.RecordAudit.intact:type_name -> tine.control.v1.CheckpointID
-	29, // 27: tine.catalog.v1.RecordAudit.corrupt:type_name -> tine.control.v1.CheckpointID
-	29, // 28: tine.catalog.v1.RecordAudit.cursor:type_name -> tine.control.v1.CheckpointID
-	9,  // 29: tine.catalog.v1.Collect.workspaces:type_name -> tine.catalog.v1.WorkspaceCollection
-	30, // 30: tine.catalog.v1.WorkspaceCollection.dead_packs:type_name -> tine.control.v1.PackID
-	31, // 31: tine.catalog.v1.WorkspaceCollection.frontiers:type_name -> tine.catalog.v1.Frontier
-	30, // 32: tine.catalog.v1.WorkspaceCollection.sparse_packs:type_name -> tine.control.v1.PackID
-	32, // 33: tine.catalog.v1.WorkspaceCollection.rewrite_hint:type_name -> tine.control.v1.RewriteHint
-	30, // 34: tine.catalog.v1.BeginFlush.packs:type_name -> tine.control.v1.PackID
-	14, // 35: tine.catalog.v1.RecordStored.packs:type_name -> tine.catalog.v1.StoredPack
-	30, // 36: tine.catalog.v1.StoredPack.id:type_name -> tine.control.v1.PackID
-	30, // 37: tine.catalog.v1.RecordLost.packs:type_name -> tine.control.v1.PackID
-	38, // [38:38] is the sub-list for method output_type
-	38, // [38:38] is the sub-list for method input_type
-	38, // [38:38] is the sub-list for extension type_name
-	38, // [38:38] is the sub-list for extension extendee
-	0,  // [0:38] is the sub-list for field type_name
+	8,  // 20: tine.catalog.v1.Command.begin_backup:type_name -> tine.catalog.v1.BeginBackup
+	9,  // 21: tine.catalog.v1.Command.end_backup:type_name -> tine.catalog.v1.EndBackup
+	12, // 22: tine.catalog.v1.Command.register_staging:type_name -> tine.catalog.v1.RegisterStaging
+	13, // 23: tine.catalog.v1.Command.retire_staging:type_name -> tine.catalog.v1.RetireStaging
+	14, // 24: tine.catalog.v1.Command.begin_flush:type_name -> tine.catalog.v1.BeginFlush
+	15, // 25: tine.catalog.v1.Command.record_stored:type_name -> tine.catalog.v1.RecordStored
+	17, // 26: tine.catalog.v1.Command.record_lost:type_name -> tine.catalog.v1.RecordLost
+	18, // 27: tine.catalog.v1.Command.roll_back:type_name -> tine.catalog.v1.RollBack
+	31, // 28: tine.catalog.v1.RecordAudit.intact:type_name -> tine.control.v1.CheckpointID
+	31, // 29: tine.catalog.v1.RecordAudit.corrupt:type_name -> tine.control.v1.CheckpointID
+	31, // 30: tine.catalog.v1.RecordAudit.cursor:type_name -> tine.control.v1.CheckpointID
+	11, // 31: tine.catalog.v1.Collect.workspaces:type_name -> tine.catalog.v1.WorkspaceCollection
+	32, // 32: tine.catalog.v1.Collect.released_packs:type_name -> tine.control.v1.PackID
+	32, // 33: tine.catalog.v1.WorkspaceCollection.dead_packs:type_name -> tine.control.v1.PackID
+	32, // 34: tine.catalog.v1.WorkspaceCollection.deferred_packs:type_name -> tine.control.v1.PackID
+	33, // 35: tine.catalog.v1.WorkspaceCollection.frontiers:type_name -> tine.catalog.v1.Frontier
+	32, // 36: tine.catalog.v1.WorkspaceCollection.sparse_packs:type_name -> tine.control.v1.PackID
+	34, // 37: tine.catalog.v1.WorkspaceCollection.rewrite_hint:type_name -> tine.control.v1.RewriteHint
+	32, // 38: tine.catalog.v1.BeginFlush.packs:type_name -> tine.control.v1.PackID
+	16, // 39: tine.catalog.v1.RecordStored.packs:type_name -> tine.catalog.v1.StoredPack
+	32, // 40: tine.catalog.v1.StoredPack.id:type_name -> tine.control.v1.PackID
+	32, // 41: tine.catalog.v1.RecordLost.packs:type_name -> tine.control.v1.PackID
+	42, // [42:42] is the sub-list for method output_type
+	42, // [42:42] is the sub-list for method input_type
+	42, // [42:42] is the sub-list for extension type_name
+	42, // [42:42] is the sub-list for extension extendee
+	0,  // [0:42] is the sub-list for field type_name
 }
 
 func init() { file_tine_catalog_v1_command_proto_init() }
@@ -1691,6 +1879,8 @@ func file_tine_catalog_v1_command_proto_init() {
 		(*Command_BindStore)(nil),
 		(*Command_RecordAudit)(nil),
 		(*Command_ExpireHosts)(nil),
+		(*Command_BeginBackup)(nil),
+		(*Command_EndBackup)(nil),
 		(*Command_RegisterStaging)(nil),
 		(*Command_RetireStaging)(nil),
 		(*Command_BeginFlush)(nil),
@@ -1698,15 +1888,15 @@ func file_tine_catalog_v1_command_proto_init() {
 		(*Command_RecordLost)(nil),
 		(*Command_RollBack)(nil),
 	}
-	file_tine_catalog_v1_command_proto_msgTypes[8].OneofWrappers = []any{}
-	file_tine_catalog_v1_command_proto_msgTypes[16].OneofWrappers = []any{}
+	file_tine_catalog_v1_command_proto_msgTypes[10].OneofWrappers = []any{}
+	file_tine_catalog_v1_command_proto_msgTypes[18].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_tine_catalog_v1_command_proto_rawDesc), len(file_tine_catalog_v1_command_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   17,
+			NumMessages:   19,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

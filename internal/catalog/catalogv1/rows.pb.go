@@ -50,10 +50,22 @@ type Cluster struct {
 	// The first checkpoint that the audit has not reached; absent once the audit is complete.
 	AuditCursor            *controlv1.CheckpointID `protobuf:"bytes,14,opt,name=audit_cursor,json=auditCursor,proto3" json:"audit_cursor,omitempty"`
 	CorruptCheckpointCount uint64                  `protobuf:"varint,15,opt,name=corrupt_checkpoint_count,json=corruptCheckpointCount,proto3" json:"corrupt_checkpoint_count,omitempty"`
-	// Set from a restore or recovery until collection is resumed. Until then a name may belong to a lost workspace.
-	IsRecovering    bool   `protobuf:"varint,16,opt,name=is_recovering,json=isRecovering,proto3" json:"is_recovering,omitempty"`
-	StagedPackCount uint64 `protobuf:"varint,30,opt,name=staged_pack_count,json=stagedPackCount,proto3" json:"staged_pack_count,omitempty"`
-	StagedPackBytes uint64 `protobuf:"varint,31,opt,name=staged_pack_bytes,json=stagedPackBytes,proto3" json:"staged_pack_bytes,omitempty"`
+	// Set from a restore or recovery until collection is resumed.
+	IsRecovering bool `protobuf:"varint,16,opt,name=is_recovering,json=isRecovering,proto3" json:"is_recovering,omitempty"`
+	// The clock on which ages are measured. It starts at the wall time of the first command that has a clock_id, and
+	// advances only by the difference between two uptimes of one leader.
+	SteadyTime int64 `protobuf:"varint,17,opt,name=steady_time,json=steadyTime,proto3" json:"steady_time,omitempty"`
+	// Those of the command that last set steady_time.
+	ClockId uint64 `protobuf:"fixed64,18,opt,name=clock_id,json=clockId,proto3" json:"clock_id,omitempty"`
+	Uptime  int64  `protobuf:"varint,19,opt,name=uptime,proto3" json:"uptime,omitempty"`
+	// The last BeginBackup.
+	BackupBeginIndex uint64 `protobuf:"varint,20,opt,name=backup_begin_index,json=backupBeginIndex,proto3" json:"backup_begin_index,omitempty"`
+	// No backup has a later command than this. It is the highest number from BeginBackup until its EndBackup.
+	BackupCoveredIndex uint64 `protobuf:"varint,21,opt,name=backup_covered_index,json=backupCoveredIndex,proto3" json:"backup_covered_index,omitempty"`
+	// The BeginBackup of the newest complete backup, which needs no pack that was dead by then.
+	BackupReleasedIndex uint64 `protobuf:"varint,22,opt,name=backup_released_index,json=backupReleasedIndex,proto3" json:"backup_released_index,omitempty"`
+	StagedPackCount     uint64 `protobuf:"varint,30,opt,name=staged_pack_count,json=stagedPackCount,proto3" json:"staged_pack_count,omitempty"`
+	StagedPackBytes     uint64 `protobuf:"varint,31,opt,name=staged_pack_bytes,json=stagedPackBytes,proto3" json:"staged_pack_bytes,omitempty"`
 	// The restores and recoveries that inherited staged packs. The key numbers of those packs follow these indexes.
 	FlushBases    []uint64 `protobuf:"varint,32,rep,packed,name=flush_bases,json=flushBases,proto3" json:"flush_bases,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -202,6 +214,48 @@ func (x *Cluster) GetIsRecovering() bool {
 	return false
 }
 
+func (x *Cluster) GetSteadyTime() int64 {
+	if x != nil {
+		return x.SteadyTime
+	}
+	return 0
+}
+
+func (x *Cluster) GetClockId() uint64 {
+	if x != nil {
+		return x.ClockId
+	}
+	return 0
+}
+
+func (x *Cluster) GetUptime() int64 {
+	if x != nil {
+		return x.Uptime
+	}
+	return 0
+}
+
+func (x *Cluster) GetBackupBeginIndex() uint64 {
+	if x != nil {
+		return x.BackupBeginIndex
+	}
+	return 0
+}
+
+func (x *Cluster) GetBackupCoveredIndex() uint64 {
+	if x != nil {
+		return x.BackupCoveredIndex
+	}
+	return 0
+}
+
+func (x *Cluster) GetBackupReleasedIndex() uint64 {
+	if x != nil {
+		return x.BackupReleasedIndex
+	}
+	return 0
+}
+
 func (x *Cluster) GetStagedPackCount() uint64 {
 	if x != nil {
 		return x.StagedPackCount
@@ -245,9 +299,11 @@ type Host struct {
 	// When its leases became void; 0 while they are valid, or until ExpireHosts has seen the row.
 	LapsedAt int64 `protobuf:"varint,12,opt,name=lapsed_at,json=lapsedAt,proto3" json:"lapsed_at,omitempty"`
 	// The command that created the row; 0 if that was in format version 1.
-	JoinIndex     uint64 `protobuf:"varint,13,opt,name=join_index,json=joinIndex,proto3" json:"join_index,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	JoinIndex uint64 `protobuf:"varint,13,opt,name=join_index,json=joinIndex,proto3" json:"join_index,omitempty"`
+	// lapsed_at by Cluster.steady_time. If it is 0, lapsed_at counts.
+	SteadyLapsedAt int64 `protobuf:"varint,14,opt,name=steady_lapsed_at,json=steadyLapsedAt,proto3" json:"steady_lapsed_at,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *Host) Reset() {
@@ -371,6 +427,13 @@ func (x *Host) GetJoinIndex() uint64 {
 	return 0
 }
 
+func (x *Host) GetSteadyLapsedAt() int64 {
+	if x != nil {
+		return x.SteadyLapsedAt
+	}
+	return 0
+}
+
 // RemovedHost rejects a host id.
 type RemovedHost struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -482,8 +545,10 @@ type Mount struct {
 	ClosedAttempt  uint64                    `protobuf:"varint,7,opt,name=closed_attempt,json=closedAttempt,proto3" json:"closed_attempt,omitempty"`
 	LostReason     string                    `protobuf:"bytes,8,opt,name=lost_reason,json=lostReason,proto3" json:"lost_reason,omitempty"`
 	PublishedNonce uint64                    `protobuf:"fixed64,9,opt,name=published_nonce,json=publishedNonce,proto3" json:"published_nonce,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// PinRequest.is_mount.
+	IsReadOnlyMount bool `protobuf:"varint,10,opt,name=is_read_only_mount,json=isReadOnlyMount,proto3" json:"is_read_only_mount,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *Mount) Reset() {
@@ -577,6 +642,13 @@ func (x *Mount) GetPublishedNonce() uint64 {
 		return x.PublishedNonce
 	}
 	return 0
+}
+
+func (x *Mount) GetIsReadOnlyMount() bool {
+	if x != nil {
+		return x.IsReadOnlyMount
+	}
+	return false
 }
 
 type Lease struct {
@@ -678,6 +750,12 @@ type Workspace struct {
 	ExemptSequences []uint64 `protobuf:"varint,18,rep,packed,name=exempt_sequences,json=exemptSequences,proto3" json:"exempt_sequences,omitempty"`
 	// The newest restores that RetainHead recorded, in ascending order of sequence.
 	Restores []*controlv1.Restore `protobuf:"bytes,19,rep,name=restores,proto3" json:"restores,omitempty"`
+	// When the workspace's age started, by Cluster.steady_time. If it is 0, updated_at counts.
+	AgeStart int64 `protobuf:"varint,20,opt,name=age_start,json=ageStart,proto3" json:"age_start,omitempty"`
+	// The mount whose discard ended the last lease. It may still delete the workspace. A new lease clears this.
+	DiscardedLease *Lease `protobuf:"bytes,21,opt,name=discarded_lease,json=discardedLease,proto3" json:"discarded_lease,omitempty"`
+	// The targets of restores that have not succeeded, which keep_last does not trim. The newest is last.
+	RestoreTargets []uint64 `protobuf:"varint,22,rep,packed,name=restore_targets,json=restoreTargets,proto3" json:"restore_targets,omitempty"`
 	// The last checkpoint before the first one with a staged or lost pack; absent if there is no such pack.
 	CompleteSequence *uint64 `protobuf:"varint,30,opt,name=complete_sequence,json=completeSequence,proto3,oneof" json:"complete_sequence,omitempty"`
 	// Set from RecordLost until RollBack. complete_sequence does not advance meanwhile.
@@ -849,6 +927,27 @@ func (x *Workspace) GetRestores() []*controlv1.Restore {
 	return nil
 }
 
+func (x *Workspace) GetAgeStart() int64 {
+	if x != nil {
+		return x.AgeStart
+	}
+	return 0
+}
+
+func (x *Workspace) GetDiscardedLease() *Lease {
+	if x != nil {
+		return x.DiscardedLease
+	}
+	return nil
+}
+
+func (x *Workspace) GetRestoreTargets() []uint64 {
+	if x != nil {
+		return x.RestoreTargets
+	}
+	return nil
+}
+
 func (x *Workspace) GetCompleteSequence() uint64 {
 	if x != nil && x.CompleteSequence != nil {
 		return *x.CompleteSequence
@@ -926,7 +1025,11 @@ type Pack struct {
 	// The number of the key whose PUT was acknowledged.
 	KeyNumber uint64 `protobuf:"varint,4,opt,name=key_number,json=keyNumber,proto3" json:"key_number,omitempty"`
 	// Every key number that BeginFlush has taken, in ascending order.
-	FlushNumbers  []uint64 `protobuf:"varint,5,rep,packed,name=flush_numbers,json=flushNumbers,proto3" json:"flush_numbers,omitempty"`
+	FlushNumbers []uint64 `protobuf:"varint,5,rep,packed,name=flush_numbers,json=flushNumbers,proto3" json:"flush_numbers,omitempty"`
+	// The Publish that registered the pack; 0 before format version 3.
+	RegisteredIndex uint64 `protobuf:"varint,6,opt,name=registered_index,json=registeredIndex,proto3" json:"registered_index,omitempty"`
+	// The Collect that moved the row to the table of deferred packs.
+	DeadIndex     uint64 `protobuf:"varint,7,opt,name=dead_index,json=deadIndex,proto3" json:"dead_index,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -994,6 +1097,20 @@ func (x *Pack) GetFlushNumbers() []uint64 {
 		return x.FlushNumbers
 	}
 	return nil
+}
+
+func (x *Pack) GetRegisteredIndex() uint64 {
+	if x != nil {
+		return x.RegisteredIndex
+	}
+	return 0
+}
+
+func (x *Pack) GetDeadIndex() uint64 {
+	if x != nil {
+		return x.DeadIndex
+	}
+	return 0
 }
 
 // StagedPack is a pack that is on the servers' disks, and not known to be in the store.
@@ -1251,6 +1368,8 @@ type Request struct {
 	MountCount    uint64                            `protobuf:"varint,12,opt,name=mount_count,json=mountCount,proto3" json:"mount_count,omitempty"`
 	// Calls that were told of a rejection while an earlier try might still have been in flight.
 	RefusedCallIds []uint64 `protobuf:"fixed64,13,rep,packed,name=refused_call_ids,json=refusedCallIds,proto3" json:"refused_call_ids,omitempty"`
+	// The last rejection of a command that had a rejection_index.
+	RejectionIndex uint64 `protobuf:"varint,14,opt,name=rejection_index,json=rejectionIndex,proto3" json:"rejection_index,omitempty"`
 	// A hash of the arguments that `subject_hash` leaves out. It is 0 in a row of release 0.1.0, and then matches any.
 	Fingerprint   uint64 `protobuf:"fixed64,20,opt,name=fingerprint,proto3" json:"fingerprint,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -1376,6 +1495,13 @@ func (x *Request) GetRefusedCallIds() []uint64 {
 		return x.RefusedCallIds
 	}
 	return nil
+}
+
+func (x *Request) GetRejectionIndex() uint64 {
+	if x != nil {
+		return x.RejectionIndex
+	}
+	return 0
 }
 
 func (x *Request) GetFingerprint() uint64 {
@@ -1648,7 +1774,7 @@ var File_tine_catalog_v1_rows_proto protoreflect.FileDescriptor
 
 const file_tine_catalog_v1_rows_proto_rawDesc = "" +
 	"\n" +
-	"\x1atine/catalog/v1/rows.proto\x12\x0ftine.catalog.v1\x1a\x1btine/control/v1/types.proto\x1a\x1ftine/control/v1/workspace.proto\"\x9e\x06\n" +
+	"\x1atine/catalog/v1/rows.proto\x12\x0ftine.catalog.v1\x1a\x1btine/control/v1/types.proto\x1a\x1ftine/control/v1/workspace.proto\"\x86\b\n" +
 	"\aCluster\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12\x1f\n" +
 	"\vfence_index\x18\x02 \x01(\x04R\n" +
@@ -1670,11 +1796,18 @@ const file_tine_catalog_v1_rows_proto_rawDesc = "" +
 	"auditIndex\x12@\n" +
 	"\faudit_cursor\x18\x0e \x01(\v2\x1d.tine.control.v1.CheckpointIDR\vauditCursor\x128\n" +
 	"\x18corrupt_checkpoint_count\x18\x0f \x01(\x04R\x16corruptCheckpointCount\x12#\n" +
-	"\ris_recovering\x18\x10 \x01(\bR\fisRecovering\x12*\n" +
+	"\ris_recovering\x18\x10 \x01(\bR\fisRecovering\x12\x1f\n" +
+	"\vsteady_time\x18\x11 \x01(\x03R\n" +
+	"steadyTime\x12\x19\n" +
+	"\bclock_id\x18\x12 \x01(\x06R\aclockId\x12\x16\n" +
+	"\x06uptime\x18\x13 \x01(\x03R\x06uptime\x12,\n" +
+	"\x12backup_begin_index\x18\x14 \x01(\x04R\x10backupBeginIndex\x120\n" +
+	"\x14backup_covered_index\x18\x15 \x01(\x04R\x12backupCoveredIndex\x122\n" +
+	"\x15backup_released_index\x18\x16 \x01(\x04R\x13backupReleasedIndex\x12*\n" +
 	"\x11staged_pack_count\x18\x1e \x01(\x04R\x0fstagedPackCount\x12*\n" +
 	"\x11staged_pack_bytes\x18\x1f \x01(\x04R\x0fstagedPackBytes\x12\x1f\n" +
 	"\vflush_bases\x18  \x03(\x04R\n" +
-	"flushBases\"\xa3\x03\n" +
+	"flushBases\"\xcd\x03\n" +
 	"\x04Host\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12!\n" +
@@ -1694,7 +1827,8 @@ const file_tine_catalog_v1_rows_proto_rawDesc = "" +
 	"\x0eattempt_prefix\x18\v \x01(\rR\rattemptPrefix\x12\x1b\n" +
 	"\tlapsed_at\x18\f \x01(\x03R\blapsedAt\x12\x1d\n" +
 	"\n" +
-	"join_index\x18\r \x01(\x04R\tjoinIndex\",\n" +
+	"join_index\x18\r \x01(\x04R\tjoinIndex\x12(\n" +
+	"\x10steady_lapsed_at\x18\x0e \x01(\x03R\x0esteadyLapsedAt\",\n" +
 	"\vRemovedHost\x12\x1d\n" +
 	"\n" +
 	"removed_at\x18\x01 \x01(\x03R\tremovedAt\"G\n" +
@@ -1702,7 +1836,7 @@ const file_tine_catalog_v1_rows_proto_rawDesc = "" +
 	"\vaudit_index\x18\x01 \x01(\x04R\n" +
 	"auditIndex\x12\x1d\n" +
 	"\n" +
-	"is_corrupt\x18\x02 \x01(\bR\tisCorrupt\"\xf2\x02\n" +
+	"is_corrupt\x18\x02 \x01(\bR\tisCorrupt\"\x9f\x03\n" +
 	"\x05Mount\x12\x17\n" +
 	"\ahost_id\x18\x01 \x01(\tR\x06hostId\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\tR\x02id\x12!\n" +
@@ -1714,12 +1848,14 @@ const file_tine_catalog_v1_rows_proto_rawDesc = "" +
 	"\x0eclosed_attempt\x18\a \x01(\x04R\rclosedAttempt\x12\x1f\n" +
 	"\vlost_reason\x18\b \x01(\tR\n" +
 	"lostReason\x12'\n" +
-	"\x0fpublished_nonce\x18\t \x01(\x06R\x0epublishedNonce\"\x85\x01\n" +
+	"\x0fpublished_nonce\x18\t \x01(\x06R\x0epublishedNonce\x12+\n" +
+	"\x12is_read_only_mount\x18\n" +
+	" \x01(\bR\x0fisReadOnlyMount\"\x85\x01\n" +
 	"\x05Lease\x12\x17\n" +
 	"\ahost_id\x18\x01 \x01(\tR\x06hostId\x12\x19\n" +
 	"\bmount_id\x18\x02 \x01(\tR\amountId\x122\n" +
 	"\apurpose\x18\x03 \x01(\x0e2\x18.tine.control.v1.PurposeR\apurpose\x12\x14\n" +
-	"\x05index\x18\x04 \x01(\x04R\x05index\"\xc3\x06\n" +
+	"\x05index\x18\x04 \x01(\x04R\x05index\"\xca\a\n" +
 	"\tWorkspace\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x14\n" +
@@ -1746,21 +1882,27 @@ const file_tine_catalog_v1_rows_proto_rawDesc = "" +
 	"\x10has_rewrite_hint\x18\x10 \x01(\bR\x0ehasRewriteHint\x120\n" +
 	"\x04gaps\x18\x11 \x03(\v2\x1c.tine.catalog.v1.SequenceGapR\x04gaps\x12)\n" +
 	"\x10exempt_sequences\x18\x12 \x03(\x04R\x0fexemptSequences\x124\n" +
-	"\brestores\x18\x13 \x03(\v2\x18.tine.control.v1.RestoreR\brestores\x120\n" +
+	"\brestores\x18\x13 \x03(\v2\x18.tine.control.v1.RestoreR\brestores\x12\x1b\n" +
+	"\tage_start\x18\x14 \x01(\x03R\bageStart\x12?\n" +
+	"\x0fdiscarded_lease\x18\x15 \x01(\v2\x16.tine.catalog.v1.LeaseR\x0ediscardedLease\x12'\n" +
+	"\x0frestore_targets\x18\x16 \x03(\x04R\x0erestoreTargets\x120\n" +
 	"\x11complete_sequence\x18\x1e \x01(\x04H\x01R\x10completeSequence\x88\x01\x01\x12\"\n" +
 	"\rhas_lost_pack\x18\x1f \x01(\bR\vhasLostPackB\x10\n" +
 	"\x0e_head_sequenceB\x14\n" +
 	"\x12_complete_sequence\"=\n" +
 	"\vSequenceGap\x12\x1a\n" +
 	"\bprevious\x18\x01 \x01(\x04R\bprevious\x12\x12\n" +
-	"\x04next\x18\x02 \x01(\x04R\x04next\"\x9e\x01\n" +
+	"\x04next\x18\x02 \x01(\x04R\x04next\"\xe8\x01\n" +
 	"\x04Pack\x12\x12\n" +
 	"\x04size\x18\x01 \x01(\x04R\x04size\x12\x1b\n" +
 	"\tis_sparse\x18\x02 \x01(\bR\bisSparse\x12!\n" +
 	"\fstaged_index\x18\x03 \x01(\x04R\vstagedIndex\x12\x1d\n" +
 	"\n" +
 	"key_number\x18\x04 \x01(\x04R\tkeyNumber\x12#\n" +
-	"\rflush_numbers\x18\x05 \x03(\x04R\fflushNumbers\"\xf6\x01\n" +
+	"\rflush_numbers\x18\x05 \x03(\x04R\fflushNumbers\x12)\n" +
+	"\x10registered_index\x18\x06 \x01(\x04R\x0fregisteredIndex\x12\x1d\n" +
+	"\n" +
+	"dead_index\x18\a \x01(\x04R\tdeadIndex\"\xf6\x01\n" +
 	"\n" +
 	"StagedPack\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x12'\n" +
@@ -1780,7 +1922,7 @@ const file_tine_catalog_v1_rows_proto_rawDesc = "" +
 	"serverName\x12 \n" +
 	"\vincarnation\x18\x02 \x01(\x04R\vincarnation\x12%\n" +
 	"\x0ecapacity_bytes\x18\x03 \x01(\x04R\rcapacityBytes\x12!\n" +
-	"\fretire_index\x18\x04 \x01(\x04R\vretireIndex\"\x86\x04\n" +
+	"\fretire_index\x18\x04 \x01(\x04R\vretireIndex\"\xaf\x04\n" +
 	"\aRequest\x12\x12\n" +
 	"\x04kind\x18\x01 \x01(\tR\x04kind\x12!\n" +
 	"\fsubject_hash\x18\x02 \x01(\x06R\vsubjectHash\x12\x1f\n" +
@@ -1799,7 +1941,8 @@ const file_tine_catalog_v1_rows_proto_rawDesc = "" +
 	"\bhost_ids\x18\v \x03(\tR\ahostIds\x12\x1f\n" +
 	"\vmount_count\x18\f \x01(\x04R\n" +
 	"mountCount\x12(\n" +
-	"\x10refused_call_ids\x18\r \x03(\x06R\x0erefusedCallIds\x12 \n" +
+	"\x10refused_call_ids\x18\r \x03(\x06R\x0erefusedCallIds\x12'\n" +
+	"\x0frejection_index\x18\x0e \x01(\x04R\x0erejectionIndex\x12 \n" +
 	"\vfingerprint\x18\x14 \x01(\x06R\vfingerprint\"!\n" +
 	"\tReference\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\"k\n" +
@@ -1870,17 +2013,18 @@ var file_tine_catalog_v1_rows_proto_depIdxs = []int32{
 	19, // 6: tine.catalog.v1.Workspace.options:type_name -> tine.control.v1.WorkspaceOptions
 	7,  // 7: tine.catalog.v1.Workspace.gaps:type_name -> tine.catalog.v1.SequenceGap
 	20, // 8: tine.catalog.v1.Workspace.restores:type_name -> tine.control.v1.Restore
-	21, // 9: tine.catalog.v1.StagedPack.id:type_name -> tine.control.v1.PackID
-	11, // 10: tine.catalog.v1.StagingRegistry.servers:type_name -> tine.catalog.v1.StagingRegistration
-	22, // 11: tine.catalog.v1.Request.checkpoint:type_name -> tine.control.v1.Checkpoint
-	23, // 12: tine.catalog.v1.Request.deleted:type_name -> tine.control.v1.DeleteMatchingResponse
-	15, // 13: tine.catalog.v1.Frontier.packs:type_name -> tine.catalog.v1.PackUse
-	21, // 14: tine.catalog.v1.PackUse.id:type_name -> tine.control.v1.PackID
-	15, // [15:15] is the sub-list for method output_type
-	15, // [15:15] is the sub-list for method input_type
-	15, // [15:15] is the sub-list for extension type_name
-	15, // [15:15] is the sub-list for extension extendee
-	0,  // [0:15] is the sub-list for field type_name
+	5,  // 9: tine.catalog.v1.Workspace.discarded_lease:type_name -> tine.catalog.v1.Lease
+	21, // 10: tine.catalog.v1.StagedPack.id:type_name -> tine.control.v1.PackID
+	11, // 11: tine.catalog.v1.StagingRegistry.servers:type_name -> tine.catalog.v1.StagingRegistration
+	22, // 12: tine.catalog.v1.Request.checkpoint:type_name -> tine.control.v1.Checkpoint
+	23, // 13: tine.catalog.v1.Request.deleted:type_name -> tine.control.v1.DeleteMatchingResponse
+	15, // 14: tine.catalog.v1.Frontier.packs:type_name -> tine.catalog.v1.PackUse
+	21, // 15: tine.catalog.v1.PackUse.id:type_name -> tine.control.v1.PackID
+	16, // [16:16] is the sub-list for method output_type
+	16, // [16:16] is the sub-list for method input_type
+	16, // [16:16] is the sub-list for extension type_name
+	16, // [16:16] is the sub-list for extension extendee
+	0,  // [0:16] is the sub-list for field type_name
 }
 
 func init() { file_tine_catalog_v1_rows_proto_init() }
