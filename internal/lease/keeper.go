@@ -84,6 +84,8 @@ type Keeper struct {
 	// session is the one that the last reconciliation started. Calls may use it only while isReconciled.
 	session      uint64
 	isReconciled bool
+	// isRunning is true during Run. Only then can a reconciliation end.
+	isRunning bool
 	// attemptBase is that of session.
 	attemptBase uint64
 	// sessionToken is in every Reconcile since the one that started session. It is empty if there has been none.
@@ -121,11 +123,19 @@ func NewKeeper(config Config) *Keeper {
 
 // Run renews and reconciles until ctx ends. The first reconciliation releases every lease that was not adopted.
 func (k *Keeper) Run(ctx context.Context) {
+	k.setRunning(true)
+	defer k.setRunning(false)
 	k.requestReconciliation()
 	var group sync.WaitGroup
 	group.Go(func() { k.runReconciliations(ctx) })
 	k.runRenewals(ctx)
 	group.Wait()
+}
+
+func (k *Keeper) setRunning(isRunning bool) {
+	k.mutex.Lock()
+	defer k.mutex.Unlock()
+	k.isRunning = isRunning
 }
 
 // Status is the state of a host's connection to the control service.

@@ -7,7 +7,6 @@ import (
 	"errors"
 
 	"github.com/nuvola-labs/tine/api/controlv1"
-	"github.com/nuvola-labs/tine/internal/catalog"
 	"github.com/nuvola-labs/tine/internal/errcode"
 )
 
@@ -155,39 +154,4 @@ func (k *Keeper) open(
 		return nil, err
 	}
 	return l, nil
-}
-
-// Release ends the lease and its pins. It cannot fail: if the service does not confirm it, a reconciliation follows.
-func (l *Lease) Release(ctx context.Context) {
-	l.update(func() { delete(l.keeper.leases, l.mountID) })
-	l.sendRelease(ctx, false)
-}
-
-// ReleaseKeepingPins is Release for the lease alone, which is then Lost. The pins remain until Release.
-func (l *Lease) ReleaseKeepingPins(ctx context.Context) {
-	var wasHeld bool
-	l.update(func() {
-		wasHeld = l.state.CheckHeld() == nil
-		if wasHeld {
-			l.state.Phase = Lost
-			l.state.Reason = catalog.UnmountedReason
-		}
-	})
-	if wasHeld {
-		l.sendRelease(ctx, true)
-	}
-}
-
-func (l *Lease) sendRelease(ctx context.Context, keepsPins bool) {
-	k := l.keeper
-	err := k.GetStatus().Err
-	if err == nil {
-		err = l.call(ctx, func(ctx context.Context, identity *controlv1.MountIdentity) error {
-			_, err := k.config.Service.Release(ctx, &controlv1.ReleaseRequest{Mount: identity, KeepPins: keepsPins})
-			return err
-		})
-	}
-	if err != nil {
-		k.requestReconciliation()
-	}
 }

@@ -70,9 +70,9 @@ func (k *Keeper) holdOrAcquire(
 	return nil
 }
 
-// Pin protects the checkpoint ref, which becomes the Head of a lease that allows no writes.
+// Pin protects the checkpoint ref for a read-only mount. It becomes the Head of a lease that allows no writes.
 func (k *Keeper) Pin(ctx context.Context, ref string) (*Lease, error) {
-	return k.openPin(ctx, &controlv1.PinRequest{Ref: ref})
+	return k.openPin(ctx, &controlv1.PinRequest{Ref: ref, IsMount: true})
 }
 
 // PinForReading is Pin for a caller that builds nothing on ref, which may then have staged packs.
@@ -99,9 +99,15 @@ func (k *Keeper) openPin(ctx context.Context, request *controlv1.PinRequest) (*L
 
 // AddPin resolves ref, and protects that checkpoint too for as long as it is among the lease's newest pins.
 func (l *Lease) AddPin(ctx context.Context, ref string) (*controlv1.Checkpoint, error) {
+	return l.PinRestoreTarget(ctx, &controlv1.PinRequest{Ref: ref})
+}
+
+// PinRestoreTarget is AddPin for a request that may have a restore_step. It sets request.Mount.
+func (l *Lease) PinRestoreTarget(ctx context.Context, request *controlv1.PinRequest) (*controlv1.Checkpoint, error) {
 	var response *controlv1.PinResponse
 	err := l.call(ctx, func(ctx context.Context, identity *controlv1.MountIdentity) (err error) {
-		response, err = l.keeper.config.Service.Pin(ctx, &controlv1.PinRequest{Mount: identity, Ref: ref})
+		request.Mount = identity
+		response, err = l.keeper.config.Service.Pin(ctx, request)
 		return err
 	})
 	return response.GetCheckpoint(), err

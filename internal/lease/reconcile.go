@@ -138,7 +138,7 @@ func (l *Lease) applyClaimResult(result *controlv1.ClaimResult) {
 		l.state.Phase = Pinned
 	case controlv1.ClaimState_CLAIM_STATE_LOST:
 		// A restored catalog may lack checkpoints that this lease published, or their packs. Their changes are then
-		// unsaved again. The lease's own head has kept its packs, since the lease pinned it all along.
+		// unsaved again. The lease's own head stays: it was pinned all along, and an unmount has it confirmed.
 		published := result.GetPublished()
 		if result.GetIsPublishedUnverified() && published.GetSequence() != l.state.Head.GetSequence() {
 			published = nil

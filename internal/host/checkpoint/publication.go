@@ -21,6 +21,7 @@ type Lease interface {
 	GetMountID() string
 	GetState() lease.State
 	AddPin(ctx context.Context, ref string) (*controlv1.Checkpoint, error)
+	PinRestoreTarget(ctx context.Context, request *controlv1.PinRequest) (*controlv1.Checkpoint, error)
 	Confirm(ctx context.Context, requestID string) (*controlv1.ConfirmLeaseResponse, error)
 	RetainHead(ctx context.Context, request *controlv1.RetainHeadRequest) (*controlv1.RetainHeadResponse, error)
 	BeginAttempt(ctx context.Context) (lease.Attempt, error)
@@ -28,6 +29,7 @@ type Lease interface {
 		response *controlv1.PublishResponse, isPublished bool, err error)
 	ReleaseKeepingPins(ctx context.Context)
 	Release(ctx context.Context)
+	ReleaseDiscarded(ctx context.Context, request *controlv1.ReleaseRequest) (*controlv1.ReleaseResponse, error)
 }
 
 // Source is where a publication's changes come from. Each has its own concurrency limits.

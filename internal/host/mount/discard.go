@@ -39,15 +39,34 @@ func (g *Manager) Discard(ctx context.Context, c *call.Call, request *tinev1.Dis
 	if isUnrecovered {
 		return g.discardUnrecovered(ctx, u)
 	}
-	m.scheduleDeletion()
 	failpoint.Reach("discard-before-removal")
-	if err := m.remove(ctx); err != nil && m.getLifecycle().IsListed() {
+	if err := m.discard(ctx, c, request.GetDeleteWorkspace()); err != nil && m.getLifecycle().IsListed() {
 		return err
 	}
 	return g.deleteDiscardedWorkspace(ctx, c, deletion)
 }
 
-// encodeDeletion returns a request that deletes m's workspace only while no other mount has had it.
+// discard removes m. It schedules the deletion of the workspace if deletesWorkspace is set or m has an owner process.
+func (m *Mount) discard(ctx context.Context, c *call.Call, deletesWorkspace bool) error {
+	process := m.record.OwnerProcess
+	if deletesWorkspace {
+		process = nil
+	} else if process == nil {
+		return m.remove(ctx)
+	}
+	deletion, err := m.removeWithWorkspace(ctx, process)
+	switch {
+	case err != nil:
+		return err
+	case deletion == nil:
+		return m.remove(ctx)
+	case !deletesWorkspace && m.manager.Leases.GetStatus().IsReachable:
+		_, _ = m.manager.sendDeletion(ctx, c, deletion) // This frees the lease. The reaper repeats a failed call.
+	}
+	return nil
+}
+
+// encodeDeletion returns the name, id and epoch of m's workspace, for the request log.
 func (m *Mount) encodeDeletion() ([]byte, error) {
 	if m.record.IsReadOnly {
 		return nil, errcode.InvalidArgument.Errorf(
@@ -58,16 +77,39 @@ func (m *Mount) encodeDeletion() ([]byte, error) {
 	})
 }
 
-// deleteDiscardedWorkspace sends the result of encodeDeletion, unless encoded is empty.
+// deleteDiscardedWorkspace sends the pending deletion of a result of encodeDeletion, unless encoded is empty.
 func (g *Manager) deleteDiscardedWorkspace(ctx context.Context, c *call.Call, encoded []byte) error {
-	var request controlv1.DeleteWorkspaceRequest
-	if err := proto.Unmarshal(encoded, &request); err != nil || len(encoded) == 0 {
+	var target controlv1.DeleteWorkspaceRequest
+	if err := proto.Unmarshal(encoded, &target); err != nil || len(encoded) == 0 {
 		return err
 	}
 	c.MayHaveCommitted = true
-	_, err := call.Control(ctx, c, g.Catalog.Control.DeleteWorkspace, &request)
-	if err != nil && !errors.Is(err, errcode.NotFound) {
-		return fmt.Errorf("the mount is discarded, but workspace %q is not deleted: %w", request.GetName(), err)
+	if err := g.finishDeletion(ctx, c, &target); err != nil {
+		return fmt.Errorf("the mount is discarded, but workspace %q is not deleted: %w", target.GetName(), err)
 	}
 	return nil
+}
+
+// finishDeletion succeeds if the workspace target is gone, or another mount has had it since.
+func (g *Manager) finishDeletion(ctx context.Context, c *call.Call, target *controlv1.DeleteWorkspaceRequest) error {
+	for _, value := range g.deletions.Range {
+		if deletion := value.(*pendingDeletion); deletion.WorkspaceID == target.GetWorkspaceId() {
+			if isDeleted, err := g.sendDeletion(ctx, c, deletion); isDeleted || err != nil {
+				return err
+			}
+		}
+	}
+	resolved, err := call.Control(ctx, c, g.Catalog.Control.Resolve, &controlv1.ResolveRequest{Ref: target.GetName()})
+	switch workspace := resolved.GetWorkspace(); {
+	case err != nil && !errors.Is(err, errcode.NotFound):
+		return err
+	case workspace.GetId() != target.GetWorkspaceId() || workspace.GetEpoch() != target.GetEpoch():
+		return nil
+	case workspace.GetOptions().GetProtect():
+		return errcode.PermissionDenied.Errorf("it is protected; run `tine set %s --protect=false` first",
+			target.GetName())
+	default:
+		return errcode.FailedPrecondition.Errorf(
+			"the mount's lease had ended; check `tine log %s`, then run `tine delete %[1]s`", target.GetName())
+	}
 }

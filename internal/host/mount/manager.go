@@ -75,7 +75,7 @@ type Manager struct {
 	attachGate attachGate
 	// unrecovered maps a mount id to its *unrecoveredMount.
 	unrecovered sync.Map
-	// deletions maps a mount id to its record.Deletion.
+	// deletions maps a mount id to its *pendingDeletion.
 	deletions sync.Map
 	// recordDeletions has one element for each pending startRecordDeletion.
 	recordDeletions chan struct{}

@@ -152,6 +152,11 @@ func (m *Mount) apply(event lifecycle.Event) (isValid bool) {
 func (m *Mount) commitStage(stage record.Stage, event lifecycle.Event) error {
 	m.recordMutex.Lock()
 	defer m.recordMutex.Unlock()
+	return m.commitStageLocked(stage, event)
+}
+
+// commitStageLocked is commitStage for a caller that holds recordMutex.
+func (m *Mount) commitStageLocked(stage record.Stage, event lifecycle.Event) error {
 	if _, isValid := m.getLifecycle().Apply(event); !isValid {
 		return m.newRemovedError()
 	}

@@ -92,7 +92,10 @@ func (g *Manager) openMount(ctx context.Context, c *call.Call, request openReque
 	}
 	if err == nil {
 		if err := m.finishReplays(ctx, c); err != nil {
-			return Info{}, m.classifyOpenError(errors.Join(err, m.remove(ctx)))
+			// The mount has been writable, and visible to other processes, during the replay.
+			ctx, cancel := c.WithIdleTimeout(context.WithoutCancel(ctx))
+			defer cancel()
+			return Info{}, m.classifyOpenError(errors.Join(err, m.removeUnchanged(ctx, c)))
 		}
 		m.addOpenWarnings(c)
 		return m.describe(), nil
@@ -203,8 +206,11 @@ func (g *Manager) runOpening(ctx context.Context, c *call.Call, o *opening, requ
 	failpoint.Reach("mount-after-lease")
 	// The lease is committed, so finishing is cheaper than undoing, whether or not the caller still waits.
 	ctx = context.WithoutCancel(ctx)
+	if request.takeover != "" {
+		c.MayHaveCommitted = true // No undo gives the lease back to a holder that it has fenced.
+	}
 	state := held.GetState()
-	o.undo = append(o.undo, func() error { return g.undoLease(ctx, c, held, o.isNewWorkspace) })
+	o.undo = append(o.undo, func() error { return undoLease(ctx, c, held, o.isNewWorkspace) })
 	if state.Head == nil {
 		return nil, errcode.NotFound.Errorf("workspace %q has no checkpoint: import into it first", state.Name)
 	}
@@ -229,15 +235,21 @@ func (g *Manager) runOpening(ctx context.Context, c *call.Call, o *opening, requ
 	return g.attachNewMount(ctx, o, held)
 }
 
-func (g *Manager) undoLease(ctx context.Context, c *call.Call, held checkpoint.Lease, isNewWorkspace bool) error {
-	state := held.GetState()
-	held.Release(ctx)
+// undoLease returns errcode.OutcomeUnknown if a new workspace may remain. A repetition of the fork then mounts that.
+func undoLease(ctx context.Context, c *call.Call, held checkpoint.Lease, isNewWorkspace bool) error {
 	if !isNewWorkspace {
+		held.Release(ctx)
 		return nil
 	}
-	request := &controlv1.DeleteWorkspaceRequest{Name: state.Name, WorkspaceId: state.WorkspaceID}
-	if _, err := call.Control(ctx, c, g.Catalog.Control.DeleteWorkspace, request); err != nil {
+	state := held.GetState()
+	response, err := call.Control(ctx, c, held.ReleaseDiscarded, &controlv1.ReleaseRequest{
+		DiscardedWorkspaceId: state.WorkspaceID, DeleteWorkspace: true,
+	})
+	if err != nil {
+		held.Release(ctx)
 		return errcode.OutcomeUnknown.Errorf("delete workspace %q: %w", state.Name, err)
+	} else if !response.GetIsWorkspaceDeleted() {
+		return errcode.OutcomeUnknown.Errorf("workspace %q stays: it is protected, or the lease was lost", state.Name)
 	}
 	return nil
 }

@@ -63,6 +63,7 @@ func (g *Manager) Recover(ctx context.Context) error {
 		})
 	}
 	_ = group.Wait() // The goroutines report their own errors.
+	g.recoverDeletions()
 	if err := os.WriteFile(g.SealedPath, nil, 0o600); err != nil {
 		return err
 	}

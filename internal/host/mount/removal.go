@@ -74,6 +74,12 @@ func (m *Mount) remove(ctx context.Context) error {
 	if err := m.commitStage(record.Removed, lifecycle.Remove); err != nil {
 		return err
 	}
+	m.finishRemoval(ctx)
+	return nil
+}
+
+// finishRemoval follows the commit of the stage record.Removed.
+func (m *Mount) finishRemoval(ctx context.Context) {
 	failpoint.Reach("removal-after-record")
 	// Every operation ends promptly once it is cancelled.
 	m.cancel()
@@ -94,14 +100,13 @@ func (m *Mount) remove(ctx context.Context) error {
 	failpoint.Reach("removal-after-layer")
 	m.manager.startRecordDeletion(m.record.ID, err)
 	m.releasePath()
-	m.lease.Release(context.WithoutCancel(ctx))
+	m.manager.releaseRemoved(ctx, m.lease)
 	m.manager.mounts.remove(m.record.ID)
 	m.manager.background.Go(func() {
 		if err := m.manager.Lower.Detach(m.lowerPath); err != nil {
 			m.manager.Logger.Warn("cannot drop a snapshot's kernel caches", "error", err)
 		}
 	})
-	return nil
 }
 
 // startRecordDeletion runs deleteRecord in the background. It blocks while maxRecordDeletionCount are pending.

@@ -72,7 +72,7 @@ func (m *Mount) finishReplays(ctx context.Context, c *call.Call) error {
 	})
 }
 
-// removeUnchanged removes a fenced mount whose replay can never finish, unless a process has written to it.
+// removeUnchanged removes a mount whose replay has failed, unless a process has written to it.
 func (m *Mount) removeUnchanged(ctx context.Context, c *call.Call) error {
 	if err := m.enforce(); err != nil {
 		return err

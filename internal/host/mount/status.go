@@ -93,7 +93,7 @@ func (m *Mount) buildStatus(ctx context.Context, c *call.Call, page StatusPage) 
 		IsExcludedIncomplete: unsaved.isExcludedIncomplete,
 	}
 	if response.State != stateWritable {
-		response.Reason = m.explainState()
+		response.Reason = m.explainState() + m.describeLostHead(ctx, c)
 	} else if isDisplaced(m.record, m.layer) {
 		response.Reason = displacedReason + ": " + displacedRemediation
 	}

@@ -30,8 +30,15 @@ func (g *Manager) Unmount(
 		return checkpoint.Outcome{}, err
 	case !removal.IsGone:
 		c.Request.RecordTarget()
-		return m.unmount(ctx, c, request)
+		result, err := m.unmount(ctx, c, request)
+		if err == nil && m.record.OwnerProcess != nil {
+			err = g.waitForRelease(ctx, c)
+		}
+		return result, err
 	case len(removal.Result) > 0:
+		if err := g.waitForRelease(ctx, c); err != nil {
+			return checkpoint.Outcome{}, err
+		}
 		var result controlv1.PublishResponse
 		err := proto.Unmarshal(removal.Result, &result)
 		return checkpoint.Outcome{Checkpoint: result.GetCheckpoint(), UploadedBytes: result.GetUploadedBytes()}, err
@@ -45,6 +52,15 @@ func (g *Manager) Unmount(
 		err = newRemovedMountError(c)
 	}
 	return result, err
+}
+
+// waitForRelease returns once the catalog has ended the lease of a committed unmount. Until then an older copy of this
+// host's disk could resume that lease, and delete the workspace for its owner process.
+func (g *Manager) waitForRelease(ctx context.Context, c *call.Call) error {
+	if err := g.Catalog.WaitForSession(ctx, c); errcode.Classify(err) == errcode.Unavailable {
+		return errcode.OutcomeUnknown.Errorf("the mount is removed, but its lease may not have ended: %s", err.Error())
+	}
+	return nil
 }
 
 // unmount saves while the job can still write, and seals only a mount that has proved unused. So a rejected unmount
@@ -183,8 +199,11 @@ func (m *Mount) abortUnmount() error {
 
 // checkSaved returns errcode.UnsavedChanges if removing the layer would lose anything that request does not give up.
 func (m *Mount) checkSaved(ctx context.Context, c *call.Call, request *tinev1.UnmountRequest, isFullScan bool) error {
+	if err := m.confirmHeadIntact(ctx, c); err != nil {
+		return err
+	}
 	page := firstChangePage
-	page.omitsRelinking = m.getState() == stateFenced && m.record.Restore.HasReplays()
+	page.omitsRelinking = m.record.Restore.HasReplays()
 	unsaved, err := m.findUnsaved(ctx, c, page, isFullScan)
 	remediation := "save them with `tine unmount --checkpoint`"
 	if m.getState() == stateFenced {

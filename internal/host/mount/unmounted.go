@@ -2,12 +2,15 @@ package mount
 
 import (
 	"context"
+	"errors"
 	"sync"
 	"time"
 
 	"github.com/nuvola-labs/tine/internal/caller"
+	"github.com/nuvola-labs/tine/internal/errcode"
 	"github.com/nuvola-labs/tine/internal/failpoint"
 	"github.com/nuvola-labs/tine/internal/host/call"
+	"github.com/nuvola-labs/tine/internal/host/checkpoint"
 	"github.com/nuvola-labs/tine/internal/host/mount/lifecycle"
 )
 
@@ -71,15 +74,22 @@ func (m *Mount) scanUnmounted() (isSaved bool, err error) {
 	// After a crash the recorded head may be stale, until the leases are reconciled.
 	isHeadCertain := m.manager.Leases.GetStatus().Err == nil
 	// The unmount has checked the excluded files, or was told to give them up.
-	unsaved, err := m.findUnsaved(m.lifetime, call.New(caller.Identity{}), firstChangePage, true)
-	if err != nil || len(unsaved.changes) == 0 {
-		return err == nil, err
+	c := call.New(caller.Identity{})
+	head := m.lease.GetState().Head
+	unsaved, err := m.findUnsaved(m.lifetime, c, firstChangePage, true)
+	if err == nil && len(unsaved.changes) > 0 {
+		err = errcode.UnsavedChanges.Errorf("%q differs from the head", unsaved.changes[0].Path)
+	} else if err == nil {
+		err = m.confirmHeadIntact(m.lifetime, c)
+	}
+	if !errors.Is(err, errcode.UnsavedChanges) {
+		return err == nil && checkpoint.IsSame(head, m.lease.GetState().Head), err
 	} else if !isHeadCertain {
 		return false, nil
 	}
 	m.lease.ReleaseKeepingPins(m.lifetime)
 	m.apply(lifecycle.FindChanges)
-	m.manager.Logger.Warn("a layer was written after its unmount; save it with `tine rescue`, or discard it",
-		"workspace", m.getName(), "mount_id", m.record.ID, "changed_path", unsaved.changes[0].Path)
+	m.manager.Logger.Warn("an unmounted layer has unsaved changes; save it with `tine rescue`, or discard it",
+		"workspace", m.getName(), "mount_id", m.record.ID, "cause", err)
 	return false, nil
 }

@@ -23,6 +23,7 @@ type unrecoveredMount struct {
 	lease       checkpoint.Lease
 	placeholder placeholder.Placeholder
 	cause       error
+	stage       record.Stage
 	// mutex serializes discards.
 	mutex sync.Mutex
 }
@@ -55,6 +56,7 @@ func (g *Manager) keepUnrecovered(ctx context.Context, found recovered, cause er
 	// Claiming the id keeps its pins, so its layer stays usable. Its lease is given up if it ever published.
 	u := &unrecoveredMount{
 		id: id, lease: g.Leases.Adopt(id, lease.State{}, 0), placeholder: g.choosePlaceholder(found), cause: cause,
+		stage: found.stage,
 	}
 	u.record, _, _ = g.Records.LoadMount(id) // cause has the error, if there is one.
 	hasPath := u.record != nil && found.stage == record.Mounted
@@ -113,7 +115,7 @@ func (g *Manager) discardUnrecovered(ctx context.Context, u *unrecoveredMount) e
 	g.unrecoveredGauge.Dec()
 	g.deleteClosedLayer(ctx, u.id)
 	g.removePlaceholder(u.placeholder)
-	u.lease.Release(ctx)
+	g.releaseRemoved(ctx, u.lease)
 	return nil
 }
 

@@ -11,14 +11,17 @@ import (
 
 const deletionSuffix = ".delete"
 
-// Deletion is the intent to delete the workspace of a removed mount once Process has exited.
+// Deletion is the intent to delete the workspace of a discarded mount.
 type Deletion struct {
 	MountID     string `json:"mount_id"`
 	Workspace   string `json:"workspace"`
 	WorkspaceID uint64 `json:"workspace_id"`
-	// Epoch is the mount's last. With a later one, the workspace has had another user.
-	Epoch   uint64         `json:"epoch"`
-	Process caller.Process `json:"process"`
+	// Epoch is the mount's last. Release 0.2.0, to which a failed upgrade returns, would delete at any epoch without it.
+	Epoch uint64 `json:"epoch"`
+	// SyncedAttempt is that of the mount's layer, with which a restarted daemon claims the lease.
+	SyncedAttempt uint64 `json:"synced_attempt"`
+	// Process, if not nil, delays the deletion until it has exited.
+	Process *caller.Process `json:"process"`
 }
 
 // SaveDeletion creates or replaces the Deletion of a mount durably. DeleteMount leaves it.

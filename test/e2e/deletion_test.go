@@ -1,0 +1,62 @@
+package e2e
+
+import (
+	"os"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/nuvola-labs/tine/api/tinev1"
+	"github.com/nuvola-labs/tine/client"
+	"github.com/nuvola-labs/tine/internal/devcluster"
+)
+
+func TestOldDiskDeletesNoWorkspaceThatWasUnmountedSince(t *testing.T) {
+	t.Parallel()
+	h, _ := startHosts(t, devcluster.Options{ServerCount: 1})
+	h.importScript("main", "true")
+	forked, err := client.New(client.Config{Socket: h.node.Socket}).Fork(t.Context(),
+		&tinev1.ForkRequest{Ref: "main", Name: "job", OwnerPid: uint32(os.Getpid())})
+	require.NoError(t, err)
+	require.NoError(t, h.startAfter("cp -a --sparse=always . ../old"))
+	h.waitForState("job", "writable")
+	h.runScript(forked.GetMount().GetPath(), "touch saved")
+	h.runTine("unmount", "job", "--checkpoint")
+
+	// The record names an earlier boot, so its owner has exited.
+	require.NoError(t, h.startAfter(`data=$PWD; cd ..; mv "$data" new; mv old "$data"
+		sed -i 's/"boot_id":"/&earlier-/' "$data"/mounts/*.json`))
+	h.waitUntil("the end of the removal", func() bool { return h.runScript(h.node.DataDirectory, "ls mounts") == "" })
+	require.Equal(t, []change{{"saved", "added"}}, h.runTine("diff", "job").Changes)
+}
+
+func TestLastCopyOfALostCheckpointGoesOnlyByDiscard(t *testing.T) {
+	t.Parallel()
+	h, _ := startHosts(t, devcluster.Options{ServerCount: 1})
+	h.importScript("main", "true")
+	h.runTine("fork", "main", "--name", "intact")
+	names := []string{"mounted", "unmounted"}
+	for _, name := range names {
+		h.runScript(h.runTine("fork", "main", "--name", name).Path, "echo acknowledged > work")
+	}
+	rollBack := h.saveCatalog("restore")
+	for _, name := range names {
+		h.runTine("unmount", name, "--checkpoint")
+		h.runTine("mount", name)
+	}
+	h.waitUntil("the deletion of two layers", func() bool { return h.sumMetric("tine_host_unmounted_layers") == 0 })
+	step := h.pauseAt("unmounted-before-scan")
+	h.runTine("unmount", "unmounted")
+	step.waitUntilReached()
+	rollBack()
+	h.waitForState("mounted", "fenced")
+	step.resume()
+
+	h.requireError("unsaved_changes", "no longer has all of checkpoint mounted@1", "unmount", "mounted")
+	h.waitForNames([]string{"intact", "mounted", "unmounted"}, "--local")
+	h.runScript("", `until tine status mounted | grep 'last copy'; do ((SECONDS < 60)); done
+		tine host drain --unmount; tine host resume`)
+	h.waitForNames(names, "--local")
+	h.runTine("rescue", "mounted", "--name", "rescued")
+	require.Equal(t, "acknowledged\n", h.runScript("", "tine export rescued - | tar -xO ./work"))
+}
