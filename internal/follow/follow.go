@@ -195,9 +195,9 @@ func (f *Follower) importOtherRefs(ctx context.Context, tips []tip) (hasMore boo
 	var pending []tip
 	for _, current := range tips {
 		isOld := f.imported == nil && time.Since(current.commitTime) > maxInitialAge
-		if current.ref == f.getBranchRef() || f.imported[current.commit] || isOld {
+		if f.imported[current.commit] || isOld {
 			imported[current.commit] = true
-		} else {
+		} else if current.ref != f.getBranchRef() { // Its import may be trimmed, so it counts for no other ref.
 			pending = append(pending, current)
 			failures[current.commit] = f.failures[current.commit]
 		}

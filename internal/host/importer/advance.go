@@ -99,9 +99,6 @@ func (i *Importer) buildAdvance(
 ) (checkpoint.Outcome, error) {
 	p.Parent = p.References[0]
 	p.Base = p.References[1]
-	if !checkpoint.IsSame(p.Parent, request.Checkout) || !checkpoint.IsSame(p.Base, request.Target) {
-		return checkpoint.Outcome{}, errcode.NotFound.Errorf("one of the two workspaces has been replaced")
-	}
 	checkout, checkoutErr := checkpoint.DecodeRoot(p.Parent)
 	target, targetErr := checkpoint.DecodeRoot(p.Base)
 	if err := errors.Join(checkoutErr, targetErr); err != nil {

@@ -159,7 +159,49 @@ func (i *Importer) importDetached(
 	if err != nil {
 		return checkpoint.Outcome{}, err
 	}
-	return i.ensureDetached(ctx, c, request, commit, history)
+	w := newDetachedWorkspace(request.GetName(), commit)
+	w.ttl = getDetachedTTL(request)
+	for deadline := time.Now().Add(c.IdleTimeout); ; {
+		outcome, err := i.ensureDetached(ctx, c, request, commit, history)
+		if err != nil {
+			return checkpoint.Outcome{}, err
+		}
+		if err := i.retainDetached(ctx, c, w, outcome.Checkpoint); !errors.Is(err, errcode.NotFound) {
+			return outcome, err
+		}
+		if time.Now().After(deadline) || !call.Sleep(ctx, maxSharedPollInterval) {
+			return checkpoint.Outcome{}, newSharedTimeoutError(w)
+		}
+	}
+}
+
+func getDetachedTTL(request *tinev1.ImportRequest) time.Duration {
+	return cmp.Or(request.GetWorkspaceOptions().GetTtl().AsDuration(), defaultDetachedTTL)
+}
+
+// retainDetached makes w hold its commit for at least w.ttl from now. found is the commit's checkpoint in w, or in the
+// trunk, which may trim it. The result is errcode.NotFound if found has gone since, or another call is creating w.
+func (i *Importer) retainDetached(
+	ctx context.Context, c *call.Call, w *sharedWorkspace, found *controlv1.Checkpoint,
+) error {
+	if found.GetWorkspace() != w.getName() {
+		_, err := call.Control(ctx, c, i.Catalog.Control.Fork, &controlv1.ForkRequest{
+			Ref: w.source + "@git:" + w.commit, Name: w.getName(), Options: w.getOptions(),
+		})
+		if err != nil && !errors.Is(err, errcode.AlreadyExists) {
+			return err
+		}
+		found, err = i.resolveShared(ctx, c, w)
+		if err != nil {
+			return err
+		}
+	}
+	// A fork inherits exclude patterns, and a shared workspace must have none.
+	_, err := call.Control(ctx, c, i.Catalog.Control.SetOptions, &controlv1.SetOptionsRequest{
+		Name: w.getName(), WorkspaceId: found.GetWorkspaceId(), Ttl: w.getOptions().GetTtl(), KeepLongerTtl: true,
+		ClearExcludePatterns: true,
+	})
+	return err
 }
 
 func (i *Importer) resolveRevision(
@@ -187,7 +229,7 @@ func (i *Importer) ensureDetached(
 		return checkpoint.Outcome{}, err
 	}
 	w := newDetachedWorkspace(trunk, commit)
-	w.ttl = cmp.Or(request.GetWorkspaceOptions().GetTtl().AsDuration(), defaultDetachedTTL)
+	w.ttl = getDetachedTTL(request)
 	w.listPins = func() ([]*controlv1.Checkpoint, error) {
 		base, err := i.findCheckpoint(ctx, c, trunk, func(candidate *controlv1.Checkpoint) bool {
 			return history.Contains(candidate.GetGitCommit())

@@ -46,6 +46,10 @@ func (w *sharedWorkspace) getName() string {
 
 func (w *sharedWorkspace) getRef() string { return w.getName() + "@git:" + w.commit }
 
+func (w *sharedWorkspace) getOptions() *controlv1.WorkspaceOptions {
+	return &controlv1.WorkspaceOptions{Labels: map[string]string{sourceLabel: w.source}, Ttl: durationpb.New(w.ttl)}
+}
+
 // resolveShared returns the checkpoint of w. If that has lost packs in a restore of the catalog, resolveShared deletes
 // the workspace and fails with errcode.NotFound, so that the caller computes the checkpoint again.
 func (i *Importer) resolveShared(ctx context.Context, c *call.Call, w *sharedWorkspace) (*controlv1.Checkpoint, error) {
@@ -54,12 +58,15 @@ func (i *Importer) resolveShared(ctx context.Context, c *call.Call, w *sharedWor
 	if !found.GetCorrupt() {
 		return found, err
 	}
-	if response.GetWorkspace().GetOptions().GetLabels()[sourceLabel] == "" {
+	// A later checkpoint is a user's, and cannot be computed again.
+	isDerived := response.GetWorkspace().GetOptions().GetLabels()[sourceLabel] != ""
+	if !isDerived || !checkpoint.IsSame(found, response.GetWorkspace().GetHead()) {
 		return nil, errcode.Corrupt.Errorf("checkpoint %s has lost packs; delete its workspace",
 			checkpoint.FormatRef(found))
 	}
 	_, err = call.Control(ctx, c, i.Catalog.Control.DeleteWorkspace, &controlv1.DeleteWorkspaceRequest{
 		RequestId: control.NewRequestID(), Name: w.getName(), WorkspaceId: found.GetWorkspaceId(),
+		Epoch: response.GetWorkspace().GetEpoch(),
 	})
 	return nil, cmp.Or(err, errcode.NotFound.Errorf("checkpoint %s had lost packs", checkpoint.FormatRef(found)))
 }
@@ -132,9 +139,8 @@ func (i *Importer) publishShared(
 ) (checkpoint.Outcome, error) {
 	c := parent.NewSubcall()
 	c.RequestID = control.NewRequestID()
-	options := &controlv1.WorkspaceOptions{Labels: map[string]string{sourceLabel: w.source}, Ttl: durationpb.New(w.ttl)}
 	run := func(acquire checkpoint.AcquireFunc) (checkpoint.Outcome, error) {
-		held, err := acquire(&controlv1.AcquireRequest{MustCreate: true, Options: options})
+		held, err := acquire(&controlv1.AcquireRequest{MustCreate: true, Options: w.getOptions()})
 		if err != nil {
 			return checkpoint.Outcome{}, err
 		}
@@ -146,6 +152,8 @@ func (i *Importer) publishShared(
 			pins[index], err = i.Catalog.AddPin(ctx, c, held, checkpoint.FormatRef(source))
 			if err != nil {
 				return checkpoint.Outcome{}, err
+			} else if !checkpoint.IsSame(pins[index], source) {
+				return checkpoint.Outcome{}, errcode.NotFound.Errorf("workspace %q was replaced", source.GetWorkspace())
 			}
 		}
 		return checkpoint.RunAttempts(ctx, c, held, func(attempt lease.Attempt, _ error) (checkpoint.Outcome, error) {
