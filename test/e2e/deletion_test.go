@@ -60,3 +60,31 @@ func TestLastCopyOfALostCheckpointGoesOnlyByDiscard(t *testing.T) {
 	h.runTine("rescue", "mounted", "--name", "rescued")
 	require.Equal(t, "acknowledged\n", h.runScript("", "tine export rescued - | tar -xO ./work"))
 }
+
+func TestRejectedRestoreKeepsItsTargetUnderKeepLast(t *testing.T) {
+	t.Parallel()
+	h, _ := startHosts(t, devcluster.Options{ServerCount: 1})
+	h.importScript("main", "echo good > work")
+	path := h.runTine("fork", "main", "--name", "job", "--keep-last", "1").Path
+	writer, err := os.Create(path + "/work")
+	require.NoError(t, err)
+	h.requireError("unsaved_changes", "", "restore", "job", "job@0")
+	require.NoError(t, writer.Close())
+	h.runScript("", "tine unmount job; tine gc; tine mount job; tine restore job job@0")
+	require.Equal(t, "good\n", h.runScript(path, "cat work"))
+	h.requireError("not_found", "retains", "fork", "job@0")
+}
+
+func TestStepOfTheLeadersClockDeletesNothing(t *testing.T) {
+	t.Parallel()
+	h, _ := startHosts(t, devcluster.Options{ServerCount: 1})
+	h.importScript("main", "true")
+	h.runTine("fork", "main", "--name", "job", "--ttl", "1h", "--no-mount")
+	server := h.cluster.ListNodes(devcluster.RoleServer)[0]
+	const collect = "tine gc; tine delete --older-than 1h; tine log job"
+	h.runScript(server.Directory, "touch step-wall-clock; "+collect)
+	require.NoError(t, h.cluster.Kill(t.Context(), server.Name))
+	require.NoError(t, h.cluster.Start(t.Context(), server.Name))
+	require.NoError(t, h.cluster.WaitUntilReady(t.Context()))
+	h.runScript("", collect+"; tine set job --ttl 1ms; while tine log job; do ((SECONDS < 60)); tine gc; done")
+}

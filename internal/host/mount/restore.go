@@ -32,7 +32,7 @@ func (g *Manager) Restore(
 	return m.runRestoreCall(ctx, c, func(ctx context.Context) (*record.Restore, error) {
 		// The ref is resolved before the save, so restoring a workspace's own name undoes its unsaved changes.
 		target, err := resolveRefOnce(c, request.GetRef(), func(ref string) (*controlv1.Checkpoint, error) {
-			return g.Catalog.AddPin(ctx, c, m.lease, ref)
+			return m.pinRestoreTarget(ctx, c, ref)
 		})
 		if err != nil {
 			return nil, err
@@ -130,6 +130,9 @@ func (m *Mount) finishRestore(ctx context.Context, c *call.Call) (checkpoint.Out
 		code == errcode.NoSpace && !m.layer.IsLimitedByQuota()
 	if isTransient && !isRolledBack || code == errcode.Fenced && m.record.Restore.HasReplays() {
 		return checkpoint.Outcome{}, err
+	}
+	if err == nil && !m.record.Restore.HasReplays() {
+		m.releaseRestoreTarget(ctx, c, m.record.Restore.To.Checkpoint)
 	}
 	return result, errors.Join(err, m.saveRestoreIntent(nil))
 }
