@@ -45,7 +45,7 @@ func replayLog(t *testing.T, log recordedLog) string {
 func TestCommandsOfEarlierVersionsKeepTheirEffects(t *testing.T) {
 	file, err := os.Open("testdata/0.2.0-logs.json.gz")
 	require.NoError(t, err)
-	defer file.Close()
+	defer func() { require.NoError(t, file.Close()) }()
 	reader, err := gzip.NewReader(file)
 	require.NoError(t, err)
 	var logs []recordedLog

@@ -85,7 +85,7 @@ func (e *StaleTryError) Error() string {
 
 // executeOnce returns the recorded result of c, after calling execute if there was none.
 //
-// A rejection leaves the request id free. But the caller takes it as final, and an earlier try, from any host, may reach
+// A rejection leaves the request id free. But the caller takes it as final, and an earlier try of any host may reach
 // the log later, when it would succeed. So a try executes only if it names the index of the id's last rejection, which
 // no earlier try can know. A caller before release 0.3.0 names none: a rejection then blocks only its own call id.
 func (t *transaction) executeOnce(

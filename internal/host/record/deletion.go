@@ -16,7 +16,7 @@ type Deletion struct {
 	MountID     string `json:"mount_id"`
 	Workspace   string `json:"workspace"`
 	WorkspaceID uint64 `json:"workspace_id"`
-	// Epoch is the mount's last. Release 0.2.0, to which a failed upgrade returns, would delete at any epoch without it.
+	// Epoch is the mount's last. Release 0.2.0, to which a failed upgrade returns, needs it as a guard.
 	Epoch uint64 `json:"epoch"`
 	// SyncedAttempt is that of the mount's layer, with which a restarted daemon claims the lease.
 	SyncedAttempt uint64 `json:"synced_attempt"`
