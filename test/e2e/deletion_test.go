@@ -88,3 +88,19 @@ func TestStepOfTheLeadersClockDeletesNothing(t *testing.T) {
 	require.NoError(t, h.cluster.WaitUntilReady(t.Context()))
 	h.runScript("", collect+"; tine set job --ttl 1ms; while tine log job; do ((SECONDS < 60)); tine gc; done")
 }
+
+func TestMountWhoseHeadIsLostDuringItsReplayEndsFenced(t *testing.T) {
+	t.Parallel()
+	h, _ := startHosts(t, devcluster.Options{ServerCount: 1})
+	h.importScript("main", "touch -d @1000 file")
+	rollBack := h.saveCatalog("restore")
+	h.runScript(h.runTine("fork", "main", "--name", "job").Path, "rm file")
+	h.runScript("", "tine restore job main; tine unmount job")
+	step := h.pauseAt("mount-after-overlay")
+	waitForReply := h.startTine("mount", "job")
+	step.waitUntilReached()
+	rollBack()
+	step.resume()
+	require.Equal(t, "fenced", waitForReply().State)
+	h.runTine("rescue", "job", "--name", "rescued")
+}

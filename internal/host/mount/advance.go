@@ -76,6 +76,7 @@ func (m *Mount) planAdvance(
 func (g *Manager) deleteTemporaryWorkspace(ctx context.Context, c *call.Call, head *controlv1.Checkpoint) {
 	_, err := call.Control(ctx, c, g.Catalog.Control.DeleteWorkspace, &controlv1.DeleteWorkspaceRequest{
 		RequestId: control.NewRequestID(), Name: head.GetWorkspace(), WorkspaceId: head.GetWorkspaceId(),
+		Epoch: head.GetEpoch(),
 	})
 	if err != nil {
 		g.Logger.Warn("a temporary workspace stays until it expires", "workspace", head.GetWorkspace(), "error", err)

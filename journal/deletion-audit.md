@@ -1,0 +1,42 @@
+# Every place that deletes a workspace, a layer or a pin, or resolves a name again
+
+Several bugs had one cause: publication was fenced, and deletion acted on what a host remembered. A model then read each place below for that mistake.
+
+## Workspaces
+
+| Place | Result |
+|---|---|
+| The reaper, the undo of a fork, `delete_workspace` | [The catalog decides](reaper-deletes-unmounted-workspace.md) |
+| `delete NAME`, and a selection | A user asks. [No delayed try](late-delete-after-rejection.md) follows a rejection, and a selection [skips what is in use](bulk-delete-takes-lapsed-mount.md) |
+| Expiry | The command checks the age and the pins itself, on [steady time](clock-step-expires-workspaces.md) |
+| The end of a lease, or a new workspace of the name | They delete only a workspace that has no checkpoint |
+| A shared workspace that has lost packs | It had no epoch, and would have deleted later checkpoints of a user. It now names the epoch, and needs the corrupt checkpoint to be the head |
+| The temporary workspace of an advance | It had no epoch, so a mount that came and went during the advance lost its checkpoints. It now names the epoch |
+
+## Layers
+
+| Place | Result |
+|---|---|
+| `unmount`, a drain, and the last scan of an unmounted layer | [The catalog confirms the head](unmount-drops-lost-checkpoint.md) |
+| The reaper | Active mounts only, [after a reply](reaper-discards-in-outage.md). An owner process asks for that discard in advance, of a fenced mount too |
+| A mount whose replay fails | It was removed unchecked, though it had been writable. It is now scanned first, and stays if anything was written |
+| The undo of a mount that was never listed, and the trial layer of `mount --force` | No caller has been given them |
+| Recovery | Only a record at the stage `.gone`, or an unused layer with no record |
+
+## Pins
+
+| Place | Result |
+|---|---|
+| `Release` | It follows the layer's deletion, in the host's session. A mount id is never reused |
+| A reconciliation | It drops what the disk does not claim. Unrecovered mounts and layers with no record are claimed |
+| The 17th extra pin | A mount has one restore at a time, whose target is the newest pin |
+| `cluster remove-host` | An operator asks. `--lapsed-for` used the wall clock, and now uses steady time |
+
+## Names in a repetition
+
+| Place | Result |
+|---|---|
+| Checkpoint, restore, advance, unmount, discard | The request log binds the id to the mount and the ref of the first try |
+| Fork and mount | The catalog returns the first result, and the lease is taken again by workspace id |
+| Rescue and import | They look up the request id first. A rescue must create its workspace |
+| The sources of a shared workspace | They were pinned by name, and only an advance compared the result. Now every one does |
