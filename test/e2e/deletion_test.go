@@ -57,8 +57,7 @@ func TestLastCopyOfALostCheckpointGoesOnlyByDiscard(t *testing.T) {
 	h.runScript("", `until tine status mounted | grep 'last copy'; do ((SECONDS < 60)); done
 		tine host drain --unmount; tine host resume`)
 	h.waitForNames(names, "--local")
-	h.runTine("rescue", "mounted", "--name", "rescued")
-	require.Equal(t, "acknowledged\n", h.runScript("", "tine export rescued - | tar -xO ./work"))
+	require.Equal(t, "acknowledged\n", h.runScript(h.runTine("status", "mounted").Path, "cat work"))
 }
 
 func TestRejectedRestoreKeepsItsTargetUnderKeepLast(t *testing.T) {
@@ -97,10 +96,10 @@ func TestMountWhoseHeadIsLostDuringItsReplayEndsFenced(t *testing.T) {
 	h.runScript(h.runTine("fork", "main", "--name", "job").Path, "rm file")
 	h.runScript("", "tine restore job main; tine unmount job")
 	step := h.pauseAt("mount-after-overlay")
-	waitForReply := h.startTine("mount", "job")
+	waitForReply := h.startTine("mount", "job", "--request-id", "mount")
 	step.waitUntilReached()
 	rollBack()
 	step.resume()
-	require.Equal(t, "fenced", waitForReply().State)
-	h.runTine("rescue", "job", "--name", "rescued")
+	require.Equal(t, "outcome_unknown", waitForReply().Error.Code)
+	require.Equal(t, "fenced", h.runTine("mount", "job", "--request-id", "mount").State)
 }

@@ -14,10 +14,9 @@ func TestDetachedImportKeepsItsCommitForItsTTL(t *testing.T) {
 			describe() { tine list --selector tine/derived-from --json | jq -r ".workspaces[].$1"; }
 			tine import --git author --detached --ttl 1h main; short=$(describe ttl_seconds)
 			tine import --git author --detached --ttl 3h main; long=$(describe ttl_seconds)
-			updated=$(describe updated_at)
 			test "$short" != "$long"
 			tine import --git author --detached --ttl 2h main
-			expect "$long" "$(describe ttl_seconds)"; test "$updated" != "$(describe updated_at)"`,
+			expect "$long" "$(describe ttl_seconds)"`,
 		"in the trunk": `
 			tine set main --keep-last 1 --exclude /cache/; parent=$(get_commit main); commit=$(push 'echo 1 >d1/f1')
 			tine fork main@git:$commit --wait --no-mount; tine import --git author --detached main

@@ -26,9 +26,9 @@ func (f *fixture) forkWithOwner(name string) (killOwner func()) {
 	})
 	f.Cleanup(killOwner)
 	c := f.newCall(rand.Text())
-	c.ProcessID = owner.Process.Pid
+	c.Peer.ProcessID = owner.Process.Pid
 	_, err := f.Fork(f.Context(), c, &tinev1.ForkRequest{
-		RequestId: c.RequestID, Ref: "main", Name: name, OwnerPid: uint32(c.ProcessID),
+		RequestId: c.RequestID, Ref: "main", Name: name, OwnerPid: uint32(c.Peer.ProcessID),
 	}, nil)
 	require.NoError(f, err)
 	f.writeWork(f.getPath(name), "work")
