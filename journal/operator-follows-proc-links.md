@@ -20,6 +20,9 @@ ones are created from descriptors, and the resolver follows no symlink of procfs
 Dropping the capabilities is not enough: a thread may always follow its own process's links, so `/proc/self/fd/N`
 reached every directory that the daemon had open. The test shows that with a directory of its own.
 
+The first version also rejected the daemon's own scans of an open directory, which broke the rescue of a whole mount.
+`NewScan` now accepts those as root; the paths of root's calls have passed the resolver before.
+
 ## The same mistake elsewhere
 
 Mount paths, control sockets, job paths and selectors go through the same two functions. A directory of procfs is

@@ -34,13 +34,17 @@ type Scan struct {
 }
 
 // NewScan opens the directory at path with the rights of identity. The caller must Close the result.
-// isExcluded is called concurrently.
+// Only root, who gains no right by that, may give a result of GetDescriptorPath. isExcluded is called concurrently.
 func NewScan(
 	path string, identity caller.Identity, isExcluded func(path string, isDirectory bool) bool,
 ) (*Scan, error) {
 	var root *os.File
 	err := identity.Do(func() (err error) {
-		root, err = openCallerDirectory(path)
+		if identity.IsRoot() {
+			root, err = os.OpenFile(path, os.O_RDONLY|unix.O_DIRECTORY, 0)
+		} else {
+			root, err = openCallerDirectory(path)
+		}
 		return err
 	})
 	if errors.Is(err, unix.ENOTDIR) {
