@@ -34,6 +34,7 @@ type loop struct {
 	// isAppending and isApplying are set while the worker holds a request.
 	isAppending, isApplying bool
 	stalledTicks, tickCount int
+	diskLag                 diskLag
 
 	proposed []proposedEntry
 	reads    readQueue
@@ -106,6 +107,7 @@ func (l *loop) handleTick() {
 		l.node.config.Logger.Warn("giving up leadership because a log write has stalled")
 		l.replica.StepDown()
 	}
+	l.checkDiskLag()
 	l.updateLeadership()
 	if l.tickCount%maintenanceTicks == 0 {
 		l.promoteLearner()
@@ -154,6 +156,7 @@ func (l *loop) dispatchWork(appends chan<- appendWork, applies chan<- applyWork)
 func (l *loop) completeAppend(requests []*raftpb.Message) {
 	l.isAppending = false
 	l.stalledTicks = 0
+	l.diskLag.completeWrite(requests)
 	for _, request := range requests {
 		if metadata := request.GetSnapshot().GetMetadata(); metadata != nil {
 			l.applied = replica.Position{Term: metadata.GetTerm(), Index: metadata.GetIndex()}

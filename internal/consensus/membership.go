@@ -49,10 +49,12 @@ func (n *Node) AddServer(ctx context.Context, member Member) error {
 }
 
 // RemoveServer removes a voter or a learner, which may be the leader.
-// It fails unless a majority of the remaining voters responds during the call.
+// It fails unless a majority of the remaining voters acknowledges an entry that the call has proposed. Any other
+// message may be the late one of a server that has died.
 func (n *Node) RemoveServer(ctx context.Context, name string) error {
 	wasMember := false
 	startTick := 0
+	var probeIndex uint64
 	return n.changeMembership(ctx, func(l *loop, servers []replica.Server) (bool, error) {
 		if _, isMember := l.replica.GetMembership().Find(replica.DeriveID(name)); !isMember {
 			if !wasMember {
@@ -61,27 +63,27 @@ func (n *Node) RemoveServer(ctx context.Context, name string) error {
 			return true, nil
 		}
 		if !wasMember {
+			position, err := l.replica.Propose(nil)
+			if err != nil {
+				return false, n.newNotLeaderError()
+			}
 			wasMember = true
 			startTick = l.tickCount
+			probeIndex = position.Index
 		}
 		servers = slices.DeleteFunc(servers, func(server replica.Server) bool { return server.Name == name })
 		voters := replica.Membership{Servers: servers}.BuildConfState().GetVoters()
-		responseCount := 0
-		for _, id := range voters {
-			if id == l.replica.GetStatus().ID || l.lastContactTicks[id] > startTick {
-				responseCount++
-			}
-		}
+		progress := l.replica.GetProgress()
+		waitedTicks := l.tickCount - startTick
 		switch {
-		case responseCount > len(voters)/2:
+		case isMajority(voters, func(id replica.ID) bool { return progress[id].Match >= probeIndex }):
 			return false, l.proposeChange(raftpb.ConfChangeRemoveNode, name, servers)
-		case l.tickCount-startTick <= reachabilityTicks:
+		case waitedTicks <= reachabilityTicks || (waitedTicks <= maxStalledTicks && isMajority(voters, l.isReachable)):
 			return false, nil
 		default:
 			return false, errcode.FailedPrecondition.Errorf(
-				"without server %q, %d of %d voters would be reachable, which is no majority; "+
-					"start or add a server first",
-				name, responseCount, len(voters),
+				"without server %q no majority of the %d voters would be reachable; start or add a server first",
+				name, len(voters),
 			)
 		}
 	})

@@ -25,6 +25,8 @@ func getLapseTimeout(grace time.Duration) time.Duration {
 func (s *server) Renew(
 	ctx context.Context, request *connect.Request[controlv1.RenewRequest],
 ) (*connect.Response[controlv1.RenewResponse], error) {
+	// A host whose renewals time out behind slow disks is not idle.
+	s.leases.recordContact(request.Msg.GetHostId(), getHostName(ctx), time.Now())
 	// A later leader starts its clocks after this confirmation, which is after the host sent the request.
 	if _, err := s.node.ReadBarrier(ctx); err != nil {
 		return nil, err

@@ -13,6 +13,8 @@ const (
 	// follower does for longTimeoutPeriodTicks after a sign of overload.
 	timeoutFactor          = 4
 	longTimeoutPeriodTicks = 75 * ElectionTicks
+	// resignationTicks covers the followers' long timeout and several elections.
+	resignationTicks = 20 * ElectionTicks
 )
 
 // Tick advances time by 1/ElectionTicks of the election timeout.
@@ -37,7 +39,8 @@ func (r *Replica) Tick() {
 		}
 		return
 	}
-	if r.isWaitingForDisks(status) {
+	r.passiveTicks = max(r.passiveTicks-1, 0)
+	if r.isWaitingForDisks(status) || (r.passiveTicks > 0 && status.Lead == raft.None) {
 		return
 	}
 	for range raftTickCount {
@@ -52,6 +55,13 @@ func (r *Replica) Tick() {
 			_ = r.raft.Campaign() // It returns no error for a local campaign.
 		}
 	}
+}
+
+// Resign is StepDown for a leader that another server should replace: it leaves the next election to the others.
+// Raft's own transfer would skip the pre-vote, on which the fence of the rejoin check relies.
+func (r *Replica) Resign() {
+	r.StepDown()
+	r.passiveTicks = resignationTicks
 }
 
 // observeLeader records a message from the leader of term. A leader that was late, or that every host is about to

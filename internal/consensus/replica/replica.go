@@ -91,6 +91,8 @@ type Replica struct {
 	lastLeaderTerm   uint64
 	// eagerTicks is how much longer the replica campaigns without waiting for an election timeout.
 	eagerTicks int
+	// passiveTicks is how much longer the replica does not campaign, after Resign.
+	passiveTicks int
 	// candidacyCount counts this replica's terms as a candidate since it last knew a leader. candidacyTerm is the
 	// latest.
 	candidacyCount int
