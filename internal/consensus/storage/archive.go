@@ -29,6 +29,7 @@ const (
 var checkpointFilePattern = lazyregexp.New(`^[0-9A-Za-z][0-9A-Za-z._-]{0,99}$`)
 
 // WriteArchive writes a consistent copy of everything committed before the call. Commits continue meanwhile.
+// A corrupt table fails the call before the checksum is written, and ends the directory's Health.
 func (s *State) WriteArchive(writer io.Writer) (err error) {
 	d := s.directory
 	checkpoint, err := s.createCheckpoint()
@@ -50,6 +51,12 @@ func (s *State) WriteArchive(writer io.Writer) (err error) {
 	for _, name := range names {
 		if err := archiveFile(archive, checksum, buffer, d.fs, d.join(checkpoint, name)); err != nil {
 			return fmt.Errorf("archive %s: %w", name, err)
+		}
+		if err := d.validateFile(checkpoint, name); err != nil {
+			if errors.Is(err, errcode.Corrupt) {
+				d.fail(err)
+			}
+			return err
 		}
 	}
 	if err := archive.WriteHeader(&tar.Header{Name: archiveChecksumName, Mode: 0o600, Size: sha256.Size}); err != nil {
@@ -141,6 +148,9 @@ func (d *Directory) extractArchive(archive *tar.Reader, stateName string) error 
 		}
 		if err := errors.Join(err, file.Sync(), file.Close()); err != nil {
 			return fmt.Errorf("extract %s: %w", header.Name, err)
+		}
+		if err := d.validateFile(stateName, header.Name); err != nil {
+			return err
 		}
 	}
 }
