@@ -93,6 +93,7 @@ func invoke[Request, Response any](
 		reply, err := send(leader, ctx, request)
 		if err == nil {
 			client.recordCatalogVersion(reply.Header())
+			client.recordMembers(reply.Header())
 			response = reply.Msg
 		}
 		return err

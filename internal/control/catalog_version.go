@@ -30,18 +30,14 @@ func (v CatalogVersion) WriteHeader(header http.Header) {
 }
 
 // GetCatalogVersion returns the highest version that the client has seen.
-func (c *Client) GetCatalogVersion() CatalogVersion {
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
-	return c.catalogVersion
-}
+func (c *Client) GetCatalogVersion() CatalogVersion { return c.GetState().CatalogVersion }
 
 func (c *Client) recordCatalogVersion(header http.Header) {
 	version := ReadCatalogVersion(header)
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	if version.CommandIndex > c.catalogVersion.CommandIndex {
-		c.catalogVersion = version
+	if version.CommandIndex > c.state.CatalogVersion.CommandIndex {
+		c.state.CatalogVersion = version
 		c.signalStateChange()
 	}
 }

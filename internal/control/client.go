@@ -21,6 +21,7 @@ import (
 	"github.com/nuvola-labs/tine/api/controlv1/controlv1connect"
 	"github.com/nuvola-labs/tine/internal/errcode"
 	"github.com/nuvola-labs/tine/internal/hedge"
+	"github.com/nuvola-labs/tine/internal/pki"
 )
 
 const (
@@ -39,8 +40,6 @@ type Config struct {
 	// Servers are HOST:PORT addresses. The client follows their redirection to a leader that is not among them.
 	Servers []string
 	TLS     *tls.Config
-	// State is what an earlier client has saved, or zero.
-	State State
 	// OutageTimeout is how long a call goes on without a response from a leader. The default is 5 s.
 	OutageTimeout time.Duration
 	Logger        *slog.Logger
@@ -70,9 +69,11 @@ type Client struct {
 
 	stateSignal chan struct{}
 
-	mutex          sync.Mutex
-	route          *route
-	catalogVersion CatalogVersion
+	mutex sync.Mutex
+	route *route
+	state State
+	// memberEndpoints are those of state.Members.
+	memberEndpoints []*endpoint
 }
 
 type service = controlv1connect.ControlServiceClient
@@ -83,6 +84,8 @@ type endpoint struct {
 	service, priorityService service
 	// name is the server's, once it has responded. Client.mutex guards it.
 	name string
+	// hasFailed is set if the last poll got no response, or one with no leader. Client.mutex guards it.
+	hasFailed bool
 }
 
 // NewClient returns a Client, which connects at its first call.
@@ -105,7 +108,6 @@ func NewClient(config Config) (*Client, error) {
 		window:            newWindow(),
 		mountWindow:       newWindow(),
 		route:             newRoute(nil, 0),
-		catalogVersion:    config.State.CatalogVersion,
 		stateSignal:       make(chan struct{}, 1),
 		callSeconds: prometheus.NewHistogramVec(prometheus.HistogramOpts{
 			Name: "tine_control_call_seconds", Help: "Duration of calls to the control service, retries included.",
@@ -135,10 +137,8 @@ func newTransport(config Config) *http.Transport {
 	protocols := &http.Protocols{}
 	protocols.SetHTTP2(true)
 	return &http.Transport{
-		DialContext:         config.Dial,
-		TLSClientConfig:     config.TLS.Clone(),
-		TLSHandshakeTimeout: dialTimeout,
-		Protocols:           protocols,
+		DialTLSContext: pki.NewHTTP2Dialer(config.Dial, config.TLS, dialTimeout),
+		Protocols:      protocols,
 		// Without a limit, every call that finds no connection dials its own.
 		MaxConnsPerHost: 2, DisableCompression: true,
 		HTTP2: &http.HTTP2Config{SendPingTimeout: pingDelay, PingTimeout: pingTimeout},

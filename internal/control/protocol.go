@@ -18,6 +18,8 @@ const (
 	// RejectionIndexHeader holds the index of the last rejection of a request id: in a request the last that the caller
 	// knows of, or 0, and in an error a later one, with which the caller may try again.
 	RejectionIndexHeader = "Tine-Rejection-Index"
+	// MembersHeader is on the reply to a renewal, and has one value NAME=HOST:PORT for each server.
+	MembersHeader = "Tine-Members"
 	// NotLeaderHeader is on a rejection by a server that is not the leader.
 	NotLeaderHeader = "Tine-Not-Leader"
 	// RetryAfterHeader is on a rejection by an overloaded leader, and holds the least delay in milliseconds.

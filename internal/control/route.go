@@ -71,6 +71,7 @@ func (c *Client) watchRoute(ctx context.Context, r *route) error {
 	for _, server := range c.endpoints {
 		c.startPoller(r, server)
 	}
+	c.startMemberPollers(r)
 	c.mutex.Unlock()
 	select {
 	case <-ctx.Done():
@@ -103,8 +104,9 @@ func (c *Client) pollServer(r *route, server *endpoint) {
 		response, err := server.priorityService.GetLeader(pollCtx, poll)
 		cancelPoll()
 		switch {
+		case err != nil && ctx.Err() != nil:
 		case err != nil:
-			c.recordFailure(r, err)
+			c.recordFailure(r, server, err)
 			sleepWithJitter(ctx, delay)
 			delay = min(2*delay, maxPollDelay)
 		case response.Msg.GetIsLeader() && response.Msg.GetTerm() > r.term:
@@ -131,10 +133,12 @@ func (c *Client) continuePolling(ctx context.Context, r *route, server *endpoint
 	return r.isPolled[server]
 }
 
-func (c *Client) recordFailure(r *route, err error) {
+func (c *Client) recordFailure(r *route, server *endpoint, err error) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	r.lastError = err
+	server.hasFailed = true
+	c.startMemberPollers(r)
 }
 
 // recordResponse adds the leader's address if the leader is known to be none of the servers that the client has.
@@ -142,7 +146,9 @@ func (c *Client) recordResponse(r *route, server *endpoint, reply *controlv1.Get
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	server.name = reply.GetName()
-	if reply.GetLeaderAddress() == "" {
+	server.hasFailed = reply.GetLeaderAddress() == ""
+	if server.hasFailed {
+		c.startMemberPollers(r)
 		r.lastError = errors.New(
 			"server " + reply.GetName() + " knows of no leader, so a majority of the servers may be down",
 		)

@@ -13,6 +13,7 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 
+	"github.com/nuvola-labs/tine/internal/control"
 	"github.com/nuvola-labs/tine/internal/failpoint"
 	"github.com/nuvola-labs/tine/internal/pki"
 	"github.com/nuvola-labs/tine/internal/supervisor"
@@ -57,7 +58,9 @@ func RunWorker(ctx context.Context, config Config) error {
 	if err := d.openState(lifetime); err != nil {
 		return err
 	}
+	d.control.SetState(d.records.LoadControlState())
 	background.Go(func() { d.keeper.Run(lifetime) })
+	background.Go(func() { d.control.RunStateSaver(lifetime, d.saveControlState) })
 	background.Go(func() { d.runStoreVerifier(lifetime) })
 	background.Go(func() { d.unconfirmed.Run(lifetime) })
 	background.Go(func() { d.staging.Run(lifetime) })
@@ -72,6 +75,12 @@ func RunWorker(ctx context.Context, config Config) error {
 	background.Wait()
 	d.service.Mounts.Wait()
 	return errors.Join(err, d.layers.Close(), d.requests.Close(), d.jobRequests.Close())
+}
+
+func (d *daemon) saveControlState(state control.State) {
+	if err := d.records.SaveControlState(state); err != nil {
+		d.logger.Debug("cannot save the state of the control client", "error", err)
+	}
 }
 
 // probe takes the locks on which the lower filesystem and the grace deadline depend, so a deadlock stops the heartbeat.

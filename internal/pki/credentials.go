@@ -2,13 +2,17 @@ package pki
 
 import (
 	"bytes"
+	"crypto/sha256"
 	"crypto/tls"
 	"crypto/x509"
 	"fmt"
 	"log/slog"
 	"os"
+	"slices"
 	"sync"
 	"time"
+
+	lru "github.com/hashicorp/golang-lru/v2"
 
 	"github.com/nuvola-labs/tine/internal/errcode"
 )
@@ -16,10 +20,13 @@ import (
 // reloadInterval bounds how often handshakes read the files again.
 const reloadInterval = time.Second
 
+// maxVerifiedCount exceeds the number of peers of any node.
+const maxVerifiedCount = 1 << 14
+
 // Credentials are one node's certificate, key and trusted authorities. They are safe for concurrent use.
 //
 // Credentials from Load follow their files: a handshake uses what they held at most a second earlier.
-// Established connections are not checked again.
+// NewClientConnection and NewServerConnection also check established connections.
 type Credentials struct {
 	identity        Identity
 	bundlePath      string
@@ -38,6 +45,8 @@ type material struct {
 	identity    Identity
 	keyPair     tls.Certificate
 	authorities *x509.CertPool
+	// verifiedUntil holds the expiry of each verified chain, by the SHA-256 of its leaf.
+	verifiedUntil *lru.Cache[[sha256.Size]byte, time.Time]
 }
 
 // Load reads a bundle of CA certificates, and a file with a node's certificate and key. The logger may be nil.
@@ -122,6 +131,10 @@ func decodeMaterial(bundlePEM, keyPairPEM []byte) (*material, error) {
 		return nil, errcode.InvalidArgument.Errorf("the CA bundle holds no PEM certificate")
 	}
 	var err error
+	decoded.verifiedUntil, err = lru.New[[sha256.Size]byte, time.Time](maxVerifiedCount)
+	if err != nil {
+		return nil, err
+	}
 	decoded.keyPair, err = tls.X509KeyPair(keyPairPEM, keyPairPEM)
 	if err != nil {
 		return nil, errcode.InvalidArgument.Errorf("expected a PEM certificate and its private key: %w", err)
@@ -137,13 +150,20 @@ func decodeMaterial(bundlePEM, keyPairPEM []byte) (*material, error) {
 }
 
 func (m *material) verifyCertificate(certificate *x509.Certificate, now time.Time) (Identity, error) {
+	digest := sha256.Sum256(certificate.Raw)
+	if expiry, _ := m.verifiedUntil.Get(digest); now.Before(expiry) && now.After(certificate.NotBefore) {
+		return decodeIdentity(certificate)
+	}
 	options := x509.VerifyOptions{
 		Roots:       m.authorities,
 		CurrentTime: now,
 		KeyUsages:   []x509.ExtKeyUsage{x509.ExtKeyUsageAny},
 	}
-	if _, err := certificate.Verify(options); err != nil {
+	chains, err := certificate.Verify(options)
+	if err != nil {
 		return Identity{}, errcode.PermissionDenied.Errorf("certificate %q: %w", certificate.Subject, err)
 	}
+	earliest := slices.MinFunc(chains[0], func(a, b *x509.Certificate) int { return a.NotAfter.Compare(b.NotAfter) })
+	m.verifiedUntil.Add(digest, earliest.NotAfter)
 	return decodeIdentity(certificate)
 }

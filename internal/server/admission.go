@@ -156,5 +156,8 @@ func (s *server) admitCall(
 	}
 	version, _ := s.node.GetVersion() // It is zero after the replica has closed, and the client ignores that.
 	control.CatalogVersion(version).WriteHeader(response.Header())
+	if l == s.admission.renewals {
+		control.WriteMembers(response.Header(), s.listMembers())
+	}
 	return response, nil
 }

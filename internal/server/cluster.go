@@ -174,3 +174,10 @@ func (s *server) RemoveServer(
 	}
 	return connect.NewResponse(&controlv1.RemoveServerResponse{}), s.node.RemoveServer(ctx, request.Msg.GetName())
 }
+
+func (s *server) listMembers() (members []control.Member) {
+	for _, member := range s.node.GetStatus().Members {
+		members = append(members, control.Member(member.Member))
+	}
+	return members
+}

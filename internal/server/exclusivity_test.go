@@ -27,9 +27,9 @@ func newClientWithState(t *testing.T, cluster *servertest.Cluster, state control
 	config := cluster.BuildClientConfig("observer")
 	config.Servers = config.Servers[:1]
 	config.OutageTimeout = shortOutageTimeout
-	config.State = state
 	client, err := control.NewClient(config)
 	require.NoError(t, err)
+	client.SetState(state)
 	t.Cleanup(client.Close)
 	return client
 }

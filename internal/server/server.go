@@ -2,7 +2,6 @@ package server
 
 import (
 	"context"
-	"crypto/tls"
 	"errors"
 	"fmt"
 	"log/slog"
@@ -14,6 +13,7 @@ import (
 	"connectrpc.com/connect"
 
 	"github.com/nuvola-labs/tine/api/controlv1/controlv1connect"
+	"github.com/nuvola-labs/tine/internal/catalog"
 	"github.com/nuvola-labs/tine/internal/consensus"
 	"github.com/nuvola-labs/tine/internal/control"
 	"github.com/nuvola-labs/tine/internal/errcode"
@@ -133,7 +133,7 @@ func (s *server) serve(ctx context.Context, listener net.Listener) error {
 		ErrorLog:    slog.NewLogLogger(s.config.Logger.Handler(), slog.LevelDebug),
 	}
 	served := make(chan error, 1)
-	goroutines.Go(func() { served <- httpServer.Serve(tls.NewListener(listener, tlsConfig)) })
+	goroutines.Go(func() { served <- httpServer.Serve(pki.NewListener(listener, tlsConfig)) })
 	s.config.Logger.Info(
 		"the control service is listening", "address", listener.Addr().String(), "grace", s.config.Grace,
 	)
@@ -155,7 +155,15 @@ func (s *server) newHandler() http.Handler {
 		s, connect.WithInterceptors(connect.UnaryInterceptorFunc(s.interceptCall)),
 		connect.WithReadMaxBytes(control.MaxMessageBytes), connect.WithCompression("gzip", nil, nil),
 	))
-	mux.Handle(s.staging.NewHandler())
+	stagingPath, stagingHandler := s.staging.NewHandler()
+	mux.HandleFunc(stagingPath, func(writer http.ResponseWriter, request *http.Request) {
+		// This rejects a removed host.
+		if _, err := readLocal(request.Context(), s, (*catalog.Reader).GetCluster); err != nil {
+			_ = connect.NewErrorWriter().Write(writer, request, errcode.ToConnect(err)) // The caller may be gone.
+			return
+		}
+		stagingHandler.ServeHTTP(writer, request)
+	})
 	mux.HandleFunc(consensus.PathPrefix, func(writer http.ResponseWriter, request *http.Request) {
 		if getIdentity(request.Context()).Role != pki.RoleServer {
 			http.Error(writer, "replication needs a server's certificate", http.StatusForbidden)

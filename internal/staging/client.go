@@ -19,6 +19,7 @@ import (
 	"github.com/nuvola-labs/tine/internal/catalog"
 	"github.com/nuvola-labs/tine/internal/errcode"
 	"github.com/nuvola-labs/tine/internal/pack"
+	"github.com/nuvola-labs/tine/internal/pki"
 )
 
 const (
@@ -86,8 +87,8 @@ func NewClient(config ClientConfig) *Client {
 		config: config, stageShare: &share{available: fleetQueuedBytes}, probeSignal: make(chan struct{}, 1),
 		meanStageDuration: initialStageDuration,
 		transport: &http.Transport{
-			DialContext: config.Dial, TLSClientConfig: config.TLS.Clone(), TLSHandshakeTimeout: requestTimeout,
-			Protocols: protocols, MaxConnsPerHost: 2, DisableCompression: true,
+			DialTLSContext: pki.NewHTTP2Dialer(config.Dial, config.TLS, requestTimeout),
+			Protocols:      protocols, MaxConnsPerHost: 2, DisableCompression: true,
 			HTTP2: &http.HTTP2Config{SendPingTimeout: pingDelay, PingTimeout: requestTimeout},
 		},
 	}

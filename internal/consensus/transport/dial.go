@@ -3,7 +3,6 @@ package transport
 import (
 	"bufio"
 	"context"
-	"crypto/tls"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -17,6 +16,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/nuvola-labs/tine/internal/consensus/replica"
+	"github.com/nuvola-labs/tine/internal/pki"
 )
 
 const maxRejectionBytes = 4 << 10
@@ -72,15 +72,19 @@ func (t *Transport) connect(ctx context.Context, id replica.ID, path string, ter
 	if err != nil {
 		return connection{}, err
 	}
-	opened := bindConnection(ctx, raw)
+	secured := raw
 	if t.config.TLS != nil {
 		config := t.config.TLS.Clone()
 		config.NextProtos = []string{"http/1.1"}
 		if config.ServerName == "" {
 			config.ServerName, _, _ = net.SplitHostPort(address) // The dialer has accepted the address.
 		}
-		opened.Conn = tls.Client(raw, config)
+		client := pki.NewClientConnection(raw, config)
+		secured = client
+		raw = client.NetConn()
 	}
+	opened := bindConnection(ctx, raw)
+	opened.Conn = secured
 	_, ownAddress := t.Resolve(replica.DeriveID(t.config.Name))
 	greeting := hello{
 		ClusterID: t.config.ClusterID, Generation: t.generation.Load(), From: t.config.Name, FromAddress: ownAddress,

@@ -74,18 +74,23 @@ func prepareTLSConfig(config *tls.Config) *tls.Config {
 	return config
 }
 
-// establishConnection runs the handshake of newTLS, which is tls.Client or tls.Server.
+// establishConnection runs the handshake of newTLS, which is a client's or a server's.
 func establishConnection(
 	ctx context.Context,
 	socket net.Conn,
 	newTLS func(net.Conn, *tls.Config) *tls.Conn,
 	config *tls.Config,
 	authorize Authorizer,
-) (*connection, error) {
+) (_ *connection, err error) {
 	ctx, cancel := context.WithTimeout(ctx, handshakeTimeout)
 	defer cancel()
 	c := &connection{socket: &batchingSocket{Conn: socket}}
 	c.Conn = newTLS(c.socket, config)
+	defer func() {
+		if err != nil {
+			c.closeSocket()
+		}
+	}()
 	if err := c.HandshakeContext(ctx); err != nil {
 		return nil, err
 	}
@@ -95,6 +100,9 @@ func establishConnection(
 	}
 	return c, authorize.check(&c.state)
 }
+
+// closeSocket also ends the checks of the peer's certificate. Unlike Close it writes nothing, and so never blocks.
+func (c *connection) closeSocket() { _ = c.NetConn().Close() }
 
 func (authorize Authorizer) check(state *tls.ConnectionState) error {
 	if authorize == nil {

@@ -2,11 +2,12 @@ package transport
 
 import (
 	"context"
-	"crypto/tls"
 	"fmt"
 	"io"
 	"math/rand/v2"
 	"time"
+
+	"github.com/nuvola-labs/tine/internal/pki"
 )
 
 const (
@@ -44,10 +45,12 @@ func (l *Link) runConnection(ctx context.Context) error {
 	}
 	defer socket.Close()
 	defer context.AfterFunc(ctx, func() { _ = socket.Close() })()
-	c, err := establishConnection(ctx, socket, tls.Client, prepareTLSConfig(l.dialer.TLS), l.dialer.Authorize)
+	tlsConfig := prepareTLSConfig(l.dialer.TLS)
+	c, err := establishConnection(ctx, socket, pki.NewClientConnection, tlsConfig, l.dialer.Authorize)
 	if err != nil {
 		return err
 	}
+	defer c.closeSocket()
 	// The server owes its state.
 	if err := c.SetReadDeadline(time.Now().Add(stallTimeout)); err != nil {
 		return err

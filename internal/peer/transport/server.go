@@ -11,6 +11,8 @@ import (
 	"time"
 
 	"golang.org/x/sync/semaphore"
+
+	"github.com/nuvola-labs/tine/internal/pki"
 )
 
 const (
@@ -70,10 +72,11 @@ func serveConnection(ctx context.Context, socket net.Conn, config ServerConfig) 
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	context.AfterFunc(ctx, func() { _ = socket.Close() })
-	c, err := establishConnection(ctx, socket, tls.Server, config.TLS, config.Authorize)
+	c, err := establishConnection(ctx, socket, pki.NewServerConnection, config.TLS, config.Authorize)
 	if err != nil {
 		return err
 	}
+	defer c.closeSocket()
 	sendReply := func(status Status, id uint32, payload []byte) {
 		header := replyHeader{status: status, id: id, length: uint32(len(payload))}
 		c.send(appendReplyHeader(make([]byte, 0, replyHeaderSize), header), payload)
