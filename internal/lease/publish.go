@@ -23,6 +23,8 @@ type Attempt struct {
 	Hint   *controlv1.RewriteHint
 	// HasWaiter says that a call has recently waited for a checkpoint of the workspace to reach the store.
 	HasWaiter bool
+	// SkipsRewrites is set by the caller after an attempt that failed because of its optional rewrites.
+	SkipsRewrites bool
 	// Nonce is set by IdentifyCapture.
 	Nonce uint64
 }

@@ -49,6 +49,8 @@ type WriterConfig struct {
 	// Upload stores a pack durably. It is called concurrently, and may keep data.
 	// After errcode.ErrWriteInDoubt it is called again with the same data and a new ID.
 	Upload func(ctx context.Context, id ID, data []byte) error
+	// OnSecondPack, if set, is called when the Writer opens its second pack, before any partial pack is uploaded.
+	OnSecondPack func()
 }
 
 // Writer appends frames to new packs and uploads each pack when it is full. It is safe for concurrent use.
@@ -65,6 +67,7 @@ type Writer struct {
 	sharedBytes int
 	open        [streamCount]openPack
 	packs       []*Info
+	openedCount int
 }
 
 type openPack struct {
@@ -95,6 +98,10 @@ func (w *Writer) Append(stream Stream, frame []byte) (Extent, error) {
 	open := &w.open[stream]
 	if open.data == nil {
 		*open = openPack{id: w.newID(), data: []byte(Header)}
+		w.openedCount++
+		if w.openedCount == 2 && w.config.OnSecondPack != nil {
+			w.config.OnSecondPack()
+		}
 	}
 	if len(open.data) > targetSize/8 && cap(open.data) < targetSize {
 		open.data = append(make([]byte, 0, targetSize+targetSize/16), open.data...)

@@ -4,6 +4,7 @@ package packstore
 import (
 	"cmp"
 	"context"
+	"errors"
 	"slices"
 	"sync"
 
@@ -52,15 +53,26 @@ func (r *Reader) SetFlushBases(bases []uint64) {
 
 // Get is store.Store's Get for the pack id. It returns errcode.NotFound only if every key of the pack is missing.
 func (r *Reader) Get(ctx context.Context, id pack.ID, offset, length int64) ([]byte, error) {
+	// Any key that is found has the pack, so only the absence of all of them has to wait for a failed endpoint.
+	data, err := r.searchKeys(store.WithEarlyMiss(ctx), id, offset, length)
+	if errors.Is(err, store.ErrUnconfirmedMiss) {
+		return r.searchKeys(ctx, id, offset, length)
+	}
+	return data, err
+}
+
+func (r *Reader) searchKeys(ctx context.Context, id pack.ID, offset, length int64) ([]byte, error) {
 	r.mutex.Lock()
 	knownNumber := r.knownNumbers[id]
 	bases := r.flushBases
 	r.mutex.Unlock()
 	data, firstErr := r.objects.Get(ctx, id.GetNumberedKey(r.clusterID, knownNumber), offset, length)
-	if !isMissing(firstErr) {
+	var failure error
+	if errors.Is(firstErr, store.ErrUnconfirmedMiss) && store.AllowsEarlyMiss(ctx) {
+		failure = firstErr
+	} else if !isMissing(firstErr) {
 		return data, firstErr
 	}
-	var failure error
 	for _, numbers := range listRounds(bases, knownNumber) {
 		data, isFound, err := r.probeKeys(ctx, id, numbers, offset, length)
 		if isFound {

@@ -28,8 +28,6 @@ const (
 	DefaultBackupCount        = 24
 	DefaultRequestRetention   = 24 * time.Hour
 	DefaultHostRetention      = time.Hour
-	// DefaultConfirmationsPerMinute costs one GET a second.
-	DefaultConfirmationsPerMinute = 30
 )
 
 const (
@@ -63,8 +61,6 @@ type Config struct {
 	CollectionInterval, BackupInterval time.Duration
 	// CollectionRate limits the store requests and catalog rows of collection, per second.
 	CollectionRate int
-	// ConfirmationsPerMinute limits the checkpoints whose small packs the leader looks for before it commits them.
-	ConfirmationsPerMinute int
 	// StagingBytes is the size of the staging file. With one on a majority of the servers, small checkpoints do not
 	// wait for a slow or failed store. With 0 this server accepts no staged pack.
 	StagingBytes int64
@@ -94,7 +90,6 @@ func (c *Config) complete() error {
 	c.TakeoverDelay = cmp.Or(c.TakeoverDelay, defaultTakeoverDelay)
 	c.CollectionInterval = cmp.Or(c.CollectionInterval, DefaultCollectionInterval)
 	c.CollectionRate = cmp.Or(c.CollectionRate, DefaultCollectionRate)
-	c.ConfirmationsPerMinute = cmp.Or(c.ConfirmationsPerMinute, DefaultConfirmationsPerMinute)
 	c.BackupInterval = cmp.Or(c.BackupInterval, DefaultBackupInterval)
 	c.BackupCount = cmp.Or(c.BackupCount, DefaultBackupCount)
 	c.RequestRetention = cmp.Or(c.RequestRetention, DefaultRequestRetention)
@@ -114,10 +109,6 @@ func (c *Config) complete() error {
 			c.StagingBytes, packlog.MinSizeBytes)
 	case c.HostRetention < minGrace:
 		return errcode.InvalidArgument.Errorf("the host retention (%s) must be at least %s", c.HostRetention, minGrace)
-	case c.ConfirmationsPerMinute < 0:
-		return errcode.InvalidArgument.Errorf(
-			"confirmations per minute (%d) must be positive", c.ConfirmationsPerMinute,
-		)
 	case c.CollectionRate < 0 || c.BackupCount < 0 || c.MaxConcurrentCommands < 0:
 		return errcode.InvalidArgument.Errorf(
 			"the collection rate (%d), the backup count (%d) and the limit on concurrent commands (%d) must "+

@@ -78,7 +78,7 @@ func Run(ctx context.Context, config Config) (err error) {
 	}
 	s.removalSlot = make(chan struct{}, 1)
 	s.store = newVerifiedStore(config, s.guardDeletion)
-	s.confirmer = storeid.NewConfirmer(s.store.Verifier, confirmedCatalog{s}, config.ConfirmationsPerMinute)
+	s.confirmer = storeid.NewConfirmer(s.store.Verifier, confirmedCatalog{s})
 	s.node, err = consensus.Open(config.buildConsensusConfig())
 	if err != nil {
 		return err

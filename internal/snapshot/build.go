@@ -27,6 +27,10 @@ type BuildConfig struct {
 	References []tree.Entry
 	Packs      pack.WriterConfig
 	Rewrite    RewriteHint
+	// SkipsRewrites keeps the build from storing unchanged objects again, whether for Rewrite or for a better layout.
+	SkipsRewrites bool
+	// OnRewrite, if set, is called before each such rewrite.
+	OnRewrite func()
 	// OptionalReadTimeout, if not 0, replaces the time budgets of the reads that only improve the layout or save bytes.
 	OptionalReadTimeout time.Duration
 	// ReportProgress, if set, is called concurrently with the files and bytes read since its last call.

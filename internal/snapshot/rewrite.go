@@ -48,11 +48,16 @@ type rewriter struct {
 	mergedPacks    map[pack.ID]bool
 	remainingBytes int64
 	remainingTime  time.Duration
+	onRewrite      func()
 }
 
 func newRewriter(reader *Reader, config BuildConfig) *rewriter {
+	if config.SkipsRewrites {
+		return &rewriter{}
+	}
 	hint := config.Rewrite
 	r := &rewriter{
+		onRewrite:         config.OnRewrite,
 		reader:            reader.WithRetryTimeout(0),
 		hintedPacks:       map[pack.ID]bool{},
 		hintedDirectories: map[string]bool{},
@@ -107,7 +112,7 @@ func (r *rewriter) addCopies(ctx context.Context, d *directory, changes []Change
 	}
 	// A hint may name packs that an earlier build has left, so a hinted path alone is no reason to store a node again.
 	if d.scope != rewriteNothing || isMerged || d.origin.Ref.Level > 0 || r.isHinted(d.origin.Ref) {
-		d.markRewrites()
+		r.markRewrites(d)
 	}
 	listed := changes
 	for entry, err := range r.reader.ListEntries(budgetCtx, d.origin.Ref) {
@@ -115,14 +120,14 @@ func (r *rewriter) addCopies(ctx context.Context, d *directory, changes []Change
 			break
 		}
 		if r.isHinted(entry.Ref) {
-			d.markRewrites()
+			r.markRewrites(d)
 		}
 		_, isListed := slices.BinarySearchFunc(listed, Change{Name: entry.Name}, compareChanges)
 		if !isListed && r.isDue(d, entry) {
 			if copied, isRead := r.readCopy(budgetCtx, entry); isRead {
 				changes = append(changes, copied)
 				if copied.Type != tree.Directory {
-					d.markRewrites()
+					r.markRewrites(d)
 				}
 			}
 		}
@@ -131,7 +136,10 @@ func (r *rewriter) addCopies(ctx context.Context, d *directory, changes []Change
 	return changes, ctx.Err()
 }
 
-func (d *directory) markRewrites() {
+func (r *rewriter) markRewrites(d *directory) {
+	if r.onRewrite != nil {
+		r.onRewrite()
+	}
 	for ; d != nil && !d.hasRewrites; d = d.parent {
 		d.hasRewrites = true
 	}
@@ -156,7 +164,7 @@ func (r *rewriter) selectListedScope(d *directory) {
 	case stored.Ref.Level > 0 || !r.hasMergedNodes(stored):
 		return
 	}
-	d.markRewrites()
+	r.markRewrites(d)
 }
 
 func (r *rewriter) selectScope(ctx context.Context, d *directory) rewriteScope {

@@ -20,6 +20,12 @@ const (
 // PutFunc stores a pack under its unnumbered key and reads it back. It returns when ctx ends.
 type PutFunc func(ctx context.Context) error
 
+// IsStoreOutage reports whether a pack whose PutFunc returned err should be staged.
+func IsStoreOutage(err error) bool {
+	code := errcode.Classify(err)
+	return code == errcode.Unavailable || code == errcode.NoSpace
+}
+
 // HedgedPack is a pack that is in the store or on a majority of the servers. It is not safe for concurrent use.
 type HedgedPack struct {
 	ID     pack.ID
@@ -72,8 +78,7 @@ func (p *HedgedPack) waitUntilDurable(ctx context.Context, delay time.Duration, 
 				return nil
 			}
 		case <-p.putDone:
-			code := errcode.Classify(p.putErr)
-			if (code == errcode.Unavailable || code == errcode.NoSpace) && p.tryStage(ctx, true) {
+			if IsStoreOutage(p.putErr) && p.tryStage(ctx, true) {
 				return nil
 			}
 			return p.putErr

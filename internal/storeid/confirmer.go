@@ -58,7 +58,7 @@ type Confirmer struct {
 }
 
 // NewConfirmer returns a Confirmer that is not strict.
-func NewConfirmer(verifier *Verifier, catalog Catalog, _ int) *Confirmer {
+func NewConfirmer(verifier *Verifier, catalog Catalog) *Confirmer {
 	return &Confirmer{
 		verifier: verifier, catalog: catalog,
 		results: prometheus.NewCounterVec(prometheus.CounterOpts{

@@ -29,9 +29,10 @@ func RunAttempts(
 		if err != nil {
 			return Outcome{}, err
 		}
+		attempt.SkipsRewrites = errors.Is(history, errRewriteNotStored)
 		result, err := try(attempt, history)
 		if !errors.Is(err, snapshot.ErrChanged) && !errors.Is(err, lease.ErrAttemptOutdated) &&
-			!IsSourceRejected(err) {
+			!IsSourceRejected(err) && !errors.Is(err, errRewriteNotStored) {
 			return result, err
 		}
 		history = errors.Join(history, err)

@@ -42,8 +42,10 @@ func (b *snapshotBuilder) Build(
 	config := snapshot.BuildConfig{
 		Packs: pack.WriterConfig{
 			Workspace: p.Attempt.WorkspaceID, Epoch: p.Attempt.Epoch, Attempt: p.Attempt.Number, Upload: upload,
+			OnSecondPack: func() { p.uploads.hasSeveralPacks.Store(true) },
 		},
-		Rewrite: convertHint(p.Attempt.Hint),
+		Rewrite: convertHint(p.Attempt.Hint), SkipsRewrites: p.Attempt.SkipsRewrites,
+		OnRewrite: func() { p.uploads.hasRewrites.Store(true) },
 	}
 	if p.MayStage && b.isStoreLate() {
 		config.OptionalReadTimeout = cachedReadTimeout

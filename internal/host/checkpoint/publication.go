@@ -71,6 +71,7 @@ type Publication struct {
 
 	// writtenThroughBytes counts the uploads that were offered to the fleet's cache.
 	writtenThroughBytes atomic.Int64
+	uploads             uploadState
 	// hedgedPack belongs to the upload that has set isHedging, until the build ends.
 	isHedging  atomic.Bool
 	hedgedPack *staging.HedgedPack

@@ -3,6 +3,8 @@ package checkpoint
 import (
 	"context"
 	"fmt"
+	"sync/atomic"
+	"time"
 
 	"github.com/nuvola-labs/tine/internal/pack"
 	"github.com/nuvola-labs/tine/internal/store"
@@ -11,6 +13,13 @@ import (
 // Uploader makes one pack of a publication durable.
 type Uploader interface {
 	Upload(ctx context.Context, p *Publication, id pack.ID, data []byte) error
+}
+
+// uploadState is what the concurrent uploads of one publication share.
+type uploadState struct {
+	hasSeveralPacks, hasRewrites atomic.Bool
+	// failingSince is the end of the first failed upload since the last successful one, or nil.
+	failingSince atomic.Pointer[time.Time]
 }
 
 type storeUploader struct {

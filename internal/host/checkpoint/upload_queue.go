@@ -2,7 +2,9 @@ package checkpoint
 
 import (
 	"context"
+	"errors"
 	"strconv"
+	"time"
 
 	"github.com/nuvola-labs/tine/internal/errcode"
 	"github.com/nuvola-labs/tine/internal/pack"
@@ -34,6 +36,16 @@ func (u *queueingUploader) Upload(parent context.Context, p *Publication, id pac
 	if err != nil && ctx.Err() != nil && parent.Err() == nil {
 		return errcode.Unavailable.Errorf("no request to the store advanced for %v: %s", p.Call.IdleTimeout,
 			err.Error())
+	}
+	if err == nil {
+		p.uploads.failingSince.Store(nil)
+		return nil
+	}
+	// The bytes of a retry count as progress, even if the store then fails it.
+	p.uploads.failingSince.CompareAndSwap(nil, new(time.Now()))
+	if since := p.uploads.failingSince.Load(); since != nil && time.Since(*since) >= p.Call.IdleTimeout &&
+		errors.Is(err, errcode.ErrWriteInDoubt) {
+		return errcode.Unavailable.Errorf("every upload has failed for %v: %s", p.Call.IdleTimeout, err.Error())
 	}
 	return err
 }

@@ -42,7 +42,7 @@ func startFleet(t *testing.T) *fleet {
 	f.storeID, err = storeid.CreateMarker(t.Context(), f.right, clusterID)
 	require.NoError(t, err)
 	storetest.CopyObjects(t, f.right, f.copied)
-	f.confirmer = storeid.NewConfirmer(f.startVerifier(f.right), f, 0)
+	f.confirmer = storeid.NewConfirmer(f.startVerifier(f.right), f)
 	return f
 }
 

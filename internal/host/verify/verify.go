@@ -9,7 +9,6 @@ import (
 	"slices"
 	"strings"
 	"sync"
-	"sync/atomic"
 
 	"golang.org/x/sync/errgroup"
 	"google.golang.org/protobuf/proto"
@@ -42,6 +41,8 @@ const (
 	maxReportedErrorCount = 100
 )
 
+var errNotRetained = errors.New("the checkpoint is no longer retained")
+
 // Config holds what a verification uses.
 type Config struct {
 	Catalog *checkpoint.Catalog
@@ -65,7 +66,7 @@ func Run(
 	defer disk.Close()
 	staged := &stagedPacks{client: config.Staging}
 	upstream := staging.Upstream{Base: config.Store, MayBeStaged: staged.mayBeStaged, GetStaged: staged.getPack}
-	source := cache.New(cache.Config{Disk: disk, Upstream: upstream})
+	source := cache.New(cache.Config{Disk: disk, Upstream: &missCache{base: upstream}})
 	defer source.Close()
 	v := newVerifier(c, source, request.GetAll())
 	v.control = config.Catalog.Control
@@ -74,7 +75,7 @@ func Run(
 		err = v.verifyAll(ctx)
 	} else {
 		verifyPinned := func(retained *controlv1.Checkpoint, _ tree.Entry) error {
-			_, err := v.verifyCheckpoint(ctx, retained)
+			_, err := v.verifyCheckpoint(ctx, retained, nil)
 			return err
 		}
 		err = config.Catalog.ReadPinned(ctx, c, request.GetRef(), verifyPinned)
@@ -114,24 +115,29 @@ func (v *verifier) verifyAll(ctx context.Context) error {
 func (v *verifier) verifyPage(
 	ctx context.Context, request *controlv1.ListRetainedRequest, checkpoints []*controlv1.Checkpoint,
 ) (isCurrent bool, err error) {
-	var isOutdated atomic.Bool
 	group, ctx := errgroup.WithContext(ctx)
 	group.SetLimit(maxConcurrentCheckpoints)
 	for _, retained := range checkpoints {
+		checkRetained := func() error {
+			isRetained, err := v.isRetained(ctx, request, retained)
+			if err == nil && !isRetained {
+				return errNotRetained
+			}
+			return err
+		}
 		group.Go(func() error {
-			hasErrors, err := v.verifyCheckpoint(ctx, retained)
+			hasErrors, err := v.verifyCheckpoint(ctx, retained, sync.OnceValue(checkRetained))
 			if err != nil || !hasErrors {
 				return err
 			}
-			isRetained, err := v.isRetained(ctx, request, retained)
-			if !isRetained {
-				isOutdated.Store(true)
-			}
-			return err
+			return checkRetained()
 		})
 	}
 	err = group.Wait()
-	return !isOutdated.Load(), err
+	if errors.Is(err, errNotRetained) {
+		return false, nil
+	}
+	return true, err
 }
 
 // isRetained looks for checkpoint from the start of the page on which it was listed.
@@ -185,10 +191,18 @@ func newVerifier(c *call.Call, source pack.Source, verifiesAll bool) *verifier {
 }
 
 // verifyCheckpoint adds a checkpoint's objects and errors to the response.
-func (v *verifier) verifyCheckpoint(ctx context.Context, retained *controlv1.Checkpoint) (hasErrors bool, err error) {
+// checkRetained, which is nil for a pinned checkpoint, precedes each error, and ends the trace if it fails.
+func (v *verifier) verifyCheckpoint(
+	ctx context.Context, retained *controlv1.Checkpoint, checkRetained func() error,
+) (hasErrors bool, err error) {
 	recordFailure := func(object snapshot.Object, err error) error {
 		if !errors.Is(err, errcode.Corrupt) {
 			return err
+		}
+		if checkRetained != nil {
+			if err := checkRetained(); err != nil {
+				return err
+			}
 		}
 		v.mutex.Lock()
 		defer v.mutex.Unlock()

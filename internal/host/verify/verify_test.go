@@ -69,7 +69,7 @@ func TestIntactCopyOfABlobDoesNotHideAMissingCopy(t *testing.T) {
 	source.missingExtent = missingBlob.Locator.Extent
 	v := newVerifier(call.New(caller.Identity{}), source, true)
 	for _, retained := range []*controlv1.Checkpoint{intact, corrupt} {
-		hasErrors, err := v.verifyCheckpoint(t.Context(), retained)
+		hasErrors, err := v.verifyCheckpoint(t.Context(), retained, nil)
 		require.NoError(t, err)
 		require.Equal(t, retained == corrupt, hasErrors)
 	}
@@ -89,7 +89,7 @@ func TestConcurrentTracesOfEverySizeReadAllObjects(t *testing.T) {
 		retained, _ := source.buildCheckpoint(t, directoryCount)
 		checkpoints = append(checkpoints, retained)
 		single := newVerifier(call.New(caller.Identity{}), &source.Packs, false)
-		_, err := single.verifyCheckpoint(t.Context(), retained)
+		_, err := single.verifyCheckpoint(t.Context(), retained, nil)
 		require.NoError(t, err)
 		require.Greater(t, single.response.GetObjectCount(), uint64(2*directoryCount))
 		expectedCount += single.response.GetObjectCount()
@@ -98,7 +98,7 @@ func TestConcurrentTracesOfEverySizeReadAllObjects(t *testing.T) {
 	var traces errgroup.Group
 	for _, retained := range checkpoints {
 		traces.Go(func() error {
-			_, err := v.verifyCheckpoint(t.Context(), retained)
+			_, err := v.verifyCheckpoint(t.Context(), retained, nil)
 			return err
 		})
 	}

@@ -3,6 +3,7 @@ package manager
 import (
 	"cmp"
 	"context"
+	"errors"
 	"slices"
 	"time"
 
@@ -40,6 +41,11 @@ func (f *fetcher) startRescan() bool {
 
 // fetchMissing makes one pass over the staged packs, and continues past those that it cannot get.
 func (f *fetcher) fetchMissing(ctx context.Context) error {
+	// Until the replica has applied this process's registration, it may list packs that were stored long ago.
+	registration := catalog.FindRegistration(f.state.Load().registry, f.config.ServerName)
+	if incarnation := f.incarnation.Load(); incarnation == 0 || registration.GetIncarnation() < incarnation {
+		return nil
+	}
 	nextIndex := f.completeIndex.Load() + 1
 	if f.startRescan() {
 		nextIndex = 0
@@ -100,15 +106,36 @@ func (m *Manager) fetchPage(ctx context.Context, rows []*catalogv1.StagedPack, d
 }
 
 // fetchCopy is readStaged within the bounds on fetches, and keeps the copy. If only that fails, it returns data too.
+// It may return neither data nor an error if the pack is no longer staged.
 func (m *Manager) fetchCopy(ctx context.Context, staged *catalogv1.StagedPack) (data []byte, err error) {
 	if m.log == nil || m.hasCopy(staged) {
 		return m.readStaged(ctx, staged)
 	}
 	fetch := func(ctx context.Context) (_ []byte, err error) {
+		// The wait for the link may be long. The servers drop a pack that is stored meanwhile, and the read of a failed
+		// store would then delay the fetches behind this one.
+		if err := m.checkStaged(staged); err != nil {
+			return nil, err
+		}
 		data, err = m.readStaged(ctx, staged)
 		return data, err
 	}
 	id := catalog.DecodePackID(staged.GetId())
 	err = m.service.FetchPack(ctx, id, int(staged.GetSize()), staged.GetCrc32C(), fetch)
+	if errors.Is(err, errNotStaged) {
+		return nil, nil
+	}
 	return data, err
+}
+
+var errNotStaged = errors.New("the pack is no longer staged")
+
+func (m *Manager) checkStaged(staged *catalogv1.StagedPack) error {
+	return m.readCatalog(func(reader *catalog.Reader, _ uint64) error {
+		row, err := reader.GetPack(catalog.DecodePackID(staged.GetId()))
+		if err == nil && row.GetStagedIndex() == 0 {
+			return errNotStaged
+		}
+		return err
+	})
 }

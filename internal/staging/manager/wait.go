@@ -18,22 +18,34 @@ const (
 	// waiterDuration is how long a workspace counts as awaited after the start of a wait.
 	waiterDuration  = 3 * time.Second
 	maxAwaitedCount = 4096
+	// progressValidity is how long a stored pack of an awaited workspace shows that the store works.
+	progressValidity = 30 * time.Second
 	// awaitedAge replaces overdueAge for an awaited pack. A healthy store acknowledges its host's PUT before that.
 	awaitedAge = 250 * time.Millisecond
 )
 
 // waiters has the workspaces for which calls have recently waited.
 type waiters struct {
-	mutex     sync.Mutex
-	awaitedAt map[uint64]time.Time
+	mutex sync.Mutex
+	waits map[uint64]workspaceWait
 	// awaitedIndex is the highest argument of WaitForFlush.
 	awaitedIndex uint64
 	// stored is closed and replaced when checkpoints may have become complete.
 	stored chan struct{}
 }
 
+// workspaceWait is an unbroken series of waits for one workspace.
+type workspaceWait struct {
+	awaitedAt time.Time
+	// oldestIndex is that of the workspace's oldest staged pack, or 0. advancedAt is when it last changed, or zero.
+	oldestIndex uint64
+	advancedAt  time.Time
+}
+
+func (w workspaceWait) isExpired() bool { return time.Since(w.awaitedAt) >= waiterDuration }
+
 func newWaiters() *waiters {
-	return &waiters{awaitedAt: map[uint64]time.Time{}, stored: make(chan struct{})}
+	return &waiters{waits: map[uint64]workspaceWait{}, stored: make(chan struct{})}
 }
 
 func (w *waiters) getSignal() <-chan struct{} {
@@ -42,12 +54,21 @@ func (w *waiters) getSignal() <-chan struct{} {
 	return w.stored
 }
 
-func (w *waiters) markAwaited(workspaceID uint64) {
+func (w *waiters) markAwaited(workspaceID, oldestIndex uint64) {
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
-	if len(w.awaitedAt) < maxAwaitedCount {
-		w.awaitedAt[workspaceID] = time.Now()
+	wait, exists := w.waits[workspaceID]
+	if !exists && (oldestIndex == 0 || len(w.waits) >= maxAwaitedCount) {
+		return
 	}
+	if wait.isExpired() {
+		wait.advancedAt = time.Time{}
+	} else if wait.oldestIndex != 0 && wait.oldestIndex != oldestIndex {
+		wait.advancedAt = time.Now()
+	}
+	wait.awaitedAt = time.Now()
+	wait.oldestIndex = oldestIndex
+	w.waits[workspaceID] = wait
 }
 
 func (w *waiters) markIndexAwaited(index uint64) {
@@ -65,8 +86,8 @@ func (w *waiters) getAwaitedIndex() uint64 {
 // listPacks returns up to pageSize packs of awaited workspaces, and forgets the expired waits.
 func (w *waiters) listPacks(reader *catalog.Reader) ([]*catalogv1.StagedPack, error) {
 	w.mutex.Lock()
-	maps.DeleteFunc(w.awaitedAt, func(_ uint64, start time.Time) bool { return time.Since(start) > waiterDuration })
-	workspaceIDs := slices.Collect(maps.Keys(w.awaitedAt))
+	maps.DeleteFunc(w.waits, func(_ uint64, wait workspaceWait) bool { return wait.isExpired() })
+	workspaceIDs := slices.Collect(maps.Keys(w.waits))
 	w.mutex.Unlock()
 	isRecent := func(staged *catalogv1.StagedPack) bool { return getAge(staged) < awaitedAge }
 	var awaited []*catalogv1.StagedPack
@@ -80,11 +101,13 @@ func (w *waiters) listPacks(reader *catalog.Reader) ([]*catalogv1.StagedPack, er
 	return awaited, nil
 }
 
-// HasWaiter reports whether a call has recently waited for a checkpoint of the workspace.
+// HasWaiter reports whether a call has recently waited for a checkpoint of the workspace, while the store took one of
+// its packs. The holder then stops staging, or each head would be staged again before the call could use it.
 func (m *Manager) HasWaiter(workspaceID uint64) bool {
 	m.waiters.mutex.Lock()
 	defer m.waiters.mutex.Unlock()
-	return time.Since(m.waiters.awaitedAt[workspaceID]) < waiterDuration
+	wait := m.waiters.waits[workspaceID]
+	return !wait.isExpired() && time.Since(wait.advancedAt) < progressValidity
 }
 
 // NotifyStored follows a command that may have completed checkpoints.
@@ -103,14 +126,22 @@ func (m *Manager) WaitForStored(
 	defer cancel()
 	for {
 		stored := m.waiters.getSignal()
+		var oldestIndex uint64
 		err = m.readCatalog(func(reader *catalog.Reader, _ uint64) (err error) {
+			// The last query of a Reader also returns the errors of the earlier ones.
+			if rows, _ := reader.ListStagedPacksOf(checkpoint.GetWorkspaceId(), 1); len(rows) > 0 {
+				oldestIndex = rows[0].GetIndex()
+			}
 			response, err = reader.DescribeStorage(checkpoint)
 			return err
 		})
-		if err != nil || response.GetIsStored() || ctx.Err() != nil {
-			return response, err
+		if err != nil {
+			return nil, err
 		}
-		m.waiters.markAwaited(checkpoint.GetWorkspaceId())
+		m.waiters.markAwaited(checkpoint.GetWorkspaceId(), oldestIndex)
+		if response.GetIsStored() || ctx.Err() != nil {
+			return response, nil
+		}
 		select {
 		case <-stored:
 			sleep(ctx, time.Millisecond) // One read then serves many commands.

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"math/bits"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -150,6 +151,7 @@ func (a *attempt[Result]) abandon(cause error) {
 func (c *call[Result]) diagnoseAttempt(a *attempt[Result]) error {
 	s := c.store
 	if c.isStuck(a) {
+		s.markUnhealthy(a.endpoint, errStuck)
 		return errStuck
 	}
 	unresponsiveTime := a.getUnresponsiveTime()
@@ -183,7 +185,9 @@ func (c *call[Result]) isStuck(a *attempt[Result]) bool {
 	case s.promptlyServedAt.load().Sub(activeAt) >= minIdleTime:
 		a.overtakenAt = time.Now()
 	default:
-		s.startServiceProbe(a.endpoint, stuckProbeInterval)
+		// The endpoints take turns, from a's own on. Probing all at once would add to an overload.
+		turn := slices.Index(s.endpoints, a.endpoint) + int((idleTime-minIdleTime)/busyProbeInterval)
+		s.startServiceProbe(s.endpoints[turn%len(s.endpoints)], stuckProbeInterval)
 	}
 	return false
 }

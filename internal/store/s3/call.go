@@ -77,6 +77,9 @@ func execute[Result any](parent context.Context, s *Store, r request[Result]) (R
 			}
 			timer.Reset(c.getRetryDelay())
 		case <-timer.C:
+			if c.canMissEarly(ctx) {
+				return *new(Result), c.newUnconfirmedError(c.lastFailure)
+			}
 			if len(c.running) == 0 {
 				s.retries.Inc()
 				c.startAttempt(ctx)
@@ -139,23 +142,15 @@ func (c *call[Result]) recordFailure(ctx context.Context, a *attempt[Result]) er
 		}
 		isFinal = time.Since(c.failingSince) >= retryTimeout
 	default:
-		isFinal = c.recordRejection(a)
+		return c.recordRejection(a)
+	}
+	if isFinal && len(c.rejected) > 0 && !isInDoubt {
+		return c.newUnconfirmedError(a)
 	}
 	if isFinal || isInDoubt {
 		return c.newFailureError(a)
 	}
 	return nil
-}
-
-// recordRejection reports whether a's error is the result of the call. A rejection needs confirmation by another
-// endpoint where there is one, because a node that came back on an empty disk denies that the key, the bucket or the
-// object exists.
-func (c *call[Result]) recordRejection(a *attempt[Result]) (isFinal bool) {
-	isConfirmed := slices.ContainsFunc(c.rejected, func(other *attempt[Result]) bool {
-		return other.endpoint != a.endpoint && classifyError(other.err) == classifyError(a.err)
-	})
-	c.rejected = append(c.rejected, a)
-	return isConfirmed || (len(c.running) == 0 && !slices.Contains(c.attemptCounts, 0))
 }
 
 // getRetryDelay is zero while an endpoint is untried, unless the store is overloaded and the budget is empty.

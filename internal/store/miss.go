@@ -1,0 +1,21 @@
+package store
+
+import (
+	"context"
+	"errors"
+)
+
+// ErrUnconfirmedMiss marks an errcode.Unavailable of a Get for which one endpoint lacks the object, and no second one
+// has agreed.
+var ErrUnconfirmedMiss = errors.New("one endpoint lacks the object, and no other has confirmed that")
+
+type earlyMissKey struct{}
+
+// WithEarlyMiss returns a context whose Get ends with ErrUnconfirmedMiss instead of retrying failed or late endpoints.
+// It is for a caller that has other keys to try.
+func WithEarlyMiss(ctx context.Context) context.Context {
+	return context.WithValue(ctx, earlyMissKey{}, true)
+}
+
+// AllowsEarlyMiss reports whether ctx is from WithEarlyMiss.
+func AllowsEarlyMiss(ctx context.Context) bool { return ctx.Value(earlyMissKey{}) != nil }
