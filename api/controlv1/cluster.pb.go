@@ -151,9 +151,11 @@ type CollectResponse struct {
 	// Packs and incomplete uploads that the store did not delete. The search for orphans tries them again.
 	FailedDeletionCount uint64 `protobuf:"varint,9,opt,name=failed_deletion_count,json=failedDeletionCount,proto3" json:"failed_deletion_count,omitempty"`
 	// The first error behind those two counts.
-	FirstFailure  string `protobuf:"bytes,10,opt,name=first_failure,json=firstFailure,proto3" json:"first_failure,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	FirstFailure string `protobuf:"bytes,10,opt,name=first_failure,json=firstFailure,proto3" json:"first_failure,omitempty"`
+	// Packs that have become garbage, and stay in the store for as long as the newest backup needs them.
+	DeferredPackCount uint64 `protobuf:"varint,11,opt,name=deferred_pack_count,json=deferredPackCount,proto3" json:"deferred_pack_count,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *CollectResponse) Reset() {
@@ -254,6 +256,13 @@ func (x *CollectResponse) GetFirstFailure() string {
 		return x.FirstFailure
 	}
 	return ""
+}
+
+func (x *CollectResponse) GetDeferredPackCount() uint64 {
+	if x != nil {
+		return x.DeferredPackCount
+	}
+	return 0
 }
 
 type SetCollectionRequest struct {
@@ -1135,7 +1144,9 @@ type RemoveHostResponse struct {
 	HostIds            []string               `protobuf:"bytes,1,rep,name=host_ids,json=hostIds,proto3" json:"host_ids,omitempty"`
 	ReleasedMountCount uint64                 `protobuf:"varint,2,opt,name=released_mount_count,json=releasedMountCount,proto3" json:"released_mount_count,omitempty"`
 	// A call with lapsed_for stopped at its limit of mounts.
-	HasMore       bool `protobuf:"varint,3,opt,name=has_more,json=hasMore,proto3" json:"has_more,omitempty"`
+	HasMore bool `protobuf:"varint,3,opt,name=has_more,json=hasMore,proto3" json:"has_more,omitempty"`
+	// Present if the certificate of a removed id is still accepted.
+	Warnings      []string `protobuf:"bytes,10,rep,name=warnings,proto3" json:"warnings,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1189,6 +1200,13 @@ func (x *RemoveHostResponse) GetHasMore() bool {
 		return x.HasMore
 	}
 	return false
+}
+
+func (x *RemoveHostResponse) GetWarnings() []string {
+	if x != nil {
+		return x.Warnings
+	}
+	return nil
 }
 
 type AddServerRequest struct {
@@ -1463,7 +1481,7 @@ const file_tine_control_v1_cluster_proto_rawDesc = "" +
 	"\x1dtine/control/v1/cluster.proto\x12\x0ftine.control.v1\x1a\x1egoogle/protobuf/duration.proto\x1a\x1fgoogle/protobuf/timestamp.proto\x1a\x1dtine/control/v1/staging.proto\x1a\x1btine/control/v1/types.proto\"F\n" +
 	"\x0eCollectRequest\x12\x17\n" +
 	"\adry_run\x18\x01 \x01(\bR\x06dryRun\x12\x1b\n" +
-	"\tfull_scan\x18\x02 \x01(\bR\bfullScan\"\xff\x03\n" +
+	"\tfull_scan\x18\x02 \x01(\bR\bfullScan\"\xaf\x04\n" +
 	"\x0fCollectResponse\x12,\n" +
 	"\x12deleted_pack_count\x18\x01 \x01(\x04R\x10deletedPackCount\x12#\n" +
 	"\rdeleted_bytes\x18\x02 \x01(\x04R\fdeletedBytes\x12*\n" +
@@ -1475,7 +1493,8 @@ const file_tine_control_v1_cluster_proto_rawDesc = "" +
 	"\x16failed_workspace_count\x18\b \x01(\x04R\x14failedWorkspaceCount\x122\n" +
 	"\x15failed_deletion_count\x18\t \x01(\x04R\x13failedDeletionCount\x12#\n" +
 	"\rfirst_failure\x18\n" +
-	" \x01(\tR\ffirstFailure\"S\n" +
+	" \x01(\tR\ffirstFailure\x12.\n" +
+	"\x13deferred_pack_count\x18\v \x01(\x04R\x11deferredPackCount\"S\n" +
 	"\x14SetCollectionRequest\x12\x1d\n" +
 	"\n" +
 	"request_id\x18\x01 \x01(\tR\trequestId\x12\x1c\n" +
@@ -1552,11 +1571,13 @@ const file_tine_control_v1_cluster_proto_rawDesc = "" +
 	"\x04host\x18\x02 \x01(\tR\x04host\x128\n" +
 	"\n" +
 	"lapsed_for\x18\x03 \x01(\v2\x19.google.protobuf.DurationR\tlapsedFor\x12-\n" +
-	"\x12allow_unregistered\x18\x04 \x01(\bR\x11allowUnregistered\"|\n" +
+	"\x12allow_unregistered\x18\x04 \x01(\bR\x11allowUnregistered\"\x98\x01\n" +
 	"\x12RemoveHostResponse\x12\x19\n" +
 	"\bhost_ids\x18\x01 \x03(\tR\ahostIds\x120\n" +
 	"\x14released_mount_count\x18\x02 \x01(\x04R\x12releasedMountCount\x12\x19\n" +
-	"\bhas_more\x18\x03 \x01(\bR\ahasMore\"@\n" +
+	"\bhas_more\x18\x03 \x01(\bR\ahasMore\x12\x1a\n" +
+	"\bwarnings\x18\n" +
+	" \x03(\tR\bwarnings\"@\n" +
 	"\x10AddServerRequest\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x18\n" +
 	"\aaddress\x18\x02 \x01(\tR\aaddress\"\x13\n" +

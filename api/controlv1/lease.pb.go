@@ -229,8 +229,10 @@ type RenewResponse struct {
 	MustConfirmPacks bool `protobuf:"varint,20,opt,name=must_confirm_packs,json=mustConfirmPacks,proto3" json:"must_confirm_packs,omitempty"`
 	// Absent while the cluster cannot stage packs.
 	StagingServers *StagingServers `protobuf:"bytes,22,opt,name=staging_servers,json=stagingServers,proto3" json:"staging_servers,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// Packs that this host has staged, and that no server has after a recovery. The host stages them again if it can.
+	MissingPacks  []*Pack `protobuf:"bytes,30,rep,name=missing_packs,json=missingPacks,proto3" json:"missing_packs,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *RenewResponse) Reset() {
@@ -350,6 +352,13 @@ func (x *RenewResponse) GetMustConfirmPacks() bool {
 func (x *RenewResponse) GetStagingServers() *StagingServers {
 	if x != nil {
 		return x.StagingServers
+	}
+	return nil
+}
+
+func (x *RenewResponse) GetMissingPacks() []*Pack {
+	if x != nil {
+		return x.MissingPacks
 	}
 	return nil
 }
@@ -2111,7 +2120,7 @@ const file_tine_control_v1_lease_proto_rawDesc = "" +
 	"\x11peer_list_version\x18\x02 \x01(\x04R\x0fpeerListVersion\x12\x1f\n" +
 	"\vinstance_id\x18\x03 \x01(\tR\n" +
 	"instanceId\x12/\n" +
-	"\x13backoff_nanoseconds\x18\x04 \x01(\x03R\x12backoffNanoseconds\"\xb4\x05\n" +
+	"\x13backoff_nanoseconds\x18\x04 \x01(\x03R\x12backoffNanoseconds\"\xf0\x05\n" +
 	"\rRenewResponse\x12\x18\n" +
 	"\asession\x18\x01 \x01(\x04R\asession\x12%\n" +
 	"\x0emust_reconcile\x18\x02 \x01(\bR\rmustReconcile\x12+\n" +
@@ -2126,7 +2135,8 @@ const file_tine_control_v1_lease_proto_rawDesc = "" +
 	"\bstore_id\x18\n" +
 	" \x01(\tR\astoreId\x12,\n" +
 	"\x12must_confirm_packs\x18\x14 \x01(\bR\x10mustConfirmPacks\x12H\n" +
-	"\x0fstaging_servers\x18\x16 \x01(\v2\x1f.tine.control.v1.StagingServersR\x0estagingServers\x1a>\n" +
+	"\x0fstaging_servers\x18\x16 \x01(\v2\x1f.tine.control.v1.StagingServersR\x0estagingServers\x12:\n" +
+	"\rmissing_packs\x18\x1e \x03(\v2\x15.tine.control.v1.PackR\fmissingPacks\x1a>\n" +
 	"\x10LostReasonsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"W\n" +
@@ -2340,15 +2350,15 @@ var file_tine_control_v1_lease_proto_goTypes = []any{
 	nil,                               // 27: tine.control.v1.RenewResponse.LostReasonsEntry
 	(*Peer)(nil),                      // 28: tine.control.v1.Peer
 	(*StagingServers)(nil),            // 29: tine.control.v1.StagingServers
-	(*Workspace)(nil),                 // 30: tine.control.v1.Workspace
-	(*Checkpoint)(nil),                // 31: tine.control.v1.Checkpoint
-	(*WorkspaceOptions)(nil),          // 32: tine.control.v1.WorkspaceOptions
-	(*MountIdentity)(nil),             // 33: tine.control.v1.MountIdentity
-	(*RewriteHint)(nil),               // 34: tine.control.v1.RewriteHint
-	(Purpose)(0),                      // 35: tine.control.v1.Purpose
-	(*CheckpointID)(nil),              // 36: tine.control.v1.CheckpointID
-	(*timestamppb.Timestamp)(nil),     // 37: google.protobuf.Timestamp
-	(*Pack)(nil),                      // 38: tine.control.v1.Pack
+	(*Pack)(nil),                      // 30: tine.control.v1.Pack
+	(*Workspace)(nil),                 // 31: tine.control.v1.Workspace
+	(*Checkpoint)(nil),                // 32: tine.control.v1.Checkpoint
+	(*WorkspaceOptions)(nil),          // 33: tine.control.v1.WorkspaceOptions
+	(*MountIdentity)(nil),             // 34: tine.control.v1.MountIdentity
+	(*RewriteHint)(nil),               // 35: tine.control.v1.RewriteHint
+	(Purpose)(0),                      // 36: tine.control.v1.Purpose
+	(*CheckpointID)(nil),              // 37: tine.control.v1.CheckpointID
+	(*timestamppb.Timestamp)(nil),     // 38: google.protobuf.Timestamp
 	(*PackID)(nil),                    // 39: tine.control.v1.PackID
 	(*Staging)(nil),                   // 40: tine.control.v1.Staging
 }
@@ -2357,46 +2367,47 @@ var file_tine_control_v1_lease_proto_depIdxs = []int32{
 	28, // 1: tine.control.v1.RenewResponse.peers:type_name -> tine.control.v1.Peer
 	4,  // 2: tine.control.v1.RenewResponse.other_instance:type_name -> tine.control.v1.SessionHolder
 	29, // 3: tine.control.v1.RenewResponse.staging_servers:type_name -> tine.control.v1.StagingServers
-	5,  // 4: tine.control.v1.ReconcileRequest.claims:type_name -> tine.control.v1.Claim
-	0,  // 5: tine.control.v1.ClaimResult.state:type_name -> tine.control.v1.ClaimState
-	30, // 6: tine.control.v1.ClaimResult.workspace:type_name -> tine.control.v1.Workspace
-	31, // 7: tine.control.v1.ClaimResult.published:type_name -> tine.control.v1.Checkpoint
-	31, // 8: tine.control.v1.ClaimResult.base:type_name -> tine.control.v1.Checkpoint
-	7,  // 9: tine.control.v1.ReconcileResponse.results:type_name -> tine.control.v1.ClaimResult
-	32, // 10: tine.control.v1.ForkRequest.options:type_name -> tine.control.v1.WorkspaceOptions
-	33, // 11: tine.control.v1.ForkRequest.mount:type_name -> tine.control.v1.MountIdentity
-	30, // 12: tine.control.v1.ForkResponse.workspace:type_name -> tine.control.v1.Workspace
-	34, // 13: tine.control.v1.ForkResponse.rewrite_hint:type_name -> tine.control.v1.RewriteHint
-	33, // 14: tine.control.v1.AcquireRequest.mount:type_name -> tine.control.v1.MountIdentity
-	35, // 15: tine.control.v1.AcquireRequest.purpose:type_name -> tine.control.v1.Purpose
-	32, // 16: tine.control.v1.AcquireRequest.options:type_name -> tine.control.v1.WorkspaceOptions
-	30, // 17: tine.control.v1.AcquireResponse.workspace:type_name -> tine.control.v1.Workspace
-	34, // 18: tine.control.v1.AcquireResponse.rewrite_hint:type_name -> tine.control.v1.RewriteHint
-	33, // 19: tine.control.v1.PinRequest.mount:type_name -> tine.control.v1.MountIdentity
-	1,  // 20: tine.control.v1.PinRequest.restore_step:type_name -> tine.control.v1.RestoreStep
-	31, // 21: tine.control.v1.PinResponse.checkpoint:type_name -> tine.control.v1.Checkpoint
-	32, // 22: tine.control.v1.PinResponse.options:type_name -> tine.control.v1.WorkspaceOptions
-	33, // 23: tine.control.v1.ReleaseRequest.mount:type_name -> tine.control.v1.MountIdentity
-	36, // 24: tine.control.v1.ConfirmCheckpointRequest.id:type_name -> tine.control.v1.CheckpointID
-	33, // 25: tine.control.v1.RetainHeadRequest.mount:type_name -> tine.control.v1.MountIdentity
-	37, // 26: tine.control.v1.RetainHeadRequest.restore_time:type_name -> google.protobuf.Timestamp
-	33, // 27: tine.control.v1.PublishRequest.mount:type_name -> tine.control.v1.MountIdentity
-	38, // 28: tine.control.v1.PublishRequest.packs:type_name -> tine.control.v1.Pack
-	36, // 29: tine.control.v1.PublishRequest.sources:type_name -> tine.control.v1.CheckpointID
-	39, // 30: tine.control.v1.PublishRequest.unconfirmed_packs:type_name -> tine.control.v1.PackID
-	40, // 31: tine.control.v1.PublishRequest.staging:type_name -> tine.control.v1.Staging
-	31, // 32: tine.control.v1.PublishResponse.checkpoint:type_name -> tine.control.v1.Checkpoint
-	32, // 33: tine.control.v1.PublishResponse.options:type_name -> tine.control.v1.WorkspaceOptions
-	34, // 34: tine.control.v1.PublishResponse.rewrite_hint:type_name -> tine.control.v1.RewriteHint
-	33, // 35: tine.control.v1.ConfirmLeaseRequest.mount:type_name -> tine.control.v1.MountIdentity
-	31, // 36: tine.control.v1.ConfirmLeaseResponse.checkpoint:type_name -> tine.control.v1.Checkpoint
-	32, // 37: tine.control.v1.ConfirmLeaseResponse.options:type_name -> tine.control.v1.WorkspaceOptions
-	31, // 38: tine.control.v1.LookupRequestResponse.checkpoint:type_name -> tine.control.v1.Checkpoint
-	39, // [39:39] is the sub-list for method output_type
-	39, // [39:39] is the sub-list for method input_type
-	39, // [39:39] is the sub-list for extension type_name
-	39, // [39:39] is the sub-list for extension extendee
-	0,  // [0:39] is the sub-list for field type_name
+	30, // 4: tine.control.v1.RenewResponse.missing_packs:type_name -> tine.control.v1.Pack
+	5,  // 5: tine.control.v1.ReconcileRequest.claims:type_name -> tine.control.v1.Claim
+	0,  // 6: tine.control.v1.ClaimResult.state:type_name -> tine.control.v1.ClaimState
+	31, // 7: tine.control.v1.ClaimResult.workspace:type_name -> tine.control.v1.Workspace
+	32, // 8: tine.control.v1.ClaimResult.published:type_name -> tine.control.v1.Checkpoint
+	32, // 9: tine.control.v1.ClaimResult.base:type_name -> tine.control.v1.Checkpoint
+	7,  // 10: tine.control.v1.ReconcileResponse.results:type_name -> tine.control.v1.ClaimResult
+	33, // 11: tine.control.v1.ForkRequest.options:type_name -> tine.control.v1.WorkspaceOptions
+	34, // 12: tine.control.v1.ForkRequest.mount:type_name -> tine.control.v1.MountIdentity
+	31, // 13: tine.control.v1.ForkResponse.workspace:type_name -> tine.control.v1.Workspace
+	35, // 14: tine.control.v1.ForkResponse.rewrite_hint:type_name -> tine.control.v1.RewriteHint
+	34, // 15: tine.control.v1.AcquireRequest.mount:type_name -> tine.control.v1.MountIdentity
+	36, // 16: tine.control.v1.AcquireRequest.purpose:type_name -> tine.control.v1.Purpose
+	33, // 17: tine.control.v1.AcquireRequest.options:type_name -> tine.control.v1.WorkspaceOptions
+	31, // 18: tine.control.v1.AcquireResponse.workspace:type_name -> tine.control.v1.Workspace
+	35, // 19: tine.control.v1.AcquireResponse.rewrite_hint:type_name -> tine.control.v1.RewriteHint
+	34, // 20: tine.control.v1.PinRequest.mount:type_name -> tine.control.v1.MountIdentity
+	1,  // 21: tine.control.v1.PinRequest.restore_step:type_name -> tine.control.v1.RestoreStep
+	32, // 22: tine.control.v1.PinResponse.checkpoint:type_name -> tine.control.v1.Checkpoint
+	33, // 23: tine.control.v1.PinResponse.options:type_name -> tine.control.v1.WorkspaceOptions
+	34, // 24: tine.control.v1.ReleaseRequest.mount:type_name -> tine.control.v1.MountIdentity
+	37, // 25: tine.control.v1.ConfirmCheckpointRequest.id:type_name -> tine.control.v1.CheckpointID
+	34, // 26: tine.control.v1.RetainHeadRequest.mount:type_name -> tine.control.v1.MountIdentity
+	38, // 27: tine.control.v1.RetainHeadRequest.restore_time:type_name -> google.protobuf.Timestamp
+	34, // 28: tine.control.v1.PublishRequest.mount:type_name -> tine.control.v1.MountIdentity
+	30, // 29: tine.control.v1.PublishRequest.packs:type_name -> tine.control.v1.Pack
+	37, // 30: tine.control.v1.PublishRequest.sources:type_name -> tine.control.v1.CheckpointID
+	39, // 31: tine.control.v1.PublishRequest.unconfirmed_packs:type_name -> tine.control.v1.PackID
+	40, // 32: tine.control.v1.PublishRequest.staging:type_name -> tine.control.v1.Staging
+	32, // 33: tine.control.v1.PublishResponse.checkpoint:type_name -> tine.control.v1.Checkpoint
+	33, // 34: tine.control.v1.PublishResponse.options:type_name -> tine.control.v1.WorkspaceOptions
+	35, // 35: tine.control.v1.PublishResponse.rewrite_hint:type_name -> tine.control.v1.RewriteHint
+	34, // 36: tine.control.v1.ConfirmLeaseRequest.mount:type_name -> tine.control.v1.MountIdentity
+	32, // 37: tine.control.v1.ConfirmLeaseResponse.checkpoint:type_name -> tine.control.v1.Checkpoint
+	33, // 38: tine.control.v1.ConfirmLeaseResponse.options:type_name -> tine.control.v1.WorkspaceOptions
+	32, // 39: tine.control.v1.LookupRequestResponse.checkpoint:type_name -> tine.control.v1.Checkpoint
+	40, // [40:40] is the sub-list for method output_type
+	40, // [40:40] is the sub-list for method input_type
+	40, // [40:40] is the sub-list for extension type_name
+	40, // [40:40] is the sub-list for extension extendee
+	0,  // [0:40] is the sub-list for field type_name
 }
 
 func init() { file_tine_control_v1_lease_proto_init() }

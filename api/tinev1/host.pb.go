@@ -3413,9 +3413,11 @@ type CollectGarbageResponse struct {
 	// Packs and incomplete uploads that the store did not delete. Later collections try them again.
 	FailedDeletionCount uint64 `protobuf:"varint,5,opt,name=failed_deletion_count,json=failedDeletionCount,proto3" json:"failed_deletion_count,omitempty"`
 	// The first error behind those two counts.
-	FirstFailure  *string `protobuf:"bytes,6,opt,name=first_failure,json=firstFailure,proto3,oneof" json:"first_failure,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	FirstFailure *string `protobuf:"bytes,6,opt,name=first_failure,json=firstFailure,proto3,oneof" json:"first_failure,omitempty"`
+	// Packs that have become garbage, and stay in the store until the next backup of the catalog.
+	DeferredPackCount uint64 `protobuf:"varint,7,opt,name=deferred_pack_count,json=deferredPackCount,proto3" json:"deferred_pack_count,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *CollectGarbageResponse) Reset() {
@@ -3488,6 +3490,13 @@ func (x *CollectGarbageResponse) GetFirstFailure() string {
 		return *x.FirstFailure
 	}
 	return ""
+}
+
+func (x *CollectGarbageResponse) GetDeferredPackCount() uint64 {
+	if x != nil {
+		return x.DeferredPackCount
+	}
+	return 0
 }
 
 type GetProgressRequest struct {
@@ -4298,14 +4307,15 @@ const file_tine_v1_host_proto_rawDesc = "" +
 	"\n" +
 	"request_id\x18\x01 \x01(\tR\trequestId\x12\x17\n" +
 	"\adry_run\x18\x02 \x01(\bR\x06dryRun\x12\x1b\n" +
-	"\tfull_scan\x18\x03 \x01(\bR\bfullScan\"\xc9\x02\n" +
+	"\tfull_scan\x18\x03 \x01(\bR\bfullScan\"\xf9\x02\n" +
 	"\x16CollectGarbageResponse\x12,\n" +
 	"\x12deleted_pack_count\x18\x01 \x01(\x04R\x10deletedPackCount\x12#\n" +
 	"\rdeleted_bytes\x18\x02 \x01(\x04R\fdeletedBytes\x126\n" +
 	"\x17damaged_workspace_count\x18\x03 \x01(\x04R\x15damagedWorkspaceCount\x124\n" +
 	"\x16failed_workspace_count\x18\x04 \x01(\x04R\x14failedWorkspaceCount\x122\n" +
 	"\x15failed_deletion_count\x18\x05 \x01(\x04R\x13failedDeletionCount\x12(\n" +
-	"\rfirst_failure\x18\x06 \x01(\tH\x00R\ffirstFailure\x88\x01\x01B\x10\n" +
+	"\rfirst_failure\x18\x06 \x01(\tH\x00R\ffirstFailure\x88\x01\x01\x12.\n" +
+	"\x13deferred_pack_count\x18\a \x01(\x04R\x11deferredPackCountB\x10\n" +
 	"\x0e_first_failure\"3\n" +
 	"\x12GetProgressRequest\x12\x1d\n" +
 	"\n" +
