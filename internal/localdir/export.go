@@ -89,7 +89,7 @@ func (e *export) writeTree(ctx context.Context) (err error) {
 	links := newLinker(e.writer, partial)
 	err = e.exportChildren(ctx, links, partial, snapshot.Difference{New: e.root})
 	err = errors.Join(err, links.close(), partial.Close())
-	failpoint.Reach("export-before-completion")
+	failpoint.Pause("export-before-completion")
 	if err == nil {
 		err = e.reader.DiffChildren(ctx, snapshot.Difference{New: e.root}, func(child snapshot.Difference) error {
 			if e.hasEntry(child.New.Name) {
@@ -125,7 +125,7 @@ func (e *export) publishTree(ctx context.Context) error {
 		return err
 	}
 	err = e.reader.DiffChildren(ctx, snapshot.Difference{New: e.root}, func(child snapshot.Difference) error {
-		defer failpoint.Reach("export-after-move")
+		defer failpoint.Pause("export-after-move")
 		return addPath(e.publishEntry(complete, child.New), child.Path)
 	})
 	err = errors.Join(err, complete.Close(),
