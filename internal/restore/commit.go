@@ -90,15 +90,19 @@ func (s *staging) setAttributes(current edit, before, after attributes) error {
 	return newPathError("set the attributes of", string(current.Path), err)
 }
 
-// check returns a conflict unless at holds only what the snapshots have at the path of current.
-func (s *staging) check(ctx context.Context, at location, current move) (err error) {
-	expected := snapshot.Difference{Path: string(current.Path)}
-	oldPath := s.renames.getOldPath(expected.Path)
-	expected.Old, err = s.config.Reader.ResolvePath(ctx, s.config.From, oldPath)
-	if err != nil {
-		return err
+// findExpected returns what the snapshots have at the path of current.
+func (s *staging) findExpected(ctx context.Context, current move) (expected snapshot.Difference, err error) {
+	expected.Path = string(current.Path)
+	expected.Old, err = s.config.Reader.ResolvePath(ctx, s.config.From, s.renames.getOldPath(expected.Path))
+	if err == nil {
+		expected.New, err = s.config.Reader.ResolvePath(ctx, s.config.To, expected.Path)
 	}
-	expected.New, err = s.config.Reader.ResolvePath(ctx, s.config.To, expected.Path)
+	return expected, err
+}
+
+// check returns a conflict unless at holds only what the snapshots have at the path of current.
+func (s *staging) check(ctx context.Context, at location, current move) error {
+	expected, err := s.findExpected(ctx, current)
 	if err != nil {
 		return err
 	}
@@ -106,8 +110,11 @@ func (s *staging) check(ctx context.Context, at location, current move) (err err
 }
 
 func (s *staging) checkSlot(ctx context.Context, index int, current move) error {
-	slotName := getSlotName(index)
-	return s.check(ctx, location{s.directory, slotName, s.name + "/" + slotName}, current)
+	return s.check(ctx, s.getLocation(getSlotName(index)), current)
+}
+
+func (s *staging) getLocation(name string) location {
+	return location{s.directory, name, s.name + "/" + name}
 }
 
 // isMoved reports whether the move at index has happened and was not undone.

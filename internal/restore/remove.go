@@ -33,17 +33,23 @@ func (r remover) removeChildren(directory *os.File) error {
 			err = cmp.Or(err, unlinkErr)
 			continue
 		}
-		select {
-		case r.slots <- struct{}{}:
-			group.Go(func() error {
-				defer func() { <-r.slots }()
-				return r.removeDirectory(directory, name)
-			})
-		default:
-			err = cmp.Or(err, r.removeDirectory(directory, name))
-		}
+		err = cmp.Or(err, r.runTask(&group, func() error { return r.removeDirectory(directory, name) }))
 	}
 	return cmp.Or(err, group.Wait())
+}
+
+// runTask starts task in group if fewer than maxConcurrentRemovals run, and otherwise returns its result.
+func (r remover) runTask(group *errgroup.Group, task func() error) error {
+	select {
+	case r.slots <- struct{}{}:
+		group.Go(func() error {
+			defer func() { <-r.slots }()
+			return task()
+		})
+		return nil
+	default:
+		return task()
+	}
 }
 
 func (r remover) removeAll(parent *os.File, name string) error {

@@ -7,7 +7,7 @@
 //     slots, and sync both. Everything that needs the store or much space happens here.
 //  3. Commit: exchange each slot with its path. A check before a rename would leave a window for a write, so the old
 //     entries are compared with the trees afterwards, in their slots, where no job looks for them.
-//  4. Clean up: delete the journal, and then the old entries.
+//  4. Clean up: mark the journal as final, and then delete each old entry that is still unchanged.
 //
 // While the journal exists, RollBack can undo any part of the third phase. It never deletes a job's write.
 package restore
@@ -43,6 +43,8 @@ type Layer interface {
 	SetResidueMarker(path string) error
 	// HasResidueMarker reports whether SetResidueMarker was called for the directory that is at path now.
 	HasResidueMarker(path string) (bool, error)
+	// HasJobFlag reports whether a job, and not a read-only switch, has made an entry immutable or append-only.
+	HasJobFlag(path string) (bool, error)
 	// Sync makes every completed write durable. Restores pass 0.
 	Sync(attempt uint64) error
 	// GetFreeBytes returns how much the layer may still grow.
@@ -113,7 +115,7 @@ func Apply(ctx context.Context, config Config, recordCommit func() error) (Resul
 			// The record may be on the disk despite the error, so the files stay as they are for the next try.
 			return errcode.Unavailable.Errorf("%w: %w", ErrInterrupted, err)
 		}
-		return forEachStaging(config, (*staging).cleanUp)
+		return forEachStaging(config, func(s *staging) error { return s.cleanUp(ctx) })
 	})
 	return result, err
 }
@@ -170,15 +172,20 @@ func RollBack(ctx context.Context, config Config) error {
 }
 
 // CleanUp deletes what a committed restore has replaced. It may be repeated.
-func CleanUp(config Config) error {
-	return forEachStaging(config, func(s *staging) error { return config.withExtraSpace(deletionSpace, s.cleanUp) })
+func CleanUp(ctx context.Context, config Config) error {
+	return forEachStaging(config, func(s *staging) error {
+		return config.withExtraSpace(deletionSpace, func() error { return s.cleanUp(ctx) })
+	})
 }
 
 func (s *staging) abort(ctx context.Context) error {
 	if err := s.rollBack(ctx); err != nil {
 		return err
 	}
-	return s.remove()
+	return s.remove(ctx)
 }
 
-func (s *staging) cleanUp() error { return errors.Join(s.removeEmptyDirectories(), s.remove()) }
+// cleanUp outlasts ctx, because no capture sees a job's write while that is in a slot.
+func (s *staging) cleanUp(ctx context.Context) error {
+	return errors.Join(s.removeEmptyDirectories(), s.remove(context.WithoutCancel(ctx)))
+}

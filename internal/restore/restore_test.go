@@ -79,6 +79,8 @@ func (f *fixture) ListUpper(path string) (names []string, err error) {
 
 func (f *fixture) HasWriter(path string) (bool, error) { return false, f.onCall("HasWriter " + path) }
 
+func (f *fixture) HasJobFlag(string) (bool, error) { return true, nil }
+
 func (f *fixture) GetFreeBytes() (int64, error) { return 1 << 40, nil }
 
 func (f *fixture) Sync(uint64) error { return f.onCall("Sync") }
@@ -227,7 +229,7 @@ func TestFailureOfAnyCallChangesNothing(t *testing.T) {
 			require.Equal(f, f.readSnapshot(f.config.From), f.readLive())
 		}
 		f.onCall = func(string) error { return nil }
-		require.NoError(f, CleanUp(f.config))
+		require.NoError(f, CleanUp(f.Context(), f.config))
 		f.requireContents(f.config.To)
 	})
 }

@@ -2,6 +2,7 @@ package restore
 
 import (
 	"bytes"
+	"context"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -22,6 +23,8 @@ import (
 const (
 	journalVersion = 1
 	journalName    = "journal"
+	// finalJournalName replaces journalName once no move can be undone any more.
+	finalJournalName = journalName + ".final"
 	// maxJournalBytes holds several million paths. A job that runs as root can write the file, so it needs a bound.
 	maxJournalBytes = 1 << 30
 	// Above maxSyncedFileCount a restore syncs its whole layer, which can wait for the data of other mounts too.
@@ -212,8 +215,10 @@ func (c *Config) formatDifference() string {
 // readJournal returns an empty journal if there is none: the commit has then not begun, or is final.
 // It does the same for that of other snapshots, whose restore was given up and whose result jobs have used since, and
 // for one that a job has overwritten.
-func (s *staging) readJournal() (*journal, error) {
-	file, err := openBeneath(s.directory, journalName)
+func (s *staging) readJournal() (*journal, error) { return s.readJournalFile(journalName) }
+
+func (s *staging) readJournalFile(name string) (*journal, error) {
+	file, err := openBeneath(s.directory, name)
 	if fd.IsReplaced(err) {
 		return &journal{}, nil
 	} else if err != nil {
@@ -266,12 +271,19 @@ func parseJournal(data []byte) (*journal, error) {
 	return parsed, nil
 }
 
-// remove deletes the journal first: without the slots it would describe moves that never happened.
-func (s *staging) remove() error {
-	if err := unlinkAt(s.directory, journalName, 0); err != nil && !errors.Is(err, unix.ENOENT) {
-		return fmt.Errorf("delete the restore's journal: %w", err)
+// remove renames the journal first: without the slots it would describe moves that never happened.
+func (s *staging) remove(ctx context.Context) error {
+	err := renameAt(s.directory, journalName, s.directory, finalJournalName, 0)
+	if err != nil && !errors.Is(err, unix.ENOENT) {
+		return fmt.Errorf("rename the restore's journal: %w", err)
 	}
-	err := newRemover(s.config).removeChildren(s.directory)
+	planned, err := s.readJournalFile(finalJournalName)
+	if err == nil {
+		err = s.deleteSlots(ctx, planned)
+	}
+	if err == nil {
+		err = newRemover(s.config).removeChildren(s.directory)
+	}
 	if err == nil {
 		err = removeEmptyDirectory(s.config.Root, s.name)
 	}

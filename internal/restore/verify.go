@@ -2,11 +2,14 @@ package restore
 
 import (
 	"context"
+	"errors"
 	"os"
+	"strings"
 	"sync"
 
 	"golang.org/x/sys/unix"
 
+	"github.com/nuvola-labs/tine/internal/errcode"
 	"github.com/nuvola-labs/tine/internal/exclude"
 	"github.com/nuvola-labs/tine/internal/localdir"
 	"github.com/nuvola-labs/tine/internal/object"
@@ -18,7 +21,7 @@ import (
 // It visits only what the layer holds, and compares no ctime, which the restore's own renames change.
 type verifier struct {
 	config *Config
-	// hashed is the set of hashedFile that matched, which spares hashing a file once for each of its names.
+	// hashed is the set of hashedFile that matched, which spares hashing a file for each name and each check.
 	// It is nil for the check before a restore, which compares no content and only spares most rollbacks.
 	hashed *sync.Map
 	// visit, if set, gets each entry, and may return an error to stop.
@@ -59,6 +62,9 @@ func (v verifier) check(ctx context.Context, at location, expected snapshot.Diff
 			return err
 		}
 	}
+	if err := v.checkFlags(at, expected.Path); err != nil {
+		return err
+	}
 	fileType := getType(status)
 	switch class := v.config.Classify(expected.Path, fileType == tree.Directory); {
 	case class == exclude.Excluded:
@@ -82,6 +88,21 @@ func (v verifier) check(ctx context.Context, at location, expected snapshot.Diff
 	return newChangedError(expected.Path)
 }
 
+// checkFlags rejects an entry that could be moved with its directory, but then not deleted.
+func (v verifier) checkFlags(at location, path string) error {
+	var status unix.Statx_t
+	err := unix.Statx(getDescriptor(at.directory), at.name, unix.AT_SYMLINK_NOFOLLOW, 0, &status)
+	if err != nil || status.Attributes&(unix.STATX_ATTR_IMMUTABLE|unix.STATX_ATTR_APPEND) == 0 {
+		return newPathError("stat", path, err)
+	}
+	hasFlag, err := v.config.Layer.HasJobFlag(at.actualPath)
+	if hasFlag {
+		return conflictError{errcode.FailedPrecondition.Errorf(
+			"%q is immutable or append-only: clear that flag with chattr, and restore again", path)}
+	}
+	return err
+}
+
 func (v verifier) hasMetadata(status *unix.Stat_t, entry *tree.Entry) bool {
 	if entry == nil || getType(status) != entry.Type || uint64(status.Size) != entry.Ref.Size {
 		return false
@@ -96,6 +117,16 @@ func (v verifier) checkWriters(at location, status *unix.Stat_t, path string) er
 		return nil
 	}
 	hasWriter, err := v.config.Layer.HasWriter(at.actualPath)
+	if topName, _, _ := strings.Cut(at.actualPath, "/"); err == nil && !hasWriter && exclude.IsStagingName(topName) {
+		// An open that waits for a lease or a copy-up has not reached the layer's file. Outside a slot, this test could
+		// fail a job's open with O_NONBLOCK.
+		leased, leaseErr := openWithLease(at.directory, at.name)
+		if leaseErr == nil {
+			closeLeasedFile(leased)
+		}
+		hasWriter = errors.Is(leaseErr, unix.EAGAIN)
+		err = newPathError("test for writers of", path, leaseErr)
+	}
 	if hasWriter {
 		return newConflictError(path, "is open for writing: stop the writer")
 	}
@@ -115,7 +146,7 @@ func (v verifier) hasContent(
 		return true, nil
 	}
 	isEqual, err := localdir.HasContent(ctx, at.directory, at.name, status, entry.Ref)
-	if isEqual && status.Nlink > 1 {
+	if isEqual {
 		v.hashed.Store(key, nil)
 	}
 	return isEqual, newPathError("read", path, err)
@@ -140,14 +171,8 @@ func (v verifier) checkDirectory(
 		return newPathError("open", expected.Path, err)
 	}
 	defer closeFile(directory)
-	oldDirectory, newDirectory := expected.GetChildren()
 	for _, name := range names {
-		child := snapshot.Difference{Path: snapshot.JoinPath(expected.Path, name)}
-		child.Old, err = v.config.Reader.Lookup(ctx, oldDirectory, name)
-		if err != nil {
-			return err
-		}
-		child.New, err = v.config.Reader.Lookup(ctx, newDirectory, name)
+		child, err := v.lookUpChild(ctx, expected, name)
 		if err != nil {
 			return err
 		}
@@ -156,4 +181,16 @@ func (v verifier) checkDirectory(
 		}
 	}
 	return ctx.Err()
+}
+
+func (v verifier) lookUpChild(
+	ctx context.Context, parent snapshot.Difference, name string,
+) (child snapshot.Difference, err error) {
+	oldDirectory, newDirectory := parent.GetChildren()
+	child.Path = snapshot.JoinPath(parent.Path, name)
+	child.Old, err = v.config.Reader.Lookup(ctx, oldDirectory, name)
+	if err == nil {
+		child.New, err = v.config.Reader.Lookup(ctx, newDirectory, name)
+	}
+	return child, err
 }

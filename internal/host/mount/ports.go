@@ -44,6 +44,7 @@ type Layer interface {
 	Reset()
 	FindBaseFiles(ctx context.Context, basePaths []string) ([]string, error)
 	HasWriter(path string) (bool, error)
+	HasJobFlag(path string) (bool, error)
 	ListUpper(path string) ([]string, error)
 	SetResidueMarker(path string) error
 	HasResidueMarker(path string) (bool, error)

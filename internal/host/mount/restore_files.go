@@ -85,7 +85,7 @@ func (m *Mount) restoreFiles(ctx context.Context, c *call.Call) error {
 	defer closeRoot(config.Root)
 	m.git.BeginRestore(config.Root)
 	if m.record.Restore.IsApplied {
-		err = m.ignoreLeftover(restore.CleanUp(config))
+		err = m.ignoreLeftover(restore.CleanUp(ctx, config))
 	} else {
 		err = m.applyRestore(ctx, c, config)
 	}
