@@ -40,3 +40,9 @@ Several bugs had one cause: publication was fenced, and deletion acted on what a
 | Fork and mount | The catalog returns the first result, and the lease is taken again by workspace id |
 | Rescue and import | They look up the request id first. A rescue must create its workspace |
 | The sources of a shared workspace | They were pinned by name, and only an advance compared the result. Now every one does |
+
+## The fault suite
+
+Its ordinary traffic deleted only idle workspaces, by name, which is why it saw none of this. `TestDeletions` adds jobs beside that traffic, in three rounds: faults of the network, crashes, and old disks.
+The jobs have workspaces of their own and a checker of their own, because the model of the ordinary traffic has no deletion without a call. All three rounds fail on 8467e9d: in one run, 100 workspaces
+were deleted by failed forks, 3 by the reaper, and one in each round by its TTL. The jobs with selections, `run --rm` and cancelled deletions did not fail in that run.
