@@ -44,6 +44,19 @@ func parseFilter(message *controlv1.WorkspaceFilter) (filter, error) {
 	return parsed, checkLimit("number of selector terms", len(parsed.terms), MaxLabelCount)
 }
 
+// parseNewFilter is parseFilter for a request. It also rejects a value that is probably a mistake of syntax, whose
+// negation would match every workspace. A logged command may have such a value.
+func parseNewFilter(message *controlv1.WorkspaceFilter) (filter, error) {
+	parsed, err := parseFilter(message)
+	for _, term := range parsed.terms {
+		if term.value != strings.TrimSpace(term.value) || (term.isNegated && strings.IndexAny(term.value, `="'`) == 0) {
+			return filter{}, errcode.InvalidArgument.Errorf("selector value %q of label %q: write KEY=VALUE or "+
+				"KEY!=VALUE, with no white space or quotes around the value", term.value, term.label)
+		}
+	}
+	return parsed, err
+}
+
 func (f filter) matchWorkspace(workspace *catalogv1.Workspace, now int64) bool {
 	for _, term := range f.terms {
 		value, isPresent := workspace.GetOptions().GetLabels()[term.label]

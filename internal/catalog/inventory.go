@@ -14,6 +14,8 @@ const maxReferenceCount = 16
 // More of them share the cost of keeping it whole, and tracing each would cost more than the garbage.
 const maxNarrowedDependentCount = 8
 
+const maxDependencyRowCount = 10_000
+
 // Inventory is what the collector needs to know of one workspace in one view.
 //
 // A checkpoint is held if it is retained, pinned, referenced by another workspace, or a candidate for a roll-back.
@@ -132,6 +134,31 @@ func (r *Reader) listDependents(id, sequence uint64) (dependents []uint64) {
 		}
 	}
 	return dependents
+}
+
+// IsAbandoned reports whether a workspace, and every one that depends on it directly or not, is deleted and has no pin.
+// It is false if deciding that takes more than maxDependencyRowCount rows.
+func (r *Reader) IsAbandoned(id uint64) (bool, error) {
+	isQueued := map[uint64]bool{id: true}
+	rowCount := 0
+	for queue := []uint64{id}; len(queue) > 0; queue = queue[1:] {
+		if !r.getWorkspace(queue[0]).GetIsDeleted() || len(r.findPinnedSequences(queue[0])) > 0 {
+			return false, r.err
+		}
+		for _, table := range []byte{dependentTable, frontierTable} {
+			for suffix := range r.scan(newKey(table, queue[0])) {
+				rowCount++
+				if rowCount > maxDependencyRowCount {
+					return false, r.err
+				}
+				if dependentID := suffix[len(suffix)-numberLength:].getNumber(0); !isQueued[dependentID] {
+					isQueued[dependentID] = true
+					queue = append(queue, dependentID)
+				}
+			}
+		}
+	}
+	return r.err == nil, r.err
 }
 
 // IsAttemptClosed reports whether the attempt that names a pack can no longer publish.

@@ -239,7 +239,7 @@ func checkPublish(r *controlv1.PublishRequest) error {
 }
 
 func checkDeleteMatching(r *controlv1.DeleteMatchingRequest) error {
-	parsed, err := parseFilter(r.GetFilter())
+	parsed, err := parseNewFilter(r.GetFilter())
 	if err == nil && len(parsed.terms) == 0 && parsed.minimumAge == 0 {
 		err = errcode.InvalidArgument.Errorf(
 			"the filter is empty and would delete every workspace; give a selector or an age",

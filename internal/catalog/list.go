@@ -72,7 +72,7 @@ func (r *Reader) findMatches(
 func (r *Reader) ListWorkspaces(
 	request *controlv1.ListWorkspacesRequest, now time.Time,
 ) (*controlv1.ListWorkspacesResponse, error) {
-	parsed, err := parseFilter(request.GetFilter())
+	parsed, err := parseNewFilter(request.GetFilter())
 	err = cmp.Or(err, checkNameToken(request.GetPageToken()))
 	if err != nil {
 		return nil, err

@@ -121,6 +121,17 @@ func TestSelectionSkipsAMountWhoseLeaseHasExpired(t *testing.T) {
 	require.Equal(t, []string{"mounted", "read"}, f.deleteOlderThan(time.Minute).GetDeletedNames())
 }
 
+func TestSelectorWithAMistakeOfSyntaxSelectsNothing(t *testing.T) {
+	f := newFixture(t)
+	for _, selector := range []string{"tier != keep", "tier!=keep ,a", "tier= keep", "tier!==keep", `tier!="keep"`} {
+		filter := &controlv1.WorkspaceFilter{Selector: selector}
+		f.requireRejected("", &controlv1.DeleteMatchingRequest{Filter: filter}, errcode.InvalidArgument)
+		_, err := f.newReader().ListWorkspaces(&controlv1.ListWorkspacesRequest{Filter: filter}, f.now)
+		require.ErrorIs(t, err, errcode.InvalidArgument, selector)
+	}
+	require.Empty(t, f.listNames(&controlv1.WorkspaceFilter{Selector: "tier !=two words, other"}))
+}
+
 // publishStaged returns the command that records the checkpoint's pack as stored.
 func (m *testMount) publishStaged() *catalogv1.RecordStored {
 	apply := func(command *catalogv1.Command) {
