@@ -11,8 +11,6 @@ import (
 	"path"
 	"strings"
 
-	"github.com/rogpeppe/go-internal/diff"
-
 	"github.com/nuvola-labs/tine/internal/snapshot"
 	"github.com/nuvola-labs/tine/internal/tree"
 )
@@ -111,16 +109,17 @@ func (w *writer) writeContentChange(path string, before, after blob) error {
 		unchangedMode = " " + before.mode
 	}
 	fmt.Fprintf(w.output, "index %x..%x%s\n", oldFile.objectID, newFile.objectID, unchangedMode)
-	if oldFile.isBinary || newFile.isBinary {
+	if oldFile.isBinary || newFile.isBinary || countLines(oldFile.text, newFile.text) > MaxLineCount {
 		return w.writeBinaryHunks(before, after)
 	}
-	if unified := diff.Diff("", oldFile.text, "", newFile.text); unified != nil {
+	unified, err := compareLines(w.ctx, oldFile.text, newFile.text)
+	if unified != nil {
 		_, hunks, _ := bytes.Cut(unified, []byte("\n@@"))
 		fmt.Fprintf(
 			w.output, "--- %s\n+++ %s\n@@%s", formatLabel("a/"+path, before), formatLabel("b/"+path, after), hunks,
 		)
 	}
-	return nil
+	return err
 }
 
 func formatLabel(name string, side blob) string {
