@@ -30,7 +30,7 @@ func TestFlagsReachRequest(t *testing.T) {
 		"mount a@1 --read-only --control-socket c": `MountWorkspace ` +
 			`{"mount_options":{"control_socket":"$DIR/c"},"read_only":true,"ref":"a@1"}`,
 		"checkpoint":               `CreateCheckpoint {"mount":"$DIR"}`,
-		"status ./a/../b":          `GetStatus {"mount":"$DIR/b"}`,
+		"status ./a/../b":          `GetStatus {"mount":"$DIR/a/../b"}`,
 		"unmount job --checkpoint": `Unmount {"checkpoint":true,"mount":"job"}`,
 		"discard job":              `Discard {"mount":"job"}`,
 		"rescue job --name saved":  `Rescue {"mount":"job","name":"saved"}`,
@@ -136,7 +136,7 @@ func TestLogFollowsPagesUpToLimit(t *testing.T) {
 }
 
 func TestUnknownMountNameIsTriedAsPath(t *testing.T) {
-	host := startFakeHost(t, map[string][]any{"GetStatus": {errcode.NotFound}})
+	host := startFakeHost(t, map[string][]any{"GetStatus": {errcode.NotFound.Errorf(errcode.NoMountText)}})
 	require.NoError(t, os.Mkdir(filepath.Join(host.directory, "target"), 0o755))
 	require.NoError(t, os.Symlink("target", filepath.Join(host.directory, "link")))
 	require.Zero(t, host.runTine("status", "link").status)

@@ -11,6 +11,7 @@ import (
 	"path/filepath"
 	"strings"
 	"sync"
+	"syscall"
 	"testing"
 
 	"connectrpc.com/connect"
@@ -43,7 +44,7 @@ type fakeHost struct {
 	directory string
 
 	mutex sync.Mutex
-	// replies holds, by method, the next responses: an errcode.Code or the response's JSON. The default is "{}".
+	// replies holds, by method, the next responses: an error or the response's JSON. The default is "{}".
 	replies map[string][]any
 	// calls are "METHOD JSON", without request ids.
 	calls []string
@@ -111,6 +112,9 @@ func (h *fakeHost) respond(method protoreflect.MethodDescriptor, request proto.M
 	if code, isCode := reply.(errcode.Code); isCode {
 		return nil, errcode.ToConnect(code.Errorf("scripted \x1b[31mfailure"))
 	}
+	if failure, isError := reply.(error); isError {
+		return nil, errcode.ToConnect(failure)
+	}
 	response := dynamicpb.NewMessage(method.Output())
 	responseJSON := strings.ReplaceAll(reply.(string), "$DIR", h.directory)
 	return connect.NewResponse(response), protojson.Unmarshal([]byte(responseJSON), response)
@@ -130,6 +134,7 @@ func (h *fakeHost) newCommand(arguments ...string) *exec.Cmd {
 	command.Args[0] = "tine"
 	command.Dir = h.directory
 	command.Env = append(os.Environ(), "TINE_SOCKET=socket")
+	command.SysProcAttr = &syscall.SysProcAttr{Setsid: true} // The tests may have a terminal.
 	return command
 }
 

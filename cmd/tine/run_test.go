@@ -64,7 +64,7 @@ func TestRunDoesNotAdviseRunningCommandAgain(t *testing.T) {
 	host := startRunHost(t, errcode.OutcomeUnknown)
 	outcome := host.runTine("run", "main", "--request-id", "id", "--", "true")
 	require.Equal(t, 125, outcome.status)
-	require.Equal(t, []string{unmountCall}, host.getCalls()[1:])
+	require.Equal(t, []string{unmountCall}, host.getCalls()[2:])
 	require.NotContains(t, []string{"", "id"}, host.lastRequestID)
 	require.Contains(t, outcome.stderr, "`tine unmount job --checkpoint --request-id "+host.lastRequestID+"`")
 	require.NotContains(t, outcome.stderr, "Repeat the command")

@@ -38,7 +38,7 @@ func getArgument(arguments []string, index int) string {
 }
 
 // makeAbsolute keeps an empty path empty. Unlike filepath.Abs it reads no directory,
-// so a stalled mount cannot block it.
+// so a stalled mount cannot block it. It keeps a ".." that follows a name, since that may be a symlink.
 func makeAbsolute(path string) (string, error) {
 	if path == "" || filepath.IsAbs(path) {
 		return path, nil
@@ -47,7 +47,40 @@ func makeAbsolute(path string) (string, error) {
 	if err != nil {
 		return "", fmt.Errorf("resolve %q against the current directory: %w", path, err)
 	}
-	return filepath.Join(directory, path), nil
+	var names []string
+	for name := range strings.SplitSeq(path, "/") {
+		if name == ".." && len(names) == 0 {
+			directory = filepath.Dir(directory)
+		} else if name != "" && name != "." {
+			names = append(names, name)
+		}
+	}
+	if len(names) == 0 {
+		return directory, nil
+	}
+	return strings.TrimSuffix(directory, "/") + "/" + strings.Join(names, "/"), nil
+}
+
+// makeLogical is makeAbsolute with the symlinks of $PWD, under which the user's tools know the directory.
+func makeLogical(path string) (string, error) {
+	physical, err := makeAbsolute(path)
+	logical := filepath.Join(os.Getenv("PWD"), path)
+	if err != nil || filepath.IsAbs(path) || !filepath.IsAbs(logical) || logical == physical {
+		return physical, err
+	}
+	resolved, err := filepath.EvalSymlinks(logical)
+	if expected, _ := filepath.EvalSymlinks(physical); err != nil || resolved != expected {
+		return physical, nil
+	}
+	return logical, nil
+}
+
+// newPathSetter returns the function of a flag that stores the result of makeAbsolute in field.
+func newPathSetter(field *string) func(text string) error {
+	return func(text string) (err error) {
+		*field, err = makeAbsolute(text)
+		return err
+	}
 }
 
 // callOnMount stores a MOUNT argument in field and runs call. An empty argument means the current directory.
@@ -90,17 +123,22 @@ func callOnSelectedMount[Response any](
 		return response, err
 	}
 	response, err = call()
-	if !errors.Is(err, errcode.NotFound) || pathErr != nil {
+	// After the not_found of a ref, the argument has selected a mount, and must not select another.
+	if !isNoMountError(err) || pathErr != nil {
 		return response, err
 	}
 	resolved, resolveErr := filepath.EvalSymlinks(path)
 	if resolveErr == nil && resolved != *field && acceptsPath(resolved) {
 		*field = resolved
-		if second, secondErr := call(); !errors.Is(secondErr, errcode.NotFound) {
+		if second, secondErr := call(); !isNoMountError(secondErr) {
 			return second, secondErr
 		}
 	}
 	return response, err
+}
+
+func isNoMountError(err error) bool {
+	return errors.Is(err, errcode.NotFound) && strings.Contains(err.Error(), errcode.NoMountText)
 }
 
 // expandRefs puts the name of mount's workspace before each ref that has none, such as "@3" or "".

@@ -104,19 +104,17 @@ func addMountFlags(command *cobra.Command) *tinev1.MountOptions {
 	// a trunk that is forked too rarely to be resident. See journal/staging-and-the-control-path.md.
 	flags.BoolVar(&options.NoStaging, "no-staging", false,
 		"make checkpoints wait for the store, so that a trunk's head can be forked in a store outage")
-	flags.Var((*config.Path)(&options.JobPath), "at",
-		"`path` at which the job sees the mount; its checkpoints record it")
+	flags.Func("at", "`path` at which the job sees the mount; its checkpoints record it",
+		newPathSetter(&options.JobPath))
 	flags.Func("default-at", "like --at `path`, unless REF has recorded a path", func(text string) error {
 		options.InheritJobPath = true
-		return (*config.Path)(&options.JobPath).Set(text)
+		return newPathSetter(&options.JobPath)(text)
 	})
 	flags.StringArrayVar(&options.Prefetch, "prefetch", nil,
 		"load this file or directory, a `path` relative to the mount's root, in the background; repeatable")
 	command.MarkFlagsMutuallyExclusive("at", "default-at")
-	flags.Var(
-		(*config.Path)(&options.ControlSocket), "control-socket",
-		"create a socket through which the job reaches this workspace alone",
-	)
+	flags.Func("control-socket", "create a socket at this `path`, through which the job reaches this workspace alone",
+		newPathSetter(&options.ControlSocket))
 	return options
 }
 

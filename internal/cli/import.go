@@ -27,7 +27,7 @@ commit is accepted, and importing a commit again changes nothing.`,
 			if !request.Git && (request.Revision != "" || request.Force || request.Detached) {
 				return errcode.InvalidArgument.Errorf("--rev, --force and --detached need --git")
 			}
-			request.Path, err = makeAbsolute(arguments[0])
+			request.Path, err = makeLogical(arguments[0])
 			if err != nil {
 				return err
 			}

@@ -98,7 +98,9 @@ func (r *runCommand) execute(ctx context.Context, arguments []string) error {
 		}
 		r.printsJSON = false
 	}
-	result, err := r.runInFork(ctx, arguments)
+	signals, stop := job.CatchSignals()
+	defer stop()
+	result, err := r.runInFork(ctx, arguments, signals)
 	if r.resultPath != "" {
 		err = errors.Join(err, writeResultFile(r.resultPath, result, err))
 	}
@@ -108,9 +110,9 @@ func (r *runCommand) execute(ctx context.Context, arguments []string) error {
 	return r.printResult(result, func() {})
 }
 
-func (r *runCommand) runInFork(interruptible context.Context, arguments []string) (output.Object, error) {
-	signals, stop := job.CatchSignals()
-	defer stop()
+func (r *runCommand) runInFork(
+	interruptible context.Context, arguments []string, signals <-chan os.Signal,
+) (output.Object, error) {
 	// A signal is for the command, and must not interrupt the cleanup. It interrupts only a fork that may wait long.
 	ctx := context.WithoutCancel(interruptible)
 	forkContext := ctx
@@ -122,10 +124,14 @@ func (r *runCommand) runInFork(interruptible context.Context, arguments []string
 		return nil, err
 	}
 	mount := forked.GetMount()
+	command := r.newJob(arguments, mount)
+	if err := r.checkStart(ctx, command, mount); err != nil {
+		return nil, err
+	}
 	r.printWarnings(forked)
 	r.warnOfSharedOutputs(mount)
 	var runErr error
-	r.exitStatus, runErr = r.newJob(arguments, mount).Run(signals)
+	r.exitStatus, runErr = command.Run(signals)
 	exitCode := output.Field{Name: "exit_code", Value: r.exitStatus}
 	saved := &tinev1.UnmountResponse{Checkpoint: mount.GetCheckpoint()}
 	if r.removesWorkspace {

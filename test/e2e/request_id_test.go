@@ -61,13 +61,14 @@ func TestRequestIDIsResolvedAfterTheMountIsGone(t *testing.T) {
 	})
 }
 
-func TestRepeatedRunSavesAndUnmounts(t *testing.T) {
+func TestRepeatedRunSavesOnceAndUnmounts(t *testing.T) {
 	t.Parallel()
 	h, _ := startHosts(t, devcluster.Options{ServerCount: 1})
 	h.importScript("main", "true")
-	for expected := range uint64(2) {
-		saved := h.runTine("run", "main", "--name", "job", "--request-id", "run", "--", "sh", "-c", "echo line >> log")
-		require.Equal(t, expected+1, saved.Sequence)
+	for _, expectedCode := range []string{"", "already_exists"} {
+		result := h.tryTine("run", "main", "--name", "job", "--request-id", "run", "--", "sh", "-c", "echo line >> log")
+		require.Equal(t, expectedCode, result.Error.Code)
+		require.EqualValues(t, 1, h.runTine("log", "job").Checkpoints[0].Sequence)
 		require.Empty(t, h.runTine("list", "--local").Workspaces)
 	}
 }

@@ -5,10 +5,10 @@ import (
 	"fmt"
 	"os"
 	"os/signal"
+	"slices"
 	"syscall"
 	"time"
 
-	"github.com/prometheus/procfs"
 	"golang.org/x/sys/unix"
 
 	"github.com/nuvola-labs/tine/internal/fd"
@@ -24,14 +24,15 @@ const (
 // Once detached is closed it kills them all, since they would write outside the fork.
 // One goroutine both signals and reaps, so no signal can reach a reused pid.
 func superviseChildren(
-	commandPID int, hasOwnGroup bool, signals <-chan os.Signal, detached <-chan struct{}, killTimeout time.Duration,
+	commandPID int, hasOwnGroup bool, inherited inheritedProcesses,
+	signals <-chan os.Signal, detached <-chan struct{}, killTimeout time.Duration,
 ) (int, error) {
 	childEvents := make(chan os.Signal, 1)
 	signal.Notify(childEvents, syscall.SIGCHLD)
 	defer signal.Stop(childEvents)
 	for {
 		if status, hasEnded, _ := reapChildren(commandPID); hasEnded {
-			return status, terminateChildren(killTimeout)
+			return status, terminateChildren(inherited, killTimeout)
 		}
 		select {
 		case <-childEvents:
@@ -40,11 +41,16 @@ func superviseChildren(
 			killTimeout = 0
 			_ = syscall.Kill(commandPID, syscall.SIGKILL)
 		case received := <-signals:
-			// A kill fails only if the command has just ended.
+			target := commandPID
 			if hasOwnGroup {
-				_ = syscall.Kill(-commandPID, received.(syscall.Signal))
-			} else if received != syscall.SIGINT && received != syscall.SIGQUIT { // The terminal sends those itself.
-				_ = syscall.Kill(commandPID, received.(syscall.Signal))
+				target = -commandPID
+			}
+			// A kill fails only if the command has just ended. The terminal sends SIGINT and SIGQUIT itself.
+			if hasOwnGroup || (received != syscall.SIGINT && received != syscall.SIGQUIT) {
+				_ = syscall.Kill(target, received.(syscall.Signal))
+			}
+			if received != syscall.SIGUSR1 && received != syscall.SIGUSR2 {
+				_ = syscall.Kill(target, syscall.SIGCONT) // A stopped command would never end.
 			}
 		}
 	}
@@ -91,11 +97,19 @@ func reapChildren(commandPID int) (exitStatus int, hasEnded, hasChildren bool) {
 
 // terminateChildren ends what the command left running, which would keep the mount busy.
 // The children of a process that ends become children of this one, and are found by the next scan.
-func terminateChildren(killTimeout time.Duration) error {
+func terminateChildren(inherited inheritedProcesses, killTimeout time.Duration) error {
 	start := time.Now()
 	isNotified := map[int]bool{}
 	for {
 		if _, _, hasChildren := reapChildren(0); !hasChildren {
+			return nil
+		}
+		children, err := listChildrenByParent()
+		if err != nil {
+			return err
+		}
+		processes := slices.DeleteFunc(children[os.Getpid()], inherited.contains)
+		if len(processes) == 0 && len(inherited.startTicks) > 0 {
 			return nil
 		}
 		if time.Since(start) > killTimeout+unkillableTimeout {
@@ -103,14 +117,7 @@ func terminateChildren(killTimeout time.Duration) error {
 				"processes that the command started survived SIGKILL for %s: %w", unkillableTimeout, syscall.EBUSY,
 			)
 		}
-		processes, err := procfs.AllProcs()
-		if err != nil {
-			return fmt.Errorf("list processes: %w", err)
-		}
 		for _, process := range processes {
-			if stat, err := process.Stat(); err != nil || stat.PPID != os.Getpid() {
-				continue
-			}
 			// A process that cannot be signalled is reported by the timeout above.
 			if time.Since(start) >= killTimeout {
 				_ = syscall.Kill(process.PID, syscall.SIGKILL)

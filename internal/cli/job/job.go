@@ -14,6 +14,7 @@ import (
 	"syscall"
 	"time"
 
+	"github.com/prometheus/procfs"
 	"golang.org/x/sys/unix"
 
 	"github.com/nuvola-labs/tine/api/tinev1"
@@ -49,6 +50,8 @@ type Job struct {
 // CatchSignals keeps the signals that Run forwards from ending this process, until stop is called.
 // Call it before creating anything that needs cleaning up.
 func CatchSignals() (signals <-chan os.Signal, stop func()) {
+	// A closed stderr must not end this process either. Unlike an ignored signal, the command does not inherit this.
+	signal.Notify(make(chan os.Signal, 1), syscall.SIGPIPE)
 	channel := make(chan os.Signal, len(forwardedSignals))
 	for _, forwarded := range forwardedSignals {
 		// Under nohup the command must inherit the ignored SIGHUP.
@@ -60,12 +63,16 @@ func CatchSignals() (signals <-chan os.Signal, stop func()) {
 }
 
 // Run returns the command's exit status once it and all of its descendants have ended. A signal that is already
-// pending keeps it from starting. This process must have no other children, since Run ends and reaps them all.
+// pending keeps it from starting. Run reaps the other children of this process, but neither signals nor awaits them.
 func (j Job) Run(signals <-chan os.Signal) (int, error) {
 	select {
 	case pending := <-signals:
 		return signalStatusBase + int(pending.(syscall.Signal)), nil
 	default:
+	}
+	inherited, err := findInheritedProcesses()
+	if err != nil {
+		return 0, err
 	}
 	// Orphans, daemons included, then become children of this process.
 	if err := unix.Prctl(unix.PR_SET_CHILD_SUBREAPER, 1, 0, 0, 0); err != nil {
@@ -74,6 +81,9 @@ func (j Job) Run(signals <-chan os.Signal) (int, error) {
 	runtime.LockOSThread() // The parent-death signal follows the thread that forked.
 	defer runtime.UnlockOSThread()
 	command := j.newCommand()
+	if !command.SysProcAttr.Setpgid {
+		delete(inherited.groups, syscall.Getpgrp())
+	}
 	started, err := j.startCommand(command)
 	defer started.killGroup()
 	if err != nil {
@@ -81,7 +91,8 @@ func (j Job) Run(signals <-chan os.Signal) (int, error) {
 	}
 	defer func() { _ = command.Process.Release() }() // reapChildren waits for it, so Wait is not called.
 	detached, finishWatch := started.watch.start()
-	status, err := superviseChildren(command.Process.Pid, command.SysProcAttr.Setpgid, signals, detached, j.KillTimeout)
+	status, err := superviseChildren(
+		command.Process.Pid, command.SysProcAttr.Setpgid, inherited, signals, detached, j.KillTimeout)
 	return status, errors.Join(finishWatch(), err)
 }
 
@@ -94,6 +105,16 @@ func reportStartError(stderr *os.File, err error) int {
 	return notExecutableStatus
 }
 
+// isInForeground reports whether this process is in the foreground group of its terminal, whatever its stdin is.
+func isInForeground() bool {
+	process, err := procfs.Self()
+	if err != nil {
+		return false
+	}
+	stat, err := process.Stat()
+	return err == nil && stat.TTY != 0 && stat.TPGID == stat.PGRP
+}
+
 func (j Job) newCommand() *exec.Cmd {
 	command := exec.Command(j.Arguments[0], j.Arguments[1:]...)
 	command.Dir = j.Directory
@@ -101,10 +122,8 @@ func (j Job) newCommand() *exec.Cmd {
 	command.Stdout = j.Stdout
 	command.Stderr = j.Stderr
 	command.Env = append(command.Environ(), j.Environment...)
-	// An interactive command must stay in the terminal's foreground group. Any other gets a group of its own.
-	foregroundGroup, err := unix.IoctlGetInt(syscall.Stdin, unix.TIOCGPGRP)
-	isInteractive := err == nil && foregroundGroup == syscall.Getpgrp()
-	command.SysProcAttr = &syscall.SysProcAttr{Setpgid: !isInteractive, Pdeathsig: syscall.SIGKILL}
+	// A command can prompt on /dev/tty only from the terminal's foreground group. Any other gets a group of its own.
+	command.SysProcAttr = &syscall.SysProcAttr{Setpgid: !isInForeground(), Pdeathsig: syscall.SIGKILL}
 	if j.Owner != nil && (int(j.Owner.GetUid()) != os.Getuid() || int(j.Owner.GetGid()) != os.Getgid()) {
 		command.SysProcAttr.Credential = &syscall.Credential{Uid: j.Owner.GetUid(), Gid: j.Owner.GetGid()}
 		account, err := user.LookupId(strconv.Itoa(int(j.Owner.GetUid())))

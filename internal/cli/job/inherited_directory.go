@@ -1,0 +1,90 @@
+package job
+
+import (
+	"cmp"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"syscall"
+
+	"github.com/nuvola-labs/tine/internal/caller"
+	"github.com/nuvola-labs/tine/internal/errcode"
+	"github.com/nuvola-labs/tine/internal/layer"
+	"github.com/nuvola-labs/tine/internal/localdir"
+	"github.com/nuvola-labs/tine/internal/mounttable"
+)
+
+// sharedDirectories hold the programs, sockets and state of many users.
+var sharedDirectories = []string{"/home", "/opt", "/root", "/run", "/tmp", "/var/lib", "/var/tmp"}
+
+// CheckInheritedDirectory fails if the fork would replace the command's programs or settings. It is for a Directory
+// that the author of a checkpoint chose, who may be another user.
+func (j Job) CheckInheritedDirectory() error {
+	if j.Directory == j.MountPath {
+		return nil
+	}
+	replaced := j.findReplacedPath()
+	if replaced == "" || isWorkspace(j.Directory) {
+		return nil
+	}
+	return errcode.FailedPrecondition.Errorf("the checkpoint was saved at %q, where its files would replace the "+
+		"command's programs or settings in %q: give that path or another with --at", j.Directory, replaced)
+}
+
+// findReplacedPath returns "" if Directory covers nothing that the command's environment depends on.
+func (j Job) findReplacedPath() string {
+	variables := map[string]string{}
+	for _, entry := range j.newCommand().Env {
+		name, value, _ := strings.Cut(entry, "=")
+		variables[name] = value
+	}
+	home := resolvePath(variables["HOME"])
+	for _, path := range slices.Concat([]string{home}, sharedDirectories) {
+		if mounttable.IsWithin(resolvePath(path), j.Directory) && pathExists(path) {
+			return path
+		}
+	}
+	// A caller that works in the directory expects the fork there, with its virtualenv on PATH.
+	if current, err := syscall.Getwd(); err == nil && mounttable.IsWithin(current, j.Directory) {
+		return ""
+	}
+	isHidden := filepath.Dir(j.Directory) == home && strings.HasPrefix(filepath.Base(j.Directory), ".")
+	configuration := resolvePath(cmp.Or(variables["XDG_CONFIG_HOME"], home+"/.config"))
+	if isHidden || (configuration != "/" && mounttable.IsWithin(j.Directory, configuration)) {
+		return j.Directory
+	}
+	for _, entry := range filepath.SplitList(variables["PATH"]) {
+		path := resolvePath(entry)
+		isInHome := home != "/" && mounttable.IsWithin(path, home)
+		if mounttable.IsWithin(path, j.Directory) && (isInHome || pathExists(path)) {
+			return entry
+		}
+	}
+	return ""
+}
+
+// resolvePath returns "/" for a path that is empty, relative or unreachable.
+func resolvePath(path string) string {
+	resolved, err := localdir.ResolvePath(path, caller.Identity{})
+	if err != nil {
+		return "/"
+	}
+	return resolved
+}
+
+func pathExists(path string) bool {
+	_, err := os.Lstat(path)
+	return err == nil
+}
+
+// isWorkspace reports whether path lies in a workspace, which the job would not see anyway.
+func isWorkspace(path string) bool {
+	table, _ := mounttable.Read("self") // An empty table has no workspace.
+	visible := table.FindVisible(path)
+	if visible == nil {
+		return false
+	}
+	_, isLayer := layer.ParseSource(visible.FSType, visible.Source)
+	return isLayer
+}

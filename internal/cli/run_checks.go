@@ -1,0 +1,63 @@
+package cli
+
+import (
+	"context"
+	"crypto/rand"
+	"crypto/sha256"
+	"errors"
+	"fmt"
+
+	"github.com/nuvola-labs/tine/api/tinev1"
+	"github.com/nuvola-labs/tine/client"
+	"github.com/nuvola-labs/tine/internal/cli/job"
+	"github.com/nuvola-labs/tine/internal/errcode"
+)
+
+// checkStart fails if the command must not start in mount, and then gives the mount up.
+func (r *runCommand) checkStart(ctx context.Context, command job.Job, mount *tinev1.Mount) error {
+	if err := r.claimRequestID(ctx, mount.GetCheckpoint()); err != nil {
+		// The mount may be that of the first run, which stays if it is in use or has unsaved changes.
+		_, unmountErr := r.getClient().Unmount(ctx, &tinev1.UnmountRequest{Mount: getSelector(mount)})
+		if unmountErr != nil {
+			r.printNotice("tine: the mount at %q stays: %s", mount.GetPath(), errcode.Classify(unmountErr))
+		}
+		return err
+	}
+	options := r.fork.GetMountOptions()
+	if !options.GetInheritJobPath() || mount.GetJobPath() == options.GetJobPath() {
+		return nil
+	}
+	err := command.CheckInheritedDirectory()
+	if err != nil {
+		_, discardErr := r.getClient().Discard(ctx,
+			&tinev1.DiscardRequest{Mount: getSelector(mount), DeleteWorkspace: true})
+		err = errors.Join(err, discardErr)
+	}
+	return err
+}
+
+// claimRequestID succeeds for only one of the processes that repeat --request-id, on any host. A repeated fork mounts
+// its workspace again, and cannot tell whether the command has started. So each process sends an update that changes
+// nothing, under one request id and with arguments of its own, and the catalog accepts only the first.
+func (r *runCommand) claimRequestID(ctx context.Context, head *tinev1.Checkpoint) error {
+	id := r.fork.GetRequestId()
+	if id == "" {
+		return nil
+	}
+	_, err := r.getClient().UpdateWorkspace(ctx, &tinev1.UpdateWorkspaceRequest{
+		RequestId: fmt.Sprintf("run-%x", sha256.Sum256([]byte(id))), Name: head.GetWorkspace(),
+		RemoveLabels: []string{rand.Text()},
+	})
+	switch {
+	case errors.Is(err, client.InvalidArgument) || head.GetSequence() > 0 && head.ForkedFrom == nil:
+		return errcode.AlreadyExists.Errorf(
+			"an earlier run with request id %q has started the command: see `tine log %s`, or use a new request id",
+			id, head.GetWorkspace())
+	case errors.Is(err, client.OutcomeUnknown):
+		// Its request id is not one that the user could repeat.
+		return errcode.Unavailable.Errorf("the command has not started, but request id %q may count as used: %s",
+			id, err.Error())
+	default:
+		return err
+	}
+}
