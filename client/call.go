@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"net/http/httptrace"
+	"strings"
 	"sync/atomic"
 	"syscall"
 	"time"
@@ -14,6 +15,8 @@ import (
 	"github.com/google/uuid"
 	"google.golang.org/protobuf/proto"
 	"google.golang.org/protobuf/reflect/protoreflect"
+
+	"github.com/nuvola-labs/tine/internal/errcode"
 )
 
 const (
@@ -87,6 +90,12 @@ func call[Request, Response any, Pointer messagePointer[Request]](
 	var response *connect.Response[Response]
 	failure := c.send(ctx, kind&mutates != 0, requestID, func(ctx context.Context) (err error) {
 		response, err = method(ctx, connect.NewRequest((*Request)(request)))
+		if errors.Is(errcode.FromConnect(err), FailedPrecondition) &&
+			strings.Contains(err.Error(), errcode.InvisibleCallerText) {
+			identified := connect.NewRequest((*Request)(request))
+			identified.Header().Set(directoriesHeader, strings.Join(identifyDirectories(request.ProtoReflect()), " "))
+			response, err = method(ctx, identified)
+		}
 		return err
 	})
 	if failure == nil {

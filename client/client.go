@@ -42,7 +42,9 @@ type Config struct {
 type Client struct {
 	config    Config
 	transport *http.Transport
-	service   tinev1connect.HostServiceClient
+	// service sends JSON, in which every release rejects a field that it does not know. Those before 0.3.0 ignore one
+	// in the encoding of bulkService, so that is only for large responses to requests whose fields 0.1.0 has.
+	service, bulkService tinev1connect.HostServiceClient
 }
 
 // FindSocket returns TINE_SOCKET if it is set, else DevSocket if only that exists, else SystemSocket.
@@ -72,10 +74,24 @@ func New(config Config) *Client {
 		IdleConnTimeout:     time.Minute,
 		DisableCompression:  true,
 	}}
-	c.service = tinev1connect.NewHostServiceClient(
-		callTransport{c.transport}, baseURL, connect.WithAcceptCompression("gzip", nil, nil),
-	)
+	uncompressed := connect.WithAcceptCompression("gzip", nil, nil)
+	transport := callTransport{c.transport}
+	c.service = tinev1connect.NewHostServiceClient(transport, baseURL, uncompressed, connect.WithProtoJSON())
+	c.bulkService = tinev1connect.NewHostServiceClient(transport, baseURL, uncompressed)
 	return c
+}
+
+// pagedRequest is a request whose page fields release 0.1.0 lacks.
+type pagedRequest interface {
+	GetPageSize() uint32
+}
+
+// selectService looks only at the page size, since a page token comes from a daemon that knows both fields.
+func (c *Client) selectService(request pagedRequest) tinev1connect.HostServiceClient {
+	if request.GetPageSize() != 0 {
+		return c.service
+	}
+	return c.bulkService
 }
 
 // Close closes the idle connections.

@@ -77,6 +77,11 @@ func decodeDaemonError(err error) *Error {
 			Code:    Unsupported,
 			Message: fmt.Sprintf("the daemon does not offer this call on this socket: %v", err),
 		}
+	case connect.CodeInvalidArgument:
+		return &Error{
+			Code:    Unsupported,
+			Message: fmt.Sprintf("the daemon is older than this client, and rejects the request: upgrade it: %v", err),
+		}
 	case connect.CodePermissionDenied, connect.CodeUnauthenticated:
 		return &Error{Code: PermissionDenied, Message: err.Error()}
 	case connect.CodeResourceExhausted:

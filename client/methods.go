@@ -32,7 +32,7 @@ func (c *Client) CreateCheckpoint(
 
 // GetStatus reports a mount's state and one page of its unsaved changes, also during an outage.
 func (c *Client) GetStatus(ctx context.Context, request *tinev1.GetStatusRequest) (*tinev1.GetStatusResponse, error) {
-	return call(ctx, c, c.service.GetStatus, request, readsOnly)
+	return call(ctx, c, c.selectService(request).GetStatus, request, readsOnly)
 }
 
 // Unmount removes a mount and releases its lease. It fails with UnsavedChanges or Busy rather than lose a write.
@@ -64,19 +64,19 @@ func (c *Client) Advance(ctx context.Context, request *tinev1.AdvanceRequest) (*
 func (c *Client) ListCheckpoints(
 	ctx context.Context, request *tinev1.ListCheckpointsRequest,
 ) (*tinev1.ListCheckpointsResponse, error) {
-	return call(ctx, c, c.service.ListCheckpoints, request, readsOnly)
+	return call(ctx, c, c.bulkService.ListCheckpoints, request, readsOnly)
 }
 
 // ListWorkspaces returns one page of workspaces, ordered by name.
 func (c *Client) ListWorkspaces(
 	ctx context.Context, request *tinev1.ListWorkspacesRequest,
 ) (*tinev1.ListWorkspacesResponse, error) {
-	return call(ctx, c, c.service.ListWorkspaces, request, readsOnly)
+	return call(ctx, c, c.bulkService.ListWorkspaces, request, readsOnly)
 }
 
 // Diff returns one page of the paths that differ between two snapshots.
 func (c *Client) Diff(ctx context.Context, request *tinev1.DiffRequest) (*tinev1.DiffResponse, error) {
-	return call(ctx, c, c.service.Diff, request, readsOnly)
+	return call(ctx, c, c.selectService(request).Diff, request, readsOnly)
 }
 
 // Export writes a snapshot to an empty or new directory.

@@ -14,13 +14,13 @@ import (
 
 // WriteArchive writes a snapshot to writer as a tar archive. After an error the output is incomplete.
 func (c *Client) WriteArchive(ctx context.Context, request *tinev1.StreamArchiveRequest, writer io.Writer) error {
-	return copyStream(ctx, c, c.service.StreamArchive, request, (*tinev1.StreamArchiveResponse).GetData, writer)
+	return copyStream(ctx, c, c.bulkService.StreamArchive, request, (*tinev1.StreamArchiveResponse).GetData, writer)
 }
 
 // WritePatch writes the difference of two snapshots to writer, for `git apply`.
 // After an error the output is incomplete.
 func (c *Client) WritePatch(ctx context.Context, request *tinev1.StreamPatchRequest, writer io.Writer) error {
-	return copyStream(ctx, c, c.service.StreamPatch, request, (*tinev1.StreamPatchResponse).GetData, writer)
+	return copyStream(ctx, c, c.bulkService.StreamPatch, request, (*tinev1.StreamPatchResponse).GetData, writer)
 }
 
 // copyStream times each message separately, and does not count the time that writer takes.

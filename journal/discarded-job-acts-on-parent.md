@@ -42,3 +42,10 @@ see.
 
 `TestDiscardedJobCannotReachItsParent`, `TestPathOfAJobNeverMeansWhatOnlyTheDaemonSees` and
 `TestPathFromAConnectionOfAnExitedProcessIsRejected` in `test/recipes`. The tester's reproduction passes now.
+
+## A caller that the daemon cannot see
+
+The first version of the fix rejected every path if the daemon's PID namespace hides the caller, which ended `import`
+and `export` for a daemon in a container. After that error the Go client now repeats the call with the device and inode
+at which each of its paths ends, and the daemon uses its own view if it arrives at the same directory.
+`TestCallerOutsideThePIDNamespaceOfTheDaemonUsesSharedPaths` in `test/e2e` covers both outcomes.

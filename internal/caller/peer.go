@@ -16,6 +16,8 @@ type Peer struct {
 	Identity Identity
 	// ProcessID is 0 if this process's PID namespace lacks the peer.
 	ProcessID int
+	// DirectoryIDs has "DEVICE:INODE" of the last existing directory on each path of a request, if the peer sent it.
+	DirectoryIDs []string
 	// acceptTicks is when NewPeer ran. A process that started later has reused ProcessID.
 	acceptTicks uint64
 }

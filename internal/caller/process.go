@@ -69,6 +69,9 @@ func readStat(id int) (procfs.Proc, procfs.ProcStat, error) {
 	return process, stat, err
 }
 
+// IsRunning reports whether it is certain that the process has not ended.
+func (p Process) IsRunning() bool { return getObserver().Namespaces == p.Namespaces && !p.HasExited() }
+
 // HasExited reports whether it is certain that the process has ended.
 func (p Process) HasExited() bool {
 	observer := getObserver()

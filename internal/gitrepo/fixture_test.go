@@ -86,7 +86,8 @@ func (t *trunk) readFiles() snapshottest.Files {
 func (t *trunk) export() string {
 	directory := filepath.Join(t.TempDir(), "export")
 	require.NoError(t, localdir.Export(
-		t.Context(), t.request.Reader, *t.request.Head, directory, "", caller.Identity{}, func(int64, int64) {},
+		t.Context(), t.request.Reader, *t.request.Head, directory, localdir.Retry{}, caller.Identity{},
+		func(int64, int64) {},
 	))
 	return directory
 }

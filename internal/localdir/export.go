@@ -21,22 +21,33 @@ import (
 // Otherwise a job could leave a program that runs as whoever exports its workspace.
 const exportedFileModeMask = tree.ModeMask &^ (unix.S_ISUID | unix.S_ISGID)
 
+// Retry lets an export restart or finish an earlier one whose process has died. The zero value is usable.
+type Retry struct {
+	RequestID string
+	// RecordWritten, if not nil, runs once the tree is whole and before any of it is visible.
+	RecordWritten func() error
+	// WasWritten is true if an earlier try with the same snapshot has called RecordWritten.
+	WasWritten bool
+}
+
 // export is one try of Export. It writes the tree into a private subdirectory of target, so that a failure removes
 // nothing else. Once the tree is whole, that subdirectory gets completeName, and its entries move up.
 type export struct {
 	*writer
+	retry                     Retry
 	root                      *tree.Entry
 	target                    *os.File
 	partialName, completeName string
 }
 
 // Export writes a snapshot to path, a new or empty directory, with the rights of identity. If it fails, it removes what
-// it wrote. It restarts or finishes an export with the same requestID whose process has died.
+// it wrote.
 func Export(
 	ctx context.Context,
 	reader *snapshot.Reader,
 	root tree.Entry,
-	path, requestID string,
+	path string,
+	retry Retry,
 	identity caller.Identity,
 	reportProgress func(fileCount, byteCount int64),
 ) error {
@@ -45,13 +56,16 @@ func Export(
 		return err
 	}
 	defer func() { _ = target.Close() }()
-	e := &export{root: &root, target: target, writer: &writer{
+	e := &export{retry: retry, root: &root, target: target, writer: &writer{
 		reader: reader, identity: identity, fileModeMask: exportedFileModeMask,
 		reportProgress: reportProgress, slots: make(chan struct{}, maxConcurrentDirectories),
 	}}
 	digest := tree.HashRoot(root)
-	e.partialName = fmt.Sprintf(".tine-export-%.8x", sha256.Sum256([]byte(requestID)))
+	e.partialName = fmt.Sprintf(".tine-export-%.8x", sha256.Sum256([]byte(retry.RequestID)))
 	e.completeName = fmt.Sprintf("%s-%.8x", e.partialName, digest[:])
+	if retry.WasWritten && !e.hasEntry(e.completeName) && e.hasAllEntries(ctx) {
+		return e.setMetadata(target, &root)
+	}
 	err = e.writeTree(ctx)
 	if err == nil {
 		// The tree is whole, so finishing is cheaper than undoing, whether or not the caller still waits.
@@ -98,6 +112,9 @@ func (e *export) writeTree(ctx context.Context) (err error) {
 			return ctx.Err()
 		})
 	}
+	if err == nil && e.retry.RecordWritten != nil {
+		err = e.retry.RecordWritten()
+	}
 	return e.identity.Do(func() error {
 		if err == nil {
 			err = os.NewSyscallError("rename", unix.Renameat(target, e.partialName, target, e.completeName))
@@ -111,6 +128,15 @@ func (e *export) writeTree(ctx context.Context) (err error) {
 
 func (e *export) hasEntry(name string) bool {
 	return unix.Fstatat(int(e.target.Fd()), name, &unix.Stat_t{}, unix.AT_SYMLINK_NOFOLLOW) == nil
+}
+
+func (e *export) hasAllEntries(ctx context.Context) bool {
+	return e.reader.DiffChildren(ctx, snapshot.Difference{New: e.root}, func(child snapshot.Difference) error {
+		if !e.hasEntry(child.New.Name) {
+			return fs.ErrNotExist
+		}
+		return nil
+	}) == nil && !e.hasEntry(e.partialName)
 }
 
 // publishTree moves up the entries that remain in the directory completeName. Other processes may use those that it has
@@ -133,6 +159,7 @@ func (e *export) publishTree(ctx context.Context) error {
 	if err != nil {
 		return fmt.Errorf("the directory may hold a part of the snapshot: %w", err)
 	}
+	failpoint.Pause("export-before-response")
 	return e.setMetadata(e.target, e.root)
 }
 

@@ -52,7 +52,7 @@ func TestCancelledExportRemovesOnlyItsOwnFiles(t *testing.T) {
 		mountFile(t, path+"/job")
 		cancel()
 	})
-	err := Export(ctx, f.reader, root, path, "", caller.Identity{}, func(int64, int64) { interrupt() })
+	err := Export(ctx, f.reader, root, path, Retry{}, caller.Identity{}, func(int64, int64) { interrupt() })
 	require.ErrorIs(t, err, context.Canceled)
 	requireNames(t, path, "job", "notes")
 	requireNames(t, path+"/job", "unsaved")
@@ -64,7 +64,7 @@ func TestExportReplacesNoFileThatAppearedMeanwhile(t *testing.T) {
 	root := f.store(snapshottest.Files{"a": newFile("a"), "b": newFile("b")})
 	path := t.TempDir()
 	interrupt := sync.OnceFunc(func() { assert.NoError(t, os.WriteFile(path+"/b", []byte("other"), 0o600)) })
-	err := Export(t.Context(), f.reader, root, path, "", caller.Identity{}, func(int64, int64) { interrupt() })
+	err := Export(t.Context(), f.reader, root, path, Retry{}, caller.Identity{}, func(int64, int64) { interrupt() })
 	require.Equal(t, errcode.AlreadyExists, errcode.Classify(err))
 	requireNames(t, path, "b")
 	content, err := os.ReadFile(path + "/b")
@@ -93,9 +93,9 @@ func TestFailedExportOfAUserRemovesReadOnlyDirectories(t *testing.T) {
 	})
 	path := newSharedDirectory(t)
 	ctx, cancel := context.WithCancel(t.Context())
-	require.ErrorIs(t, Export(ctx, f.reader, root, path+"/export", "", nobody, func(int64, int64) { cancel() }),
+	require.ErrorIs(t, Export(ctx, f.reader, root, path+"/export", Retry{}, nobody, func(int64, int64) { cancel() }),
 		context.Canceled)
 	requireNames(t, path)
-	require.NoError(t, Export(t.Context(), f.reader, root, path+"/export", "", nobody, ignoreProgress))
+	require.NoError(t, Export(t.Context(), f.reader, root, path+"/export", Retry{}, nobody, ignoreProgress))
 	f.requireContents(path+"/export", root)
 }

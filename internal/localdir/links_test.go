@@ -30,6 +30,6 @@ func TestUserExportsLinksAcrossDirectoriesWithoutSearchPermission(t *testing.T) 
 	for _, path := range []string{filepath.Dir(shared), shared} {
 		require.NoError(t, os.Chmod(path, 0o777))
 	}
-	require.NoError(t, Export(t.Context(), f.reader, root, shared+"/owned", "", nobody, ignoreProgress))
+	require.NoError(t, Export(t.Context(), f.reader, root, shared+"/owned", Retry{}, nobody, ignoreProgress))
 	f.requireContents(shared+"/owned", root)
 }

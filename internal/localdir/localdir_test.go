@@ -73,7 +73,7 @@ func (f *fixture) requireContents(path string, expected tree.Entry) {
 
 func (f *fixture) export(root tree.Entry) string {
 	path := filepath.Join(f.TempDir(), "export")
-	require.NoError(f, Export(f.Context(), f.reader, root, path, "", caller.Identity{}, ignoreProgress))
+	require.NoError(f, Export(f.Context(), f.reader, root, path, Retry{}, caller.Identity{}, ignoreProgress))
 	return path
 }
 
@@ -128,7 +128,7 @@ func TestFailedExportLeavesNothing(t *testing.T) {
 	require.NoError(t, err)
 	f.packs.Delete(entry.Ref.Locator.Pack)
 	path := filepath.Join(t.TempDir(), "export")
-	require.ErrorIs(t, Export(t.Context(), f.reader, root, path, "", caller.Identity{}, ignoreProgress),
+	require.ErrorIs(t, Export(t.Context(), f.reader, root, path, Retry{}, caller.Identity{}, ignoreProgress),
 		errcode.Corrupt)
 	require.NoDirExists(t, path)
 }
@@ -145,10 +145,10 @@ func TestCallerRightsApply(t *testing.T) {
 	require.ErrorContains(t, err, "secret")
 	require.Equal(t, errcode.PermissionDenied, errcode.Classify(err))
 
-	require.ErrorIs(t, Export(t.Context(), f.reader, root, shared, "", nobody, ignoreProgress),
+	require.ErrorIs(t, Export(t.Context(), f.reader, root, shared, Retry{}, nobody, ignoreProgress),
 		errcode.PermissionDenied)
 	owned := filepath.Join(shared, "owned")
-	require.NoError(t, Export(t.Context(), f.reader, root, owned, "", nobody, ignoreProgress))
+	require.NoError(t, Export(t.Context(), f.reader, root, owned, Retry{}, nobody, ignoreProgress))
 	actual, err := f.scan(owned, nobody)
 	require.NoError(t, err)
 	require.Equal(t, tree.HashRoot(root), tree.HashRoot(actual))

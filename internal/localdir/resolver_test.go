@@ -38,7 +38,7 @@ func TestNoLinkOfProcIsFollowed(t *testing.T) {
 			_, err := NewScan(path, nobody, excludeNothing)
 			require.Error(t, err)
 			require.Equal(t, errcode.PermissionDenied, errcode.Classify(err))
-			err = Export(t.Context(), f.reader, root, path+"/new", "", nobody, ignoreProgress)
+			err = Export(t.Context(), f.reader, root, path+"/new", Retry{}, nobody, ignoreProgress)
 			require.Equal(t, errcode.PermissionDenied, errcode.Classify(err))
 			_, err = ResolvePath(path, caller.Identity{})
 			require.Equal(t, errcode.PermissionDenied, errcode.Classify(err))

@@ -76,7 +76,7 @@ func checkRoundTrip(t *testing.T, shell gittest.Shell, before, after files, chec
 	worktree := filepath.Join(directory, "worktree")
 	require.NoError(t, os.WriteFile(filepath.Join(directory, "patch"), output.Bytes(), 0o644))
 	require.NoError(t, localdir.Export(
-		t.Context(), reader, roots[0], worktree, "", caller.Identity{}, func(int64, int64) {},
+		t.Context(), reader, roots[0], worktree, localdir.Retry{}, caller.Identity{}, func(int64, int64) {},
 	))
 	shell.Run(t, worktree, "umask 022; git apply ../patch")
 	require.True(t, maps.Equal(after, readDirectory(t, worktree)), "patch:\n%.5000s", &output)

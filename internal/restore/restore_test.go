@@ -58,7 +58,7 @@ func newFixture(t *testing.T, from, to files) *fixture {
 			f.config.Reader,
 			f.config.From,
 			f.path,
-			"",
+			localdir.Retry{},
 			caller.Identity{},
 			f.config.ReportProgress,
 		),

@@ -79,7 +79,7 @@ func (f *fixture) fork(base tree.Entry) *mount {
 	m.head.Store(&base)
 	lower := filepath.Join(directory, "lower")
 	require.NoError(f,
-		localdir.Export(f.Context(), f.reader, base, lower, "", caller.Identity{}, func(int64, int64) {}))
+		localdir.Export(f.Context(), f.reader, base, lower, localdir.Retry{}, caller.Identity{}, func(int64, int64) {}))
 	require.NoError(f, os.Mkdir(m.path, 0o755))
 	target, err := os.Open(m.path)
 	require.NoError(f, err)

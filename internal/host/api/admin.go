@@ -52,7 +52,7 @@ func (s *Service) SetDraining(
 	if err == nil && request.Msg.GetDraining() && request.Msg.GetUnmount() {
 		s.Mounts.UnmountIdle(ctx, getCall(ctx))
 	}
-	return connect.NewResponse(&tinev1.SetDrainingResponse{MountCount: uint64(s.Mounts.GetCount())}), err
+	return connect.NewResponse(&tinev1.SetDrainingResponse{MountCount: uint64(s.Mounts.CountRemaining())}), err
 }
 
 // Upgrade implements the API.

@@ -1,13 +1,16 @@
 package api
 
 import (
+	"bytes"
 	"context"
 	"io"
 
 	"connectrpc.com/connect"
+	"google.golang.org/protobuf/proto"
 
 	"github.com/nuvola-labs/tine/api/controlv1"
 	"github.com/nuvola-labs/tine/api/tinev1"
+	"github.com/nuvola-labs/tine/internal/host/checkpoint"
 	"github.com/nuvola-labs/tine/internal/host/mount"
 	"github.com/nuvola-labs/tine/internal/localdir"
 	"github.com/nuvola-labs/tine/internal/tree"
@@ -23,11 +26,29 @@ func (s *Service) Export(
 		return nil, err
 	}
 	response := &tinev1.ExportResponse{}
-	export := func(checkpoint *controlv1.Checkpoint, root tree.Entry) error {
-		response.Checkpoint = convertCheckpoint(checkpoint)
-		return localdir.Export(ctx, s.Data.Reader, root, target.DaemonPath, c.RequestID, c.Identity, c.ReportProgress)
+	// Once a try has written its tree, a repetition finishes that snapshot, wherever the ref has moved.
+	var written controlv1.Checkpoint
+	if err := proto.Unmarshal(c.Request.GetResolution(), &written); err != nil {
+		return nil, err
 	}
-	err = s.Catalog.ReadPinned(ctx, c, request.Msg.GetRef(), export)
+	ref := request.Msg.GetRef()
+	if written.GetWorkspace() != "" {
+		ref = checkpoint.FormatRef(&written)
+	}
+	err = s.Catalog.ReadPinned(ctx, c, ref, func(exported *controlv1.Checkpoint, root tree.Entry) error {
+		response.Checkpoint = convertCheckpoint(exported)
+		resolution, err := proto.Marshal(&controlv1.Checkpoint{
+			Workspace: exported.GetWorkspace(), Sequence: exported.GetSequence(), Digest: exported.GetDigest(),
+		})
+		if err != nil {
+			return err
+		}
+		retry := localdir.Retry{
+			RequestID: c.RequestID, WasWritten: bytes.Equal(written.GetDigest(), exported.GetDigest()),
+			RecordWritten: func() error { return c.Request.RecordResolution(resolution) },
+		}
+		return localdir.Export(ctx, s.Data.Reader, root, target.DaemonPath, retry, c.Identity, c.ReportProgress)
+	})
 	return connect.NewResponse(response), err
 }
 

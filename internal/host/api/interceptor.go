@@ -8,6 +8,7 @@ import (
 	"net/http"
 	"path"
 	"strconv"
+	"strings"
 	"time"
 
 	"connectrpc.com/connect"
@@ -25,6 +26,8 @@ import (
 const (
 	// idleTimeoutHeader says how long a call may wait for any one thing, in milliseconds.
 	idleTimeoutHeader = "Tine-Idle-Timeout-Ms"
+	// directoriesHeader has the elements of caller.Peer.DirectoryIDs, separated by spaces.
+	directoriesHeader = "Tine-Directories"
 	maxRequestBytes   = 1 << 20
 )
 
@@ -69,10 +72,11 @@ func newSocketServer(handler http.Handler) *http.Server {
 
 func (s *Service) newAPIHandler(requests *requestlog.Log, authorize authorizeFunc) (string, http.Handler) {
 	// Compressing for a local socket costs more than it saves.
-	return tinev1connect.NewHostServiceHandler(s, connect.WithReadMaxBytes(maxRequestBytes),
+	prefix, handler := tinev1connect.NewHostServiceHandler(s, connect.WithReadMaxBytes(maxRequestBytes),
 		connect.WithCompressMinBytes(1<<30),
 		connect.WithCodec(jsonCodec("json")), connect.WithCodec(jsonCodec("json; charset=utf-8")),
 		connect.WithInterceptors(&interceptor{service: s, requests: requests, authorize: authorize}))
+	return prefix, limitRequestBytes(handler, maxRequestBytes)
 }
 
 // authorizeOperators admits root and the members of a group, which is not root's.
@@ -115,6 +119,10 @@ func (i *interceptor) runUnary(
 	if hasRequestID {
 		callerID = cmp.Or(message.Get(field).String(), control.NewRequestID())
 		message.Set(field, protoreflect.ValueOfString(callerID))
+	}
+	if peer, isKnown := ctx.Value(connectionKey{}).(caller.Peer); isKnown {
+		peer.DirectoryIDs = strings.Fields(request.Header().Get(directoriesHeader))
+		ctx = context.WithValue(ctx, connectionKey{}, peer)
 	}
 	identity, err := i.admit(ctx, request.Any())
 	if err != nil {
@@ -171,7 +179,9 @@ type authorizedStream struct {
 }
 
 func (s *authorizedStream) Receive(message any) error {
-	if err := s.StreamingHandlerConn.Receive(message); err != nil {
+	if err := s.StreamingHandlerConn.Receive(message); connect.CodeOf(err) == connect.CodeResourceExhausted {
+		return errcode.InvalidArgument.Errorf("the request exceeds its limit of %d bytes", maxRequestBytes)
+	} else if err != nil {
 		return err
 	}
 	return s.authorize(message)

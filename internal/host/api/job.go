@@ -17,16 +17,13 @@ import (
 	"github.com/nuvola-labs/tine/internal/host/mount"
 )
 
-// maxJobConnectionCount keeps one job from using up the daemon's descriptors.
-const maxJobConnectionCount = 16
-
 // ServeJob serves the API for one workspace on listener, until stop is called.
 func (s *Service) ServeJob(scope mount.Scope, listener net.Listener) (stop func()) {
 	mux := http.NewServeMux()
 	mux.Handle(s.newAPIHandler(s.JobRequests, func(ctx context.Context, message any) (caller.Identity, error) {
 		return scope.Owner, s.restrictToMount(ctx, scope, message)
 	}))
-	server := newSocketServer(mux)
+	server := newJobServer(mux)
 	go func() {
 		_ = s.servers.serve(server,
 			netutil.LimitListener(listener, maxJobConnectionCount)) // It ends by Close or Shutdown.

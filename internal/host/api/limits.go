@@ -5,6 +5,7 @@ import (
 	"strings"
 	"unicode"
 
+	"google.golang.org/protobuf/encoding/protowire"
 	"google.golang.org/protobuf/reflect/protoreflect"
 	"google.golang.org/protobuf/types/known/durationpb"
 
@@ -24,6 +25,11 @@ const (
 
 // checkFields bounds every field of a request, so that a field that is added later is bounded too.
 func checkFields(message protoreflect.Message) (err error) {
+	if number, _, length := protowire.ConsumeTag(message.GetUnknown()); length > 0 {
+		return errcode.Unsupported.Errorf(
+			"this daemon does not know field %d of %s: upgrade it, or leave the field out",
+			number, message.Descriptor().Name())
+	}
 	message.Range(func(field protoreflect.FieldDescriptor, value protoreflect.Value) bool {
 		err = checkField(field, value)
 		return err == nil

@@ -6,6 +6,7 @@ import (
 	"log/slog"
 	"net"
 	"net/http"
+	"path/filepath"
 	"time"
 
 	"connectrpc.com/connect"
@@ -113,8 +114,15 @@ func (s *Service) Import(
 	if err != nil {
 		return nil, err
 	}
+	// Most tools write the path without symlinks, which is their working directory. CMake keeps the user's.
+	callerPaths := []string{source.CallerPath}
+	if given := filepath.Clean(request.Msg.GetPath()); given != source.CallerPath {
+		if cleaned, err := s.translatePath(ctx, given, mount.ReadTree); err == nil && cleaned == source {
+			callerPaths = append(callerPaths, given)
+		}
+	}
 	request.Msg.Path = source.DaemonPath
-	result, err := s.Importer.Import(ctx, getCall(ctx), request.Msg, options)
+	result, err := s.Importer.Import(ctx, getCall(ctx), request.Msg, options, callerPaths...)
 	return connect.NewResponse(&tinev1.ImportResponse{
 		Checkpoint: convertCheckpoint(result.Checkpoint), UploadedBytes: result.UploadedBytes,
 		UnappliedFilters: result.UnappliedFilters, Warnings: getCall(ctx).GetWarnings(),

@@ -63,8 +63,10 @@ func New(config Config) *Importer {
 }
 
 // Import publishes the source that message names. options are the converted options of message.
+// callerPaths are the caller's names for a directory. The checkpoint records the first that its files mention.
 func (i *Importer) Import(
 	ctx context.Context, c *call.Call, message *tinev1.ImportRequest, options *controlv1.WorkspaceOptions,
+	callerPaths ...string,
 ) (checkpoint.Outcome, error) {
 	switch {
 	case !filepath.IsAbs(message.GetPath()):
@@ -80,7 +82,7 @@ func (i *Importer) Import(
 		if err != nil {
 			return checkpoint.Outcome{}, err
 		}
-		return i.importWithLease(ctx, c, held, message)
+		return i.importWithLease(ctx, c, held, message, callerPaths)
 	}
 	result, err := i.Catalog.RunWithNewLease(ctx, c, message.GetName(), runImport)
 	if err == nil {
@@ -113,7 +115,7 @@ func (i *Importer) applyImportOptions(
 }
 
 func (i *Importer) importWithLease(
-	ctx context.Context, c *call.Call, held checkpoint.Lease, request *tinev1.ImportRequest,
+	ctx context.Context, c *call.Call, held checkpoint.Lease, request *tinev1.ImportRequest, callerPaths []string,
 ) (checkpoint.Outcome, error) {
 	// Ignoring a new pattern would upload the files that it names, and adding it would change every later fork.
 	for _, pattern := range exclude.TrimLineEnds(request.GetWorkspaceOptions().GetExclude()) {
@@ -140,12 +142,12 @@ func (i *Importer) importWithLease(
 		if request.GetGit() {
 			return i.importCommit(ctx, p, request)
 		}
-		return i.importDirectory(ctx, p, request.GetPath(), c.Identity)
+		return i.importDirectory(ctx, p, request.GetPath(), c.Identity, callerPaths)
 	})
 }
 
 func (i *Importer) importDirectory(
-	ctx context.Context, p *checkpoint.Publication, path string, identity caller.Identity,
+	ctx context.Context, p *checkpoint.Publication, path string, identity caller.Identity, callerPaths []string,
 ) (checkpoint.Outcome, error) {
 	excluded, err := exclude.Compile(p.Attempt.Options.GetExcludePatterns())
 	if err != nil {
@@ -158,11 +160,8 @@ func (i *Importer) importDirectory(
 	defer scan.Close()
 	defer func() { p.Call.AddWarnings(scan.Losses.FormatWarnings()...) }()
 	p.Changes = gitmount.RemoveRecord(gitrepo.RequireIsolation(scan.Root, &scan.Losses))
-	// Tools write the path without symlinks, which is what they get as their working directory.
-	if resolved, err := localdir.ResolvePath(path, identity); err == nil {
-		finder := &pathFinder{path: []byte(resolved)}
-		finder.watch(&p.Changes)
-		p.GetMountPath = finder.getPath
-	}
+	finder := newPathFinder(callerPaths)
+	finder.watch(&p.Changes)
+	p.GetMountPath = finder.getPath
 	return i.Publisher.Publish(ctx, p)
 }

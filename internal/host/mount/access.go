@@ -88,6 +88,8 @@ func (m *Mount) runAction(action lifecycle.Action) error {
 		err = m.attach(ctx, target, action == lifecycle.AttachWritable, nil)
 		if err != nil && !m.getLifecycle().IsAttached {
 			m.coverPath()
+		} else {
+			m.hideFromJobs() // A wait would delay the next switch.
 		}
 		if errors.Is(err, errcode.Busy) {
 			// No namespace can copy the old overlay any more, so once is enough.

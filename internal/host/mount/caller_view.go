@@ -6,6 +6,7 @@ import (
 	"maps"
 	"os"
 	"path/filepath"
+	"slices"
 	"strconv"
 	"strings"
 
@@ -31,11 +32,6 @@ const (
 	// ReadTree reads everything below the path.
 	ReadTree
 )
-
-// ErrInvisibleCaller says that the daemon cannot inspect the process that opened a connection.
-var ErrInvisibleCaller = errcode.FailedPrecondition.Errorf(
-	"the process that opened the connection has exited, or the daemon's PID namespace hides it, " +
-		"so the meaning of its paths is unknown: connect again, or give a workspace name")
 
 // callerView is the mount namespace and the root directory of a caller.
 type callerView struct {
@@ -66,9 +62,20 @@ func (g *Manager) TranslatePath(peer caller.Peer, path string, use PathUse) (Tra
 	}
 	// This comes last, since only then is it certain that /proc has described peer.
 	if !peer.IsVisible() {
-		return Translation{}, fmt.Errorf("path %q: %w", path, ErrInvisibleCaller)
+		return g.translateForInvisiblePeer(peer, path, use)
 	}
 	return translation, err
+}
+
+// translateForInvisiblePeer uses the daemon's view only if peer has said that it reaches the same directory.
+func (g *Manager) translateForInvisiblePeer(peer caller.Peer, path string, use PathUse) (Translation, error) {
+	resolution, err := localdir.Resolver{Root: "/", Identity: peer.Identity}.Resolve(path)
+	if err != nil || !slices.Contains(peer.DirectoryIDs, fmt.Sprint(resolution.ID.Device, ":", resolution.ID.Inode)) {
+		return Translation{}, errcode.FailedPrecondition.Errorf(
+			"path %q may mean another directory for the daemon, and %s: give a workspace name, or a shared path",
+			path, errcode.InvisibleCallerText)
+	}
+	return callerView{manager: g, identity: peer.Identity, rootLink: "/", root: "/"}.translatePath(path, use)
 }
 
 func (g *Manager) readCallerView(peer caller.Peer) (view callerView, err error) {
@@ -105,6 +112,9 @@ func (v callerView) translatePath(path string, use PathUse) (Translation, error)
 		translation.DaemonPath = v.getSelector(resolved)
 	default:
 		translation.DaemonPath, err = v.findDaemonPath(resolution, use)
+	}
+	if use == CreateMount && err == nil {
+		err = checkPathEncoding(translation.DaemonPath)
 	}
 	return translation, err
 }

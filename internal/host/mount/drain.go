@@ -6,30 +6,16 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/nuvola-labs/tine/api/tinev1"
-	"github.com/nuvola-labs/tine/internal/caller"
-	"github.com/nuvola-labs/tine/internal/errcode"
 	"github.com/nuvola-labs/tine/internal/host/call"
 )
 
 const maxConcurrentDrains = 8
 
-// findRunner returns the process that runs the job of a new mount, or nil. Only such a process holds a job path.
-func findRunner(c *call.Call, options *tinev1.MountOptions) *caller.Process {
-	if !options.GetHoldJobPath() {
-		return nil
-	}
-	return c.Peer.FindProcess()
-}
-
-// checkJobEnded returns errcode.Busy while the mount's runner lives, unless that is the caller. The kernel reports
-// no use of a mount whose job has no file open in it at the moment.
-func (m *Mount) checkJobEnded(c *call.Call) error {
-	runner := m.record.Runner
-	if runner == nil || runner.ID == c.Peer.ProcessID || runner.HasExited() {
-		return nil
-	}
-	return errcode.Busy.Errorf("process %d runs a job in workspace %q: stop that process, which then unmounts it",
-		runner.ID, m.getName())
+// CountRemaining returns how many mounts keep a draining host from being retired. Unlike GetCount it includes those
+// that are being made, and the unrecovered ones. A mount that is just becoming ready may count twice.
+func (g *Manager) CountRemaining() int {
+	count := int(g.openingCount.Load()) // This comes first, because an opening ends after its mount is listed.
+	return count + len(g.List())
 }
 
 // UnmountIdle saves every mount without stopping its writers, and unmounts those that nothing uses.

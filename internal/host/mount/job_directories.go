@@ -3,8 +3,10 @@ package mount
 import (
 	"errors"
 	"io/fs"
+	"maps"
 	"os"
 	"path/filepath"
+	"slices"
 	"sync"
 
 	"github.com/nuvola-labs/tine/internal/caller"
@@ -43,6 +45,12 @@ func (j *jobDirectories) removeHolder(saved *record.Mount) {
 	delete(j.heldPaths, saved.ID)
 }
 
+func (j *jobDirectories) listHolders() (mountIDs []string) {
+	j.mutex.Lock()
+	defer j.mutex.Unlock()
+	return slices.Collect(maps.Keys(j.heldPaths))
+}
+
 // isHeld reports whether a held job path is directory, or lies below it.
 func (j *jobDirectories) isHeld(directory string) bool {
 	j.mutex.Lock()
@@ -79,7 +87,7 @@ func (g *Manager) holdJobPath(saved *record.Mount) {
 	for range maxHoldAttemptCount {
 		var createErr error
 		// A directory inside a mount would be a change of that workspace.
-		if g.mounts.findByPath(saved.JobPath) == nil {
+		if !g.mounts.isInsideMount(saved.JobPath) {
 			createErr = directories.createDirectory(saved.JobPath, saved.Creator)
 		}
 		if createErr != nil && !errors.Is(createErr, fs.ErrExist) && !errors.Is(createErr, fs.ErrNotExist) {

@@ -9,6 +9,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 
 	lru "github.com/hashicorp/golang-lru/v2"
 	"github.com/prometheus/client_golang/prometheus"
@@ -73,6 +74,8 @@ type Manager struct {
 	Config
 	mounts     mountTable
 	attachGate attachGate
+	// openingCount rises before a new mount consults IsDraining.
+	openingCount atomic.Int64
 	// unrecovered maps a mount id to its *unrecoveredMount.
 	unrecovered sync.Map
 	// deletions maps a mount id to its *pendingDeletion.

@@ -3,6 +3,7 @@ package mount
 import (
 	"context"
 	"fmt"
+	"os"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -29,7 +30,8 @@ import (
 // waits for the network.
 type Mount struct {
 	manager *Manager
-	// record is constant, except for Restore and EndedRestore, which operationLock guards.
+	// record is constant, except for Restore and EndedRestore, which operationLock guards, and Runner, whose change
+	// needs stateMutex too.
 	record    *record.Mount
 	base      *tree.Entry
 	excluded  *exclude.Policy
@@ -60,6 +62,8 @@ type Mount struct {
 	stopServices func()
 	// hasPath is true until the mount's path and control socket are given up.
 	hasPath bool
+	// beneath is the directory that the overlay covers, or nil if it has not been opened.
+	beneath *os.File
 
 	// layerUsers is read-locked by each status, whose capture must be closed before the layer is destroyed.
 	layerUsers sync.RWMutex

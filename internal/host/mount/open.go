@@ -75,8 +75,13 @@ func (g *Manager) openMount(ctx context.Context, c *call.Call, request openReque
 		if err := checkSameOwner(repeated.record, request.ownerProcess); err != nil {
 			return Info{}, err
 		}
+		if err := repeated.replaceRunner(ctx, c, request.options); err != nil {
+			return Info{}, err
+		}
 		return repeated.finishRepeated(ctx, c)
 	}
+	g.openingCount.Add(1)
+	defer g.openingCount.Add(-1)
 	saved, err := g.newRecord(c, request.options)
 	if err != nil {
 		return Info{}, err
@@ -143,6 +148,7 @@ func (g *Manager) newRecord(c *call.Call, options *tinev1.MountOptions) (*record
 		RequestID: c.RequestID, Creator: c.Identity, Owner: caller.Identity{UID: c.Identity.UID, GID: c.Identity.GID},
 		MaxBytes: int64(options.GetMaxBytes()), Autosave: options.GetAutosave().AsDuration(),
 		NoStaging: options.GetNoStaging(), Runner: findRunner(c, options),
+		CreatorNamespace: readMountNamespace(c.Peer.ProcessID),
 	}
 	if owner := options.GetOwner(); owner != nil {
 		saved.Owner = caller.Identity{UID: owner.GetUid(), GID: owner.GetGid()}

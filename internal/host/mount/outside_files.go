@@ -87,8 +87,10 @@ func isOverlayRoot(directory *os.File) bool {
 
 // checkNoOutsideFiles follows a capture. An unmount's last capture is exempt: the overlay has left its path on request.
 func (m *Mount) checkNoOutsideFiles() error {
-	if m.getLifecycle().Phase != lifecycle.Active || !isDisplaced(m.record, m.layer) {
+	if m.getLifecycle().Phase != lifecycle.Active {
 		return nil
+	} else if !isDisplaced(m.record, m.layer) {
+		return m.checkNothingBeneath()
 	}
 	// The overlay may be attached or detached meanwhile.
 	// accessMutex would let a slow lookup delay the read-only switch.

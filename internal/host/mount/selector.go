@@ -40,10 +40,10 @@ func (m *Mount) getTarget() requestlog.Target {
 	return requestlog.Target{MountID: m.record.ID, Workspace: m.getName(), Path: m.record.Path}
 }
 
-// selectMount returns the mount that a workspace name, a mount id or an absolute path selects, if the caller may use
+// selectMount returns the mount that a workspace name, a mount id or a translated path selects, if the caller may use
 // it. Of several mounts of one workspace it returns the one in preferredPhase.
 func (g *Manager) selectMount(c *call.Call, selector string, preferredPhase lease.Phase) (*Mount, error) {
-	matches := g.listMatches(c, selector, preferredPhase)
+	matches := g.listMatches(selector, preferredPhase)
 	switch {
 	case len(matches) == 0 && g.mounts.isReserved(selector):
 		// A fork whose caller has timed out still finishes, so "not found" would make that caller leave its mount
@@ -53,8 +53,7 @@ func (g *Manager) selectMount(c *call.Call, selector string, preferredPhase leas
 		if u := g.findUnrecovered(c, selector); u != nil {
 			return nil, errcode.FailedPrecondition.Errorf("%w", u)
 		}
-		return nil, errcode.NotFound.Errorf(
-			"%q is neither a workspace mounted on this host nor a path inside one: see `tine list --local`", selector)
+		return nil, errcode.NotFound.Errorf("%q %s: see `tine list --local`", selector, errcode.NoMountText)
 	case len(matches) > 1:
 		var paths []string
 		for _, m := range matches {
@@ -73,9 +72,9 @@ func (g *Manager) selectMount(c *call.Call, selector string, preferredPhase leas
 	return m, nil
 }
 
-func (g *Manager) listMatches(c *call.Call, selector string, preferredPhase lease.Phase) []*Mount {
+func (g *Manager) listMatches(selector string, preferredPhase lease.Phase) []*Mount {
 	if filepath.IsAbs(selector) {
-		if m := g.findMountByPath(c, selector); m != nil {
+		if m := g.mounts.findByPath(selector); m != nil {
 			return []*Mount{m}
 		}
 		return nil
@@ -88,20 +87,4 @@ func (g *Manager) listMatches(c *call.Call, selector string, preferredPhase leas
 		return preferred
 	}
 	return matches
-}
-
-// findMountByPath resolves symlinks only if path is not inside a mount as it stands, so a job's symlink is never
-// followed.
-func (g *Manager) findMountByPath(c *call.Call, path string) *Mount {
-	m := g.mounts.findByPath(path)
-	if m == nil {
-		_ = c.Identity.Do(func() error { // A path that cannot be resolved selects no mount.
-			resolved, err := filepath.EvalSymlinks(path)
-			if err == nil {
-				m = g.mounts.findByPath(resolved)
-			}
-			return err
-		})
-	}
-	return m
 }

@@ -39,6 +39,14 @@ func (t *mountTable) findByPath(path string) *Mount {
 	return m
 }
 
+// isInsideMount reports whether path lies below the path of a mount, which may still be being made.
+func (t *mountTable) isInsideMount(path string) bool {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	mountPath, _ := t.findEnclosing(filepath.Dir(path))
+	return mountPath != ""
+}
+
 // findByID returns the mount with that id, or nil.
 func (t *mountTable) findByID(id string) *Mount {
 	t.mutex.Lock()

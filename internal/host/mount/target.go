@@ -8,6 +8,7 @@ import (
 	"os"
 	"path/filepath"
 	"strings"
+	"unicode/utf8"
 
 	"github.com/nuvola-labs/tine/internal/caller"
 	"github.com/nuvola-labs/tine/internal/errcode"
@@ -40,11 +41,22 @@ func (g *Manager) claimTarget(o *opening, path string) error {
 	if err != nil || resolved == path {
 		return err
 	}
+	if err := checkPathEncoding(resolved); err != nil {
+		return err
+	}
 	if err := g.mounts.reserve(resolved, g.MaxMountCount+1); err != nil {
 		return err
 	}
 	g.mounts.releasePath(path)
 	o.record.Path = resolved
+	return nil
+}
+
+// checkPathEncoding rejects a path without symlinks that neither a response nor a record can hold.
+func checkPathEncoding(resolved string) error {
+	if !utf8.ValidString(resolved) {
+		return errcode.InvalidArgument.Errorf("the path leads to %q, which is not UTF-8: choose another", resolved)
+	}
 	return nil
 }
 
@@ -104,6 +116,7 @@ func (m *Mount) openTarget() (*os.File, error) {
 // attachNewMount mounts the first overlay on target. If the kernel cannot put a placeholder beneath it later, the
 // placeholder comes first, so that the directory never shows while the overlay is replaced.
 func (m *Mount) attachNewMount(ctx context.Context, target *os.File, beforeAttach func() error) (err error) {
+	_ = m.keepDirectoryBeneath(int(target.Fd()), ".") // The first checkpoint tries again.
 	if !placeholder.CanInstallBeneath() {
 		m.placeholder, err = placeholder.Install(m.record.ID, target)
 		if err != nil {
@@ -115,7 +128,12 @@ func (m *Mount) attachNewMount(ctx context.Context, target *os.File, beforeAttac
 		}
 		defer func() { _ = target.Close() }() // It was opened with O_PATH.
 	}
-	return m.attach(ctx, target, m.mayWrite(), beforeAttach)
+	if err := m.attach(ctx, target, m.mayWrite(), beforeAttach); err != nil {
+		return err
+	}
+	waitUntilHidden := m.hideFromJobs()
+	waitUntilHidden()
+	return nil
 }
 
 // coverPath puts a placeholder on the path of a detached mount. It needs accessMutex.
@@ -183,6 +201,7 @@ func (m *Mount) releasePath() {
 		return
 	}
 	m.hasPath = false
+	_ = m.beneath.Close() // It may be nil, and was opened read-only.
 	m.recordReleasedPath()
 	m.accessMutex.Lock()
 	err := m.placeholder.Remove()

@@ -1,0 +1,31 @@
+package e2e
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/nuvola-labs/tine/internal/devcluster"
+)
+
+func TestExportSurvivesTheDeathOfItsWorker(t *testing.T) {
+	t.Parallel()
+	h, _ := startHosts(t, devcluster.Options{ServerCount: 1})
+	for _, name := range []string{"export-before-completion", "export-after-move", "export-before-response"} {
+		expected := h.importScript(name, "mkdir a b; echo first | tee a/file b/file c; chmod 555 a")
+		output := h.newDirectory() + "/output"
+		step := h.pauseAt(name)
+		arguments := []string{"export", name, output, "--request-id", name}
+		waitForReply := h.startTine(arguments...)
+		step.waitUntilReached()
+		// Only an export that has published nothing may take the new head.
+		if newer := h.importScript(name, "echo second > d"); name == "export-before-completion" {
+			expected = newer
+		}
+		h.killWorker()
+		step.resume()
+		require.Contains(t, []string{"", "outcome_unknown"}, waitForReply().Error.Code)
+		h.runTine(arguments...)
+		requireEqualTrees(t, expected, output)
+	}
+}
