@@ -25,3 +25,4 @@ None.
 ## Tests
 
 `TestMissingRefSelectsNoOtherMount` in `test/recipes`.
+Another model tester showed the change itself with `advance --wait --force`, and that reproduction passes now.

@@ -51,8 +51,26 @@ func (a *application) printResult(result any, printText func()) error {
 		return output.WriteJSON(a.stdout, result)
 	}
 	a.printWarnings(result)
+	checked := &checkedWriter{writer: a.stdout}
+	a.stdout = checked
 	printText()
+	a.stdout = checked.writer
+	if checked.err != nil {
+		return fmt.Errorf("the command has succeeded, but printing its result failed: %w", checked.err)
+	}
 	return nil
+}
+
+// checkedWriter keeps the first error of writer.
+type checkedWriter struct {
+	writer io.Writer
+	err    error
+}
+
+func (w *checkedWriter) Write(data []byte) (int, error) {
+	count, err := w.writer.Write(data)
+	w.err = cmp.Or(w.err, err)
+	return count, err
 }
 
 // printWarnings prints the warnings of a response that has that field.

@@ -25,3 +25,26 @@ func TestDrainCountsNewAndUnrecoveredMounts(t *testing.T) {
 	require.Equal(t, []string{"unrecovered"}, h.listLocalStates())
 	require.Equal(t, "1\n", h.runScript("", drain))
 }
+
+func TestDrainTrimsNoCheckpointOfAMountThatStays(t *testing.T) {
+	t.Parallel()
+	h, _ := startHosts(t, devcluster.Options{ServerCount: 1})
+	h.importScript("main", "true")
+	paths := map[string]string{}
+	for _, name := range []string{"busy", "excluded", "idle", "unlimited"} {
+		paths[name] = h.runTine("fork", "main", "--name", name, "--exclude", "excluded").Path
+		h.runScript(paths[name], "touch saved; tine checkpoint; touch unsaved "+name)
+		if name != "unlimited" {
+			h.runTine("set", name, "--keep-last", "1")
+		}
+	}
+	for _, name := range []string{"busy", "unlimited"} {
+		_, stop := h.startShell(paths[name])
+		defer stop()
+	}
+	h.runTine("host", "drain", "--unmount")
+	h.waitForNames([]string{"busy", "excluded", "unlimited"}, "--local")
+	for name, expected := range map[string]uint64{"busy": 1, "excluded": 1, "idle": 2, "unlimited": 2} {
+		require.Equal(t, expected, h.runTine("log", name).Checkpoints[0].Sequence, name)
+	}
+}

@@ -6,8 +6,10 @@ import (
 	"io/fs"
 	"net"
 	"os"
+	"slices"
 
 	"github.com/nuvola-labs/tine/internal/caller"
+	"github.com/nuvola-labs/tine/internal/errcode"
 	"github.com/nuvola-labs/tine/internal/host/record"
 	"github.com/nuvola-labs/tine/internal/host/socket"
 	"github.com/nuvola-labs/tine/internal/localdir"
@@ -32,6 +34,10 @@ func (m *Mount) serveControlSocket(ctx context.Context) (closeSocket func(), err
 // one.
 func (g *Manager) listenForJob(ctx context.Context, saved *record.Mount) (*supervisor.KeptListener, error) {
 	kept := g.Worker.TakeKeptListener(saved.ID)
+	if err := g.checkSocketUnclaimed(saved); err != nil {
+		kept.Release()
+		return nil, err
+	}
 	listener, err := listenAtControlSocket(ctx, saved)
 	if kept != nil && errors.Is(err, socket.ErrInUse) {
 		return kept, nil
@@ -41,6 +47,40 @@ func (g *Manager) listenForJob(ctx context.Context, saved *record.Mount) (*super
 		return nil, err
 	}
 	return g.Worker.KeepListener(saved.ID, listener)
+}
+
+// checkSocketUnclaimed fails if the control socket's path belongs to another mount, whether or not its file exists: a
+// restart would create it again. Release 0.2.0 let mounts share one, which then belongs to the newest.
+func (g *Manager) checkSocketUnclaimed(saved *record.Mount) error {
+	if saved.ControlSocket == "" {
+		return nil
+	}
+	isNew := g.mounts.findByID(saved.ID) == nil
+	others := g.listRecordsWithPath()
+	index := slices.IndexFunc(others, func(other *record.Mount) bool {
+		return other.ControlSocket == saved.ControlSocket && (isNew || other.CreatedAt.After(saved.CreatedAt))
+	})
+	if index < 0 {
+		return nil
+	}
+	return errcode.AlreadyExists.Errorf(
+		"%q is the control socket of the mount at %q: remove that, or choose another path",
+		saved.ControlSocket, others[index].Path)
+}
+
+// listRecordsWithPath includes the unrecovered mounts, which a later worker may recover.
+func (g *Manager) listRecordsWithPath() (records []*record.Mount) {
+	for _, m := range g.mounts.list() {
+		if g.mounts.findByPath(m.record.Path) == m {
+			records = append(records, m.record)
+		}
+	}
+	for _, value := range g.unrecovered.Range {
+		if u := value.(*unrecoveredMount); u.record != nil {
+			records = append(records, u.record)
+		}
+	}
+	return records
 }
 
 func removeControlSocket(saved *record.Mount) error {

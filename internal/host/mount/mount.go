@@ -51,6 +51,8 @@ type Mount struct {
 	// isEnforcing is true while the enforcer has a goroutine for the mount.
 	isEnforcing    atomic.Bool
 	copiesReplaced sync.Once
+	// hasJobEnded is true once the runner has asked for the mount's removal.
+	hasJobEnded atomic.Bool
 	// databaseGap is the cause that reportDatabaseGap has recorded, or nil.
 	databaseGap atomic.Pointer[string]
 

@@ -41,6 +41,9 @@ func (g *Manager) checkLocalSteps(ctx context.Context, c *call.Call, o *opening,
 }
 
 func (g *Manager) tryControlSocket(ctx context.Context, c *call.Call, saved *record.Mount, takeover string) error {
+	if err := g.checkSocketUnclaimed(saved); err != nil {
+		return err
+	}
 	trial := *saved
 	innerPath, isInside := strings.CutPrefix(saved.ControlSocket, saved.Path+"/")
 	switch {

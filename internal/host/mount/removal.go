@@ -37,6 +37,9 @@ func (g *Manager) findMountToRemove(
 		selected = u.getTarget()
 	} else if selectErr == nil {
 		selected = m.getTarget()
+		if runner := m.getRunner(); runner != nil && runner.ID == c.Peer.ProcessID {
+			m.hasJobEnded.Store(true)
+		}
 	}
 	removal, err := c.Request.FindRemoval(selected, g.hasMount)
 	if err != nil || removal.IsGone {

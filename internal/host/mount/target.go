@@ -68,8 +68,11 @@ func (g *Manager) claimGeneratedTarget(o *opening, name string) error {
 	}
 	o.record.IsPathGenerated = true
 	path := filepath.Join(parent, strings.ReplaceAll(name, "/", "_"))
-	if err := g.claimTarget(o, path); !errors.Is(err, errcode.AlreadyExists) || o.target != nil {
-		return err
+	// A control socket inside the mount leaves no choice of its path.
+	if !g.isAbandoned(path) || strings.HasPrefix(o.record.ControlSocket, path+"/") {
+		if err := g.claimTarget(o, path); !errors.Is(err, errcode.AlreadyExists) || o.target != nil {
+			return err
+		}
 	}
 	return g.claimTarget(o, path+"-"+strings.ToLower(rand.Text()[:8]))
 }
@@ -207,7 +210,13 @@ func (m *Mount) releasePath() {
 	err := m.placeholder.Remove()
 	m.placeholder = 0
 	m.accessMutex.Unlock()
-	if err := errors.Join(err, removeControlSocket(m.record), m.manager.releaseTarget(m.record)); err != nil {
+	if m.manager.checkSocketUnclaimed(m.record) == nil {
+		err = errors.Join(err, removeControlSocket(m.record))
+	}
+	if !m.hasJobEnded.Load() {
+		m.manager.recordAbandonedPath(m.record)
+	}
+	if err := errors.Join(err, m.manager.releaseTarget(m.record)); err != nil {
 		m.manager.Logger.Warn("a removed mount left something behind", "path", m.record.Path, "error", err)
 	}
 }

@@ -114,6 +114,9 @@ func (g *Manager) discardUnrecovered(ctx context.Context, u *unrecoveredMount) e
 	g.unrecovered.Delete(u.id)
 	g.unrecoveredGauge.Dec()
 	g.deleteClosedLayer(ctx, u.id)
+	if u.record != nil {
+		g.recordAbandonedPath(u.record)
+	}
 	g.removePlaceholder(u.placeholder)
 	g.releaseRemoved(ctx, u.lease)
 	return nil

@@ -42,8 +42,13 @@ func Open(dataDirectory, clusterID string) (Store, Host, error) {
 			"data directory %s belongs to cluster %s, but the certificate to cluster %s: use another data directory",
 			dataDirectory, host.ClusterID, clusterID)
 	}
+	if _, markerErr := os.Lstat(s.getDrainingMarkerPath()); markerErr == nil {
+		host.IsDraining = true
+	}
 	return s, host, err
 }
+
+func (s Store) getDrainingMarkerPath() string { return filepath.Join(s.directory, "draining") }
 
 func (s Store) getHostPath() string { return filepath.Join(s.directory, "host.json") }
 

@@ -1,8 +1,13 @@
 package record
 
 import (
+	"errors"
+	"os"
 	"slices"
 	"sync"
+
+	"github.com/nuvola-labs/tine/internal/errcode"
+	"github.com/nuvola-labs/tine/internal/fd"
 )
 
 // HostState is a host's record in memory. It is safe for concurrent use.
@@ -22,9 +27,24 @@ func (s *HostState) Get() Host {
 	return s.host
 }
 
-// SetDraining changes the record durably.
+// SetDraining changes the record durably. A drain is the remedy for a full disk, so an empty file stands in for it.
 func (s *HostState) SetDraining(isDraining bool) error {
-	return s.saveChange(func(host *Host) { host.IsDraining = isDraining })
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	updated := s.host
+	updated.IsDraining = isDraining
+	markerPath := s.store.getDrainingMarkerPath()
+	err := s.store.SaveHost(updated)
+	if isDraining && errcode.Classify(err) == errcode.NoSpace {
+		err = os.WriteFile(markerPath, nil, 0o600)
+	} else if err == nil {
+		err = os.RemoveAll(markerPath)
+	}
+	if err := errors.Join(err, fd.SyncDirectory(s.store.directory)); err != nil {
+		return err
+	}
+	s.host = updated
+	return nil
 }
 
 // SetFlushBases changes the record durably. It writes nothing if the record has bases.

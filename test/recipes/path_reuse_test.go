@@ -1,0 +1,31 @@
+package recipes_test
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+)
+
+func TestControlSocketPathBelongsToOneMount(t *testing.T) {
+	t.Parallel()
+	f := newSmallFixture(t)
+	require.Equal(t, "already_exists\njob", f.runScript(`
+		tine fork main --name earlier --control-socket slot >&2; rm slot
+		expect_status 1 tine fork main --name job --control-socket slot --json | jq -r .error.code
+		{ tine discard earlier; tine fork main --name job --control-socket slot; } >&2
+		tine --socket slot status --json | jq -r .workspace`))
+}
+
+func TestGeneratedPathOfAnInterruptedRunIsNotReused(t *testing.T) {
+	t.Parallel()
+	newSmallFixture(t).runScript(jobFunctions + `
+		is_deleted() { ! tine log $1 >/dev/null 2>&1; }
+		for name in killed discarded; do
+			path=$(tine run main --rm --name $name -- pwd)
+			start_job $name true main --rm
+			test $(tine status $name --json | jq -r .path) = $path
+			if [ $name = killed ]; then kill -KILL $!; else tine discard $name; tine delete $name; fi
+			wait_until is_deleted $name; tine host upgrade
+			next_path=$(tine run main --rm --name $name -- pwd); test $next_path != $path
+		done`)
+}
