@@ -58,6 +58,8 @@ func TestLastCopyOfALostCheckpointGoesOnlyByDiscard(t *testing.T) {
 		tine host drain --unmount; tine host resume`)
 	h.waitForNames(names, "--local")
 	require.Equal(t, "acknowledged\n", h.runScript(h.runTine("status", "mounted").Path, "cat work"))
+	h.runTine("rescue", "unmounted", "--name", "rescued")
+	require.Equal(t, "acknowledged\n", h.runScript(h.runTine("mount", "rescued").Path, "cat work"))
 }
 
 func TestRejectedRestoreKeepsItsTargetUnderKeepLast(t *testing.T) {

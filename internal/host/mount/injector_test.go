@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"os"
 	"sync"
+	"sync/atomic"
 
 	"github.com/nuvola-labs/tine/api/controlv1"
 	"github.com/nuvola-labs/tine/internal/errcode"
@@ -30,6 +31,8 @@ type injector struct {
 	cause error
 	// hooks maps a step to a function that runs before it.
 	hooks sync.Map
+	// hasLostData makes every layer report a failed write of the disk.
+	hasLostData atomic.Bool
 }
 
 // start begins a recording in which the step failing, if any, fails.
@@ -205,6 +208,13 @@ type faultyLayer struct {
 
 func (l faultyLayer) Mount(ctx context.Context, lower layer.Lower, target *os.File, readOnly bool) error {
 	return l.run("Mount", func() error { return l.Layer.Mount(ctx, lower, target, readOnly) })
+}
+
+func (l faultyLayer) CheckVolume() error {
+	if l.hasLostData.Load() {
+		return errcode.Corrupt.Errorf("the disk failed to store data")
+	}
+	return l.Layer.CheckVolume()
 }
 
 func (l faultyLayer) TryDetach(ctx context.Context) error {

@@ -4,10 +4,12 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"fmt"
+	"slices"
+	"sync"
 
 	"github.com/nuvola-labs/tine/api/controlv1"
 	"github.com/nuvola-labs/tine/api/tinev1"
-	"github.com/nuvola-labs/tine/internal/caller"
 	"github.com/nuvola-labs/tine/internal/errcode"
 	"github.com/nuvola-labs/tine/internal/failpoint"
 	"github.com/nuvola-labs/tine/internal/gitrepo/gitmount"
@@ -15,12 +17,10 @@ import (
 	"github.com/nuvola-labs/tine/internal/host/checkpoint"
 	"github.com/nuvola-labs/tine/internal/layer"
 	"github.com/nuvola-labs/tine/internal/lease"
-	"github.com/nuvola-labs/tine/internal/localdir"
-	"github.com/nuvola-labs/tine/internal/restore"
 	"github.com/nuvola-labs/tine/internal/snapshot"
 )
 
-// Rescue saves a fenced mount as a new workspace. The mount stays fenced, with its changes, until it is discarded.
+// Rescue saves a mount that cannot be checkpointed as a new workspace. The mount stays until it is discarded.
 func (g *Manager) Rescue(ctx context.Context, c *call.Call, request *tinev1.RescueRequest) (checkpoint.Outcome, error) {
 	runRescue := func(acquire checkpoint.AcquireFunc) (result checkpoint.Outcome, err error) {
 		m, err := g.findMount(c, request.GetMount(), lease.Lost)
@@ -36,18 +36,36 @@ func (g *Manager) Rescue(ctx context.Context, c *call.Call, request *tinev1.Resc
 	return g.Catalog.RunWithNewLease(ctx, c, request.GetName(), runRescue)
 }
 
-func (m *Mount) rescue(
-	ctx context.Context, c *call.Call, request *tinev1.RescueRequest, acquire checkpoint.AcquireFunc,
-) (checkpoint.Outcome, error) {
+// prepareRescue fails if a checkpoint can save the mount. Otherwise it ends the writes that the mount must not take.
+func (m *Mount) prepareRescue(ctx context.Context, c *call.Call) error {
 	if m.getState() != stateFenced && !m.record.IsReadOnly {
 		// The host may not have detected a takeover yet.
 		if _, err := call.Control(ctx, c, m.lease.Confirm, ""); err != nil && !errors.Is(err, errcode.Fenced) {
-			return checkpoint.Outcome{}, err
+			return err
 		}
 	}
-	if m.getState() != stateFenced {
-		return checkpoint.Outcome{}, errcode.FailedPrecondition.Errorf(
+	switch volumeErr := m.layer.CheckVolume(); {
+	case errors.Is(volumeErr, errcode.Corrupt):
+		c.AddWarnings("some rescued files may have wrong contents: " + volumeErr.Error())
+	case m.getState() == stateFenced:
+	case m.record.Restore != nil: // A checkpoint must finish that restore first, which may be impossible.
+		return nil
+	default:
+		return errcode.FailedPrecondition.Errorf(
 			"workspace %q is not fenced: save it with `tine checkpoint`, then fork it", m.getName())
+	}
+	// A mount that cannot be attached takes no write either.
+	if err := m.enforce(); err != nil && m.getLifecycle().IsWritable {
+		return fmt.Errorf("make workspace %q read-only before its rescue: %w", m.getName(), err)
+	}
+	return nil
+}
+
+func (m *Mount) rescue(
+	ctx context.Context, c *call.Call, request *tinev1.RescueRequest, acquire checkpoint.AcquireFunc,
+) (checkpoint.Outcome, error) {
+	if err := m.prepareRescue(ctx, c); err != nil {
+		return checkpoint.Outcome{}, err
 	}
 	held, err := acquire(&controlv1.AcquireRequest{
 		MustCreate: true, Options: &controlv1.WorkspaceOptions{ExcludePatterns: m.record.ExcludePatterns},
@@ -63,32 +81,13 @@ func (m *Mount) rescue(
 	// A restored catalog may lack the head, and the base too, or their packs. Each rejection drops one source.
 	references := []*controlv1.Checkpoint{m.lease.GetState().Head}
 	base := m.record.Base.Checkpoint
+	flattener := &snapshot.Flattener{Reader: m.manager.Reader, Base: *m.base}
 	runAttempt := func(attempt lease.Attempt, earlierErrors error) (checkpoint.Outcome, error) {
-		p := &checkpoint.Publication{
+		result, err := m.publishRescue(ctx, &checkpoint.Publication{
 			Call: c, Lease: held, Attempt: attempt, RequestID: request.GetRequestId(),
 			Message: cmp.Or(request.GetMessage(), "rescued from "+m.getName()),
 			Base:    base, References: references, GetMountPath: m.record.GetJobPath,
-		}
-		conflicts, err := m.findRestoreConflicts(ctx, c)
-		if err != nil {
-			return checkpoint.Outcome{}, err
-		}
-		defer conflicts.Close()
-		if base == nil {
-			return m.publishWholeMount(ctx, p, conflicts)
-		}
-		capture, err := m.layer.Capture(ctx, layer.CaptureOptions{
-			CopyAll: errors.Is(earlierErrors, snapshot.ErrChanged),
-		})
-		if err != nil {
-			return checkpoint.Outcome{}, err
-		}
-		defer capture.Close()
-		c.AddWarnings(capture.ListWarnings()...)
-		p.Changes = conflicts.AddTo(*capture.Change)
-		p.ContentBytes = capture.ContentBytes
-		p.Git = m.git
-		result, err := m.manager.Publisher.Publish(ctx, p)
+		}, flattener, layer.CaptureOptions{CopyAll: errors.Is(earlierErrors, snapshot.ErrChanged)})
 		if checkpoint.IsSourceRejected(err) {
 			if references == nil {
 				base = nil
@@ -97,26 +96,70 @@ func (m *Mount) rescue(
 		}
 		return result, err
 	}
+	result, err := checkpoint.RunAttempts(ctx, c, held, runAttempt)
+	if errcode.Classify(err) != errcode.Corrupt {
+		return result, err
+	}
+	// A part of the base is gone. The layer's own files do not depend on it.
+	base = nil
+	references = nil
+	losses := &rescueLosses{call: c}
+	flattener.ReportLoss = losses.addPath
+	defer losses.addWarning()
 	return checkpoint.RunAttempts(ctx, c, held, runAttempt)
 }
 
-// publishWholeMount uploads every file that the mount shows, so the result depends on no other checkpoint.
-func (m *Mount) publishWholeMount(
-	ctx context.Context, p *checkpoint.Publication, conflicts *restore.Conflicts,
+// publishRescue publishes a capture. If p has no base, it uploads the files of the mount's base too.
+func (m *Mount) publishRescue(
+	ctx context.Context, p *checkpoint.Publication, flattener *snapshot.Flattener, options layer.CaptureOptions,
 ) (checkpoint.Outcome, error) {
-	if err := m.enforce(); err != nil {
-		return checkpoint.Outcome{}, err
-	}
-	root, err := m.layer.OpenRoot()
+	conflicts, err := m.findRestoreConflicts(ctx, p.Call)
 	if err != nil {
 		return checkpoint.Outcome{}, err
 	}
-	defer func() { _ = root.Close() }()
-	scan, err := localdir.NewScan(localdir.GetDescriptorPath(root), caller.Identity{}, m.excluded.IsOmitted)
+	defer conflicts.Close()
+	capture, err := m.layer.Capture(ctx, options)
 	if err != nil {
 		return checkpoint.Outcome{}, err
 	}
-	defer scan.Close()
-	p.Changes = conflicts.AddTo(gitmount.RemoveRecord(scan.Root))
+	defer capture.Close()
+	p.Call.AddWarnings(capture.ListWarnings()...)
+	if p.Base == nil {
+		p.Changes = conflicts.AddTo(gitmount.RemoveRecord(flattener.Flatten(ctx, *capture.Change)))
+	} else {
+		p.Changes = conflicts.AddTo(*capture.Change)
+		p.ContentBytes = capture.ContentBytes
+		p.Git = m.git
+	}
 	return m.manager.Publisher.Publish(ctx, p)
+}
+
+const maxNamedLossCount = 10
+
+// rescueLosses collects the paths whose data a rescue could not read from the base.
+type rescueLosses struct {
+	call      *call.Call
+	mutex     sync.Mutex
+	paths     []string
+	pathCount int
+}
+
+func (l *rescueLosses) addPath(path string) {
+	l.call.ReportProgress(1, 0)
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	l.pathCount++
+	if len(l.paths) < maxNamedLossCount {
+		l.paths = append(l.paths, cmp.Or(path, "."))
+	}
+}
+
+func (l *rescueLosses) addWarning() {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	if l.pathCount > 0 {
+		slices.Sort(l.paths)
+		l.call.AddWarnings(fmt.Sprintf("the rescue is incomplete: the store no longer has the unchanged contents of "+
+			"%d files or directories, such as %q, and hard links were saved as separate files", l.pathCount, l.paths))
+	}
 }
