@@ -41,7 +41,7 @@ var (
 		"DELETE_SURPLUS_KEYS":        stagingRecoveries,
 		"SEARCH_ACROSS_INCARNATIONS": stagingLossWithRecovery,
 	}
-	models = []string{"lease.pml", "publish.pml", "clone.pml", "collect.pml", "rejoin.pml", "stage.pml"}
+	models = []string{"backup.pml", "lease.pml", "publish.pml", "clone.pml", "collect.pml", "rejoin.pml", "stage.pml"}
 )
 
 // runVerifier searches the model's state space under the given macros, and returns the verifier's report.
@@ -78,7 +78,7 @@ func runVerifier(t *testing.T, model, optimization string, macros []string) stri
 func TestModelsHold(t *testing.T) {
 	t.Parallel()
 	checks := [][]string{
-		{"lease.pml"}, {"publish.pml"}, {"clone.pml"}, {"collect.pml"}, {"rejoin.pml"},
+		{"lease.pml"}, {"publish.pml"}, {"clone.pml"}, {"collect.pml"}, {"backup.pml"}, {"rejoin.pml"},
 		{"clone.pml", "MEMORY_CLONE_COUNT=0"},
 		{"rejoin.pml", "REPLICA_COUNT=5", "CAMPAIGN_COUNT=1"},
 		append([]string{"rejoin.pml"}, fiveReplicasInPart...),

@@ -14,8 +14,8 @@ import (
 
 const afterRecoveryHelp = `Every epoch is fenced and garbage collection is suspended. ` +
 	`Start this server, then the other configured servers on
-empty data directories. Rescue the fenced mounts, and delete what tine cluster status lists as corrupt.
-Then run tine cluster resume-gc.`
+empty data directories. Rescue the fenced mounts. For each checkpoint that tine cluster status lists as corrupt, put its
+packs back or delete its workspace. Then run tine cluster resume-gc.`
 
 func newClusterBootstrapCommand(a *application) *cobra.Command {
 	return a.bindOfflineAction(&cobra.Command{

@@ -38,6 +38,9 @@ func newGCCommand(a *application) *cobra.Command {
 					"%s %d packs (%s)",
 					verb, response.GetDeletedPackCount(), output.FormatBytes(response.GetDeletedBytes()),
 				)
+				if count := response.GetDeferredPackCount(); count > 0 {
+					a.printLine("%d more stay for the newest backup; tine cluster backup releases them", count)
+				}
 				if count := response.GetDamagedWorkspaceCount(); count > 0 {
 					a.printLine("%d workspaces have a corrupt tree, and keep their packs; run tine verify --all", count)
 				}

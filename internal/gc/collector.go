@@ -21,6 +21,7 @@ import (
 	"github.com/nuvola-labs/tine/internal/catalog"
 	"github.com/nuvola-labs/tine/internal/catalog/catalogv1"
 	"github.com/nuvola-labs/tine/internal/consensus"
+	"github.com/nuvola-labs/tine/internal/errcode"
 	"github.com/nuvola-labs/tine/internal/pack"
 	"github.com/nuvola-labs/tine/internal/snapshot"
 	"github.com/nuvola-labs/tine/internal/store"
@@ -46,13 +47,15 @@ type Catalog interface {
 	Execute(ctx context.Context, command *catalogv1.Command) (any, error)
 }
 
-// Config configures a Collector. Only ReadPack, Logger and Registerer are optional.
+// Config configures a Collector. Only ReadPack, PrepareDeletions, Logger and Registerer are optional.
 type Config struct {
 	ClusterID string
 	Catalog   Catalog
 	Store     *storeid.Verifier
 	// ReadPack is Store.Get for a pack, which may be staged. The default reads only the store.
 	ReadPack func(ctx context.Context, id pack.ID, offset, length int64) ([]byte, error)
+	// PrepareDeletions runs before each cycle's first deletion. An error ends the cycle.
+	PrepareDeletions func(ctx context.Context) error
 	// Rate is the number of store reads, deleted objects and deleted catalog rows per second.
 	Rate       int
 	Logger     *slog.Logger
@@ -62,7 +65,7 @@ type Config struct {
 // Collector runs one cycle at a time. It is safe for concurrent use.
 //
 // A cycle holds cycleSlot from its start to its end, and each of its large traces holds one of largeSlots. mutex guards
-// only corruptionTimes, and no other lock is taken under it.
+// the fields below it, and no other lock is taken under it.
 type Collector struct {
 	config          Config
 	limiter         *rate.Limiter
@@ -72,8 +75,13 @@ type Collector struct {
 	cycleSlot       chan struct{}
 	// largeSlots are those of largeSlot.
 	largeSlots chan struct{}
+	// collectedBackupIndex is the backup whose released packs are all deleted. cycleSlot guards it.
+	collectedBackupIndex uint64
 
 	mutex sync.Mutex
+	// cancelCycle and cycleDone belong to the last cycle that was no dry run. They are nil before the first.
+	cancelCycle context.CancelCauseFunc
+	cycleDone   chan struct{}
 	// corruptionTimes holds the workspaces whose last trace met an unreadable tree.
 	corruptionTimes map[uint64]time.Time
 }
@@ -152,11 +160,41 @@ func (c *Collector) runCycle(ctx context.Context, run *cycle) (*controlv1.Collec
 	run.skipped = map[uint64]bool{}
 	run.traceCounts = map[uint64]int{}
 	run.attemptedPacks = map[pack.ID]bool{}
-	err := run.collectAll(store.WithClass(ctx, store.ClassCollection))
-	if !run.isDryRun {
-		c.metrics.recordCycle(run.totals, time.Since(run.startedAt), err)
+	ctx, cancel := context.WithCancelCause(store.WithClass(ctx, store.ClassCollection))
+	defer cancel(nil)
+	if run.isDryRun {
+		return run.totals, run.collectAll(ctx)
 	}
+	done := make(chan struct{})
+	defer close(done)
+	c.mutex.Lock()
+	c.cancelCycle = cancel
+	c.cycleDone = done
+	c.mutex.Unlock()
+	err := run.collectAll(ctx)
+	if cause := context.Cause(ctx); err != nil && errors.Is(cause, catalog.ErrCollectionSuspended) {
+		err = cause
+	}
+	c.metrics.recordCycle(run.totals, time.Since(run.startedAt), err)
 	return run.totals, err
+}
+
+// StopCycle follows a suspension. It returns once the running cycle, if there is one, sends no further request.
+func (c *Collector) StopCycle(ctx context.Context) error {
+	c.mutex.Lock()
+	cancel := c.cancelCycle
+	done := c.cycleDone
+	c.mutex.Unlock()
+	if cancel == nil {
+		return nil
+	}
+	cancel(catalog.ErrCollectionSuspended)
+	select {
+	case <-done:
+		return nil
+	case <-ctx.Done():
+		return errcode.OutcomeUnknown.Errorf("collection is suspended, but its last cycle has not ended: %w", ctx.Err())
+	}
 }
 
 // waitForQuota blocks until count more operations fit the rate.

@@ -56,6 +56,14 @@ func (c *cycle) collectAll(ctx context.Context) error {
 	if err := c.config.Store.Verify(ctx); err != nil {
 		return err
 	}
+	if c.config.PrepareDeletions != nil && !c.isDryRun {
+		if err := c.config.PrepareDeletions(ctx); err != nil {
+			return err
+		}
+	}
+	if err := c.collectReleased(ctx); err != nil {
+		return err
+	}
 	if err := c.collectQueue(ctx); err != nil {
 		return err
 	}

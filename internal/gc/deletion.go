@@ -9,6 +9,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/nuvola-labs/tine/internal/catalog/catalogv1"
 	"github.com/nuvola-labs/tine/internal/failpoint"
 	"github.com/nuvola-labs/tine/internal/pack"
 )
@@ -25,6 +26,10 @@ type deadPack struct {
 	id         pack.ID
 	size       uint64
 	keyNumbers []uint64
+}
+
+func newDeadPack(id pack.ID, row *catalogv1.Pack) deadPack {
+	return deadPack{id: id, size: row.GetSize(), keyNumbers: append([]uint64{0}, row.GetFlushNumbers()...)}
 }
 
 // deletionFailures are the packs that the store did not delete while it deleted others.

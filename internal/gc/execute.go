@@ -9,7 +9,6 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
-	"github.com/nuvola-labs/tine/internal/catalog"
 	"github.com/nuvola-labs/tine/internal/catalog/catalogv1"
 	"github.com/nuvola-labs/tine/internal/pack"
 )
@@ -38,6 +37,7 @@ func (c *cycle) executePlans(ctx context.Context, viewIndex uint64, plans []*pla
 	commandRowCount := 0
 	for _, p := range plans {
 		c.totals.DeletedCheckpointCount += uint64(len(p.deadSequences))
+		c.totals.DeferredPackCount += uint64(len(p.deferredPacks))
 		for _, part := range p.splitIntoParts() {
 			rowCount := countRows(part)
 			if commandRowCount > 0 && commandRowCount+rowCount > maxCommandRowCount {
@@ -102,11 +102,10 @@ func (c *cycle) recordFailure(err error) {
 func (p *plan) splitIntoParts() (parts []*catalogv1.WorkspaceCollection) {
 	id := p.completion.GetWorkspaceId()
 	for chunk := range slices.Chunk(slices.SortedFunc(maps.Keys(p.deadPacks), pack.ID.Compare), maxCommandRowCount) {
-		part := &catalogv1.WorkspaceCollection{WorkspaceId: id}
-		for _, packID := range chunk {
-			part.DeadPacks = append(part.DeadPacks, catalog.EncodePackID(packID))
-		}
-		parts = append(parts, part)
+		parts = append(parts, &catalogv1.WorkspaceCollection{WorkspaceId: id, DeadPacks: encodePackIDs(chunk)})
+	}
+	for chunk := range slices.Chunk(p.deferredPacks, maxCommandRowCount) {
+		parts = append(parts, &catalogv1.WorkspaceCollection{WorkspaceId: id, DeferredPacks: encodePackIDs(chunk)})
 	}
 	remaining := p.deadSequences
 	for ; len(remaining) > maxCommandRowCount; remaining = remaining[maxCommandRowCount:] {
@@ -121,7 +120,7 @@ func (p *plan) splitIntoParts() (parts []*catalogv1.WorkspaceCollection) {
 
 func countRows(part *catalogv1.WorkspaceCollection) int {
 	count := len(part.GetDeadPacks()) + len(part.GetDeadSequences()) + len(part.GetDependantsToNarrow()) +
-		len(part.GetSparsePacks())
+		len(part.GetSparsePacks()) + len(part.GetDeferredPacks())
 	if part.GetIsComplete() {
 		count += workspaceRowCount + len(part.GetFrontiers()) + proto.Size(part)/frontierBytesPerRow
 	}

@@ -96,11 +96,12 @@ func (c *cycle) deleteOrphans(ctx context.Context, objects []store.Object) error
 			if err != nil {
 				continue
 			}
+			isDeferred, _ := reader.IsDeferred(id) // The error stays in reader.
 			isOrphan, err := reader.IsOrphan(id, v.lastWorkspaceID)
 			if err != nil {
 				return err
 			}
-			if isOrphan {
+			if isOrphan && !isDeferred {
 				keyNumbers := append([]uint64{number}, orphans[id].keyNumbers...)
 				orphans[id] = deadPack{id: id, size: uint64(object.Size), keyNumbers: keyNumbers}
 			}

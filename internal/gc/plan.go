@@ -19,8 +19,10 @@ const maxFrontierBytes = consensus.MaxCommandBytes / 2
 
 // plan is what to do about one workspace. Making one changes nothing.
 type plan struct {
-	workspace     *catalogv1.Workspace
-	deadPacks     map[pack.ID]deadPack
+	workspace *catalogv1.Workspace
+	deadPacks map[pack.ID]deadPack
+	// deferredPacks are dead too, but stay in the store for the newest backup.
+	deferredPacks []pack.ID
 	deadSequences []uint64
 	// completion is committed after the dead rows are gone. It is not complete if the workspace is postponed.
 	completion *catalogv1.WorkspaceCollection
@@ -62,7 +64,13 @@ func (c *cycle) planTask(ctx context.Context, v view, task *catalogv1.Task, canP
 		p.completion.IsComplete = false
 		p.completion.DependantsToNarrow = inventory.DependentsToNarrow
 	case len(inventory.DeadSequences) > 0 || inventory.NeedsNarrowing || task.GetHasFrontierChange():
-		return p, c.planTrace(ctx, reader, inventory, p)
+		if err := c.planTrace(ctx, reader, inventory, p); err != nil {
+			return nil, err
+		}
+	}
+	cluster, err := reader.GetCluster()
+	if err != nil || !p.deferPacks(cluster, task, inventory) {
+		return nil, err
 	}
 	return p, nil
 }
@@ -88,8 +96,13 @@ func (c *cycle) planTrace(ctx context.Context, reader *catalog.Reader, inventory
 	case ctx.Err() != nil:
 		return ctx.Err()
 	case isCorruption(err):
-		p.corruption = err
-		return nil
+		// Empty frontiers break a cycle of references that nothing live reaches.
+		isAbandoned, readErr := reader.IsAbandoned(inventory.Workspace.GetId())
+		p.completion.IsNarrowed = isAbandoned
+		if !isAbandoned {
+			p.corruption = err
+		}
+		return readErr
 	case err != nil:
 		p.failure = err
 		return c.config.Store.Verify(ctx) // An outage of the whole store ends the cycle.
@@ -118,8 +131,7 @@ func (p *plan) addDeadPacks(inventory *catalog.Inventory, live *usage) {
 	p.deadPacks = map[pack.ID]deadPack{}
 	for id, row := range inventory.Packs {
 		if live.packs[id] == nil {
-			keyNumbers := append([]uint64{0}, row.GetFlushNumbers()...)
-			p.deadPacks[id] = deadPack{id: id, size: row.GetSize(), keyNumbers: keyNumbers}
+			p.deadPacks[id] = newDeadPack(id, row)
 		}
 	}
 }

@@ -22,6 +22,10 @@ const (
 	maxConcurrentAudits = 32
 	// maxAuditWait is how long a call holds its admission slot for an audit. It is then told to retry.
 	maxAuditWait = time.Second
+	// The pause before the corrupt checkpoints are audited again is auditPauseFactor times the last pass's duration.
+	auditPauseFactor = 20
+	minAuditPause    = 5 * time.Second
+	maxAuditPause    = 10 * time.Minute
 )
 
 // audits holds the audits that calls have requested. They outlive those calls, since a trunk takes longer than one.
@@ -124,11 +128,43 @@ func (s *server) runAudits(ctx context.Context) {
 		}
 		return s.auditAll(store.WithClass(ctx, store.ClassCollection))
 	})
-	hasUnusable, err := readLatest(ctx, s, (*catalog.Reader).HasUnusableCheckpoints)
-	if err == nil && !hasUnusable {
-		s.audits.isFinished.Store(true)
-	}
+	s.repeatCorruptAudits(store.WithClass(ctx, store.ClassCollection))
 	<-ctx.Done()
+}
+
+// repeatCorruptAudits returns once no checkpoint is corrupt, or ctx has ended. An operator may put packs back.
+func (s *server) repeatCorruptAudits(ctx context.Context) {
+	for pause := minAuditPause; ; {
+		hasUnusable, err := readLatest(ctx, s, (*catalog.Reader).HasUnusableCheckpoints)
+		if err == nil && !hasUnusable {
+			s.audits.isFinished.Store(true)
+			return
+		}
+		if !sleep(ctx, pause) {
+			return
+		}
+		start := time.Now()
+		if err := s.auditCorrupt(ctx); err != nil && ctx.Err() == nil {
+			s.config.Logger.Warn("cannot audit the corrupt checkpoints again", "error", err)
+		}
+		pause = min(max(minAuditPause, auditPauseFactor*time.Since(start)), maxAuditPause)
+	}
+}
+
+func (s *server) auditCorrupt(ctx context.Context) error {
+	for next := new(controlv1.CheckpointID); next != nil; {
+		page, err := readLatest(ctx, s, func(reader *catalog.Reader) (page []*controlv1.Checkpoint, err error) {
+			page, next, err = reader.ListCorrupt(next, auditPageSize)
+			return page, err
+		})
+		if err == nil && len(page) > 0 {
+			_, err = s.auditCheckpoints(ctx, page, nil)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 func (s *server) runRequestedAudits(ctx context.Context) {

@@ -41,17 +41,32 @@ func (s *server) getBackups() backup.Repository {
 	}
 }
 
-func (s *server) createBackup(ctx context.Context) (*backup.Manifest, error) {
+func (s *server) acquireBackupSlot(ctx context.Context) (release func(), err error) {
 	select {
 	case s.backupSlot <- struct{}{}:
-		defer func() { <-s.backupSlot }()
+		return func() { <-s.backupSlot }, nil
 	case <-ctx.Done():
 		return nil, ctx.Err()
 	}
+}
+
+func (s *server) createBackup(ctx context.Context) (*backup.Manifest, error) {
+	release, err := s.acquireBackupSlot(ctx)
+	if err != nil {
+		return nil, err
+	}
+	defer release()
 	if err := s.store.Verify(ctx); err != nil {
 		return nil, err
 	}
+	beginIndex, err := s.beginBackup(ctx)
+	if err != nil {
+		return nil, err
+	}
 	manifest, err := s.getBackups().Create(ctx, s.writeBackup)
+	if err := s.endBackup(ctx, beginIndex, err == nil); err != nil {
+		s.config.Logger.Warn("the packs of the previous backup stay until the next one", "error", err)
+	}
 	if err != nil {
 		return nil, err
 	}

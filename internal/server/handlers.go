@@ -72,14 +72,11 @@ func (s *server) SetCollection(
 	ctx context.Context, request *connect.Request[controlv1.SetCollectionRequest],
 ) (*connect.Response[controlv1.SetCollectionResponse], error) {
 	command := &catalogv1.Command{Operation: &catalogv1.Command_SetCollection{SetCollection: request.Msg}}
-	return executeCall[controlv1.SetCollectionResponse](ctx, s, request.Header(), command)
-}
-
-func (s *server) RemoveHost(
-	ctx context.Context, request *connect.Request[controlv1.RemoveHostRequest],
-) (*connect.Response[controlv1.RemoveHostResponse], error) {
-	command := &catalogv1.Command{Operation: &catalogv1.Command_RemoveHost{RemoveHost: request.Msg}}
-	return executeCall[controlv1.RemoveHostResponse](ctx, s, request.Header(), command)
+	response, err := executeCall[controlv1.SetCollectionResponse](ctx, s, request.Header(), command)
+	if err != nil || !request.Msg.GetSuspended() {
+		return response, err
+	}
+	return response, s.collector.StopCycle(ctx)
 }
 
 func (s *server) LookupRequest(

@@ -95,8 +95,8 @@ func Run(ctx context.Context, config Config) (err error) {
 	}
 	s.collector, err = gc.New(gc.Config{
 		ClusterID: config.Credentials.Identity().ClusterID, Catalog: collectedCatalog{s}, Store: s.store.Verifier,
-		ReadPack: s.staging.ReadPack,
-		Rate:     config.CollectionRate, Logger: config.Logger, Registerer: config.Registerer,
+		ReadPack: s.staging.ReadPack, PrepareDeletions: s.protectNewestBackup,
+		Rate: config.CollectionRate, Logger: config.Logger, Registerer: config.Registerer,
 	})
 	if err != nil {
 		return err

@@ -75,6 +75,7 @@ func TestRandomOperationsAcrossRestoresOfTheCatalog(t *testing.T) {
 						clear(m.digests)
 					}
 				default:
+					m.host.runTine("cluster", "backup") // Only the newest backup keeps its packs.
 					m.host.tryTine("gc")
 				}
 			}

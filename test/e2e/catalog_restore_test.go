@@ -21,12 +21,15 @@ func (h host) saveCatalog(method string) (rollBack func()) {
 		require.NoError(h, h.cluster.WaitUntilReady(h.Context()))
 	}
 	if method == "restore" {
-		h.runTine("cluster", "backup")
-		return func() { runStopped("rm -r data; tine cluster restore --config server.toml") }
+		name := h.runTine("cluster", "backup").Name
+		return func() { runStopped("rm -r data; tine cluster restore --config server.toml --backup " + name) }
 	}
 	runStopped("cp -a data lagging")
 	return func() { runStopped("rm -r data; mv lagging data; tine cluster recover --config server.toml") }
 }
+
+// collectPastBackupScript also deletes the garbage that the backup of saveCatalog has, which is then not the newest.
+const collectPastBackupScript = "{ tine gc; tine cluster backup; tine gc; } > /dev/null"
 
 func runWithEachRollback(t *testing.T, run func(t *testing.T, first, second host, method string)) {
 	t.Parallel()
@@ -51,7 +54,7 @@ func TestNothingBuildsOnACheckpointThatWasCollectedAfterTheBackup(t *testing.T) 
 		for index := range 4 {
 			first.runScript(path, fmt.Sprint("rm -f large; echo ", index, " > counter"))
 			first.runTine("checkpoint", "job")
-			first.runTine("gc")
+			first.runScript("", collectPastBackupScript)
 		}
 		// The mount has the file of job@1 again, and the host still has the trees of job@1 in its cache.
 		first.runScript(path, "cp "+data+"/large .")
@@ -84,7 +87,7 @@ func TestNothingIsSharedWithAWorkspaceThatWasDeletedAfterTheBackup(t *testing.T)
 		// A read caches the trees, so the next checkpoint finds the file there without asking the store.
 		first.runScript("", "tine export deleted - > /dev/null")
 		rollBack := first.saveCatalog(method)
-		first.runScript("", "tine delete deleted; tine gc")
+		first.runScript("", "tine delete deleted; "+collectPastBackupScript)
 		rollBack()
 
 		first.runScript(first.runTine("fork", "main", "--name", "job").Path, "cp "+data+"/large .")
@@ -107,7 +110,8 @@ func TestCommitsThatLostTheirPacksAreImportedAgain(t *testing.T) {
 	h.runScript(repository, `tine delete --selector tine/derived-from; tine set main --keep-last 1`)
 	h.waitUntil("the collection of the deleted packs", func() bool {
 		// A pack's name starts with the id of its workspace.
-		script := `tine gc >/dev/null; find . -path '*/packs/*' -type f -printf '%f\n' | cut -d- -f1 | sort -u | wc -l`
+		script := collectPastBackupScript +
+			`; find . -path '*/packs/*' -type f -printf '%f\n' | cut -d- -f1 | sort -u | wc -l`
 		return h.runScript(h.getStoreDirectory(), script) == "1\n"
 	})
 	rollBack()

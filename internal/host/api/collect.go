@@ -38,6 +38,7 @@ func (s *Service) CollectGarbage(
 	})
 	return connect.NewResponse(&tinev1.CollectGarbageResponse{
 		DeletedPackCount: response.GetDeletedPackCount(), DeletedBytes: response.GetDeletedBytes(),
+		DeferredPackCount:     response.GetDeferredPackCount(),
 		DamagedWorkspaceCount: response.GetDamagedWorkspaceCount(),
 		FailedWorkspaceCount:  response.GetFailedWorkspaceCount(),
 		FailedDeletionCount:   response.GetFailedDeletionCount(), FirstFailure: omitZero(response.GetFirstFailure()),

@@ -1,0 +1,34 @@
+package server_test
+
+import (
+	"errors"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/nuvola-labs/tine/api/controlv1"
+	"github.com/nuvola-labs/tine/internal/errcode"
+	"github.com/nuvola-labs/tine/internal/server/servertest"
+)
+
+func TestRemovalByIDRejectsANameThatOnlyAnOlderLapsedIDShares(t *testing.T) {
+	cluster, older := startParallel(t, servertest.Options{Grace: time.Second})
+	cluster.WaitForStatus(func(status *controlv1.GetClusterStatusResponse) bool {
+		return status.GetHosts()[0].GetLapsed()
+	})
+	join := func(hostID string) error {
+		_, err := older.Reconcile(t.Context(), &controlv1.ReconcileRequest{HostId: hostID})
+		return err
+	}
+	require.NoError(t, errors.Join(join("second"), join("third")))
+	operator := cluster.NewClient(t, "operator")
+
+	response, err := operator.RemoveHost(t.Context(), &controlv1.RemoveHostRequest{Host: "second"})
+	require.NoError(t, err)
+	require.Len(t, response.GetWarnings(), 1, "a newer id keeps the certificate accepted")
+	response, err = operator.RemoveHost(t.Context(), &controlv1.RemoveHostRequest{Host: "third"})
+	require.NoError(t, err)
+	require.Empty(t, response.GetWarnings())
+	require.ErrorIs(t, join("fourth"), errcode.PermissionDenied)
+}
