@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"math"
 	"os"
 	"slices"
 	"strconv"
@@ -63,6 +64,11 @@ func IsReplaced(err error) bool {
 		errors.Is(err, unix.ENXIO) || errors.Is(err, unix.EACCES) // A socket, and a whiteout on a nodev mount.
 }
 
+// IsExhausted reports whether a call failed for lack of descriptors or memory, and so says nothing about its target.
+func IsExhausted(err error) bool {
+	return errors.Is(err, unix.EMFILE) || errors.Is(err, unix.ENFILE) || errors.Is(err, unix.ENOMEM)
+}
+
 // Entry is a name in the open directory Parent. Type is a DT constant.
 type Entry struct {
 	Parent int
@@ -72,7 +78,9 @@ type Entry struct {
 }
 
 // readEntries lists a newly opened directory. A removed directory has no entries.
-func readEntries(directory int) (entries []Entry, err error) {
+func readEntries(directory int) ([]Entry, error) { return readEntriesUpTo(directory, math.MaxInt) }
+
+func readEntriesUpTo(directory, maxCount int) (entries []Entry, err error) {
 	const nameOffset = 19 // In struct linux_dirent64.
 	buffer := direntBuffers.Get().(*[32 << 10]byte)
 	defer direntBuffers.Put(buffer)
@@ -81,7 +89,7 @@ func readEntries(directory int) (entries []Entry, err error) {
 		switch {
 		case err != nil && !errors.Is(err, unix.ENOENT):
 			return nil, fmt.Errorf("read directory: %w", err)
-		case length <= 0:
+		case length <= 0 || len(entries) > maxCount:
 			return entries, nil
 		}
 		for record := buffer[:length]; len(record) > 0; record = record[binary.NativeEndian.Uint16(record[16:]):] {
@@ -93,8 +101,14 @@ func readEntries(directory int) (entries []Entry, err error) {
 }
 
 // ReadNames returns the sorted names in a newly opened directory.
-func ReadNames(directory int) ([]string, error) {
-	entries, err := readEntries(directory)
+func ReadNames(directory int) ([]string, error) { return ReadNamesUpTo(directory, math.MaxInt) }
+
+// ReadNamesUpTo is ReadNames that gives E2BIG for a directory with more than maxCount entries.
+func ReadNamesUpTo(directory, maxCount int) ([]string, error) {
+	entries, err := readEntriesUpTo(directory, maxCount)
+	if len(entries) > maxCount {
+		return nil, unix.E2BIG
+	}
 	names := make([]string, len(entries))
 	for index, entry := range entries {
 		names[index] = entry.Name

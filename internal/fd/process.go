@@ -11,12 +11,37 @@ import (
 )
 
 // ListProcesses returns the names of the processes' directories in /proc. It may leave out kernel threads.
+// The directory of a process whose main thread has exited shows no file and no mapping, so a live thread's replaces it.
 func ListProcesses() ([]string, error) {
 	names, err := ReadNamesAt(unix.AT_FDCWD, "/proc")
 	kernelThreads := listKernelThreads()
-	return slices.DeleteFunc(names, func(name string) bool {
+	names = slices.DeleteFunc(names, func(name string) bool {
 		return name[0] < '0' || name[0] > '9' || kernelThreads[name]
-	}), err
+	})
+	for index := 0; index < len(names) && err == nil; index++ {
+		names[index], err = findLiveThread(names[index])
+	}
+	return names, err
+}
+
+// findLiveThread returns process itself, unless its main thread has exited and another has not.
+func findLiveThread(process string) (string, error) {
+	if isThreadLive(process) {
+		return process, nil
+	}
+	threads, err := ReadNamesAt(unix.AT_FDCWD, "/proc/"+process+"/task")
+	if IsExhausted(err) {
+		return process, err
+	} else if index := slices.IndexFunc(threads, isThreadLive); index >= 0 {
+		return threads[index], nil
+	}
+	return process, nil
+}
+
+func isThreadLive(thread string) bool {
+	var target [1]byte
+	_, err := unix.Readlink("/proc/"+thread+"/exe", target[:])
+	return !errors.Is(err, unix.ENOENT)
 }
 
 // listKernelThreads returns the children of kthreadd, if it is visible.

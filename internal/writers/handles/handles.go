@@ -78,32 +78,40 @@ func (s *scan) find(device uint64, since time.Time) ([]Handle, error) {
 		if err != nil {
 			return nil, err
 		}
-		s.startedAt = startedAt
+		s.startedAt = time.Time{} // A scan that fails serves no other caller.
 		s.byDevice = map[uint64][]Handle{}
 		var mutex sync.Mutex
 		var scanners errgroup.Group
 		scanners.SetLimit(scannerCount)
 		for _, process := range processes {
 			scanners.Go(func() error {
-				s.scanProcess(process, func(device uint64, handle Handle) {
+				return s.scanProcess(process, func(device uint64, handle Handle) {
 					mutex.Lock()
 					defer mutex.Unlock()
 					s.byDevice[device] = append(s.byDevice[device], handle)
 				})
-				return nil
 			})
 		}
-		_ = scanners.Wait() // No scanner returns an error.
+		if err := scanners.Wait(); err != nil {
+			return nil, err
+		}
+		s.startedAt = startedAt
 	}
 	return s.byDevice[device], nil
 }
 
-// scanProcess ignores errors, which mean that the process or its handle is gone.
-func (s *scan) scanProcess(process string, report func(device uint64, handle Handle)) {
+// scanProcess fails only for lack of descriptors or memory. Other errors mean that the process or its handle is gone.
+func (s *scan) scanProcess(process string, report func(device uint64, handle Handle)) (scanErr error) {
+	checkError := func(err error) {
+		if fd.IsExhausted(err) {
+			scanErr = fmt.Errorf("examine process %s: %w", process, err)
+		}
+	}
 	directory := "/proc/" + process
 	root, err := fd.OpenDirectory(unix.AT_FDCWD, directory)
 	if err != nil {
-		return
+		checkError(err)
+		return scanErr
 	}
 	defer fd.Close(root)
 	pid, _ := strconv.Atoi(process)
@@ -115,7 +123,8 @@ func (s *scan) scanProcess(process string, report func(device uint64, handle Han
 			return
 		}
 		if kind == Descriptor {
-			info, _ := os.ReadFile(strings.Replace(handle.Path, "/fd/", "/fdinfo/", 1))
+			info, err := os.ReadFile(strings.Replace(handle.Path, "/fd/", "/fdinfo/", 1))
+			checkError(err)
 			_, flags, _ := strings.Cut(string(info), "flags:")
 			_, _ = fmt.Sscanf(flags, "%o", &handle.Flags)
 			if handle.Flags&unix.O_ACCMODE == unix.O_RDONLY {
@@ -128,14 +137,16 @@ func (s *scan) scanProcess(process string, report func(device uint64, handle Han
 		report(unix.Mkdev(stat.Dev_major, stat.Dev_minor), handle)
 	}
 	if s.isForMappings {
-		maps, _ := os.ReadFile(directory + "/maps")
+		maps, err := os.ReadFile(directory + "/maps")
+		checkError(err)
 		for _, addresses := range parseWritableRanges(string(maps)) {
 			addHandle(Mapping, "/map_files/"+addresses, unix.S_IFREG)
 		}
-		return
+		return scanErr
 	}
 	addHandle(WorkingDirectory, "/cwd", unix.S_IFDIR)
-	descriptors, _ := fd.ReadNamesAt(root, "fd")
+	descriptors, err := fd.ReadNamesAt(root, "fd")
+	checkError(err)
 	for _, descriptor := range descriptors {
 		// The link's mode is the access mode. Its target can wait for a lock of another filesystem, such as sysfs.
 		var link unix.Stat_t
@@ -143,6 +154,7 @@ func (s *scan) scanProcess(process string, report func(device uint64, handle Han
 			addHandle(Descriptor, "/fd/"+descriptor, unix.S_IFREG)
 		}
 	}
+	return scanErr
 }
 
 // parseWritableRanges returns the shared, writable mappings in a maps file, by their names in map_files.
