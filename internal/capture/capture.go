@@ -36,13 +36,17 @@ type Options struct {
 	// CopyAll copies every changed file, so that reading the capture never gives snapshot.ErrChanged.
 	CopyAll bool
 	// NeverFreeze neither pauses nor copies. The result has every change that completed before the call,
-	// but is no point-in-time image, and Commit ignores it.
+	// but is no point-in-time image, and Commit ignores it. Its files have the content of the moment they are read.
 	NeverFreeze bool
 	// FullScan examines the whole layer instead of relying on hints.
 	FullScan bool
 	// IsIndependent uses neither hints nor anything that earlier scans and captures have found. The result is relative
 	// to the base, so it has the content of every file in the layer. Commit ignores it.
 	IsIndependent bool
+	// ListsAttributes makes ListExcludedChanges report the saved entries that have an extended attribute too.
+	ListsAttributes bool
+	// ReportProgress, if set, is called from another goroutine while the capture advances.
+	ReportProgress func()
 }
 
 // Capture is an image of the changes in a layer. It must be closed, before the layer is.
@@ -68,8 +72,8 @@ type Capture struct {
 	// mustCopyOpenFiles is true once a large open file was overwritten before its copy.
 	mustCopyOpenFiles bool
 	// hasBusyLargeFile is true once a large open file has changed during a try.
-	hasBusyLargeFile bool
-	isPaused         bool
+	hasBusyLargeFile   bool
+	isPaused, isFrozen bool
 	// hasExclusions is false if the policy excludes nothing in root.
 	hasExclusions bool
 	// previous is the committed version that Change applies to, and links the plan of root.
@@ -81,6 +85,9 @@ type Capture struct {
 // Capture returns the changes since the last committed capture. It has every write that completed before the call,
 // and is the state of the layer at one instant during the call. Listing its changes can read the base, under ctx.
 func (t *Tracker) Capture(ctx context.Context, options Options) (*Capture, error) {
+	if options.ReportProgress != nil {
+		defer t.progress.startReports(options.ReportProgress)()
+	}
 	if err := t.acquireLock(ctx); err != nil {
 		return nil, err
 	}
@@ -89,9 +96,13 @@ func (t *Tracker) Capture(ctx context.Context, options Options) (*Capture, error
 		t = t.newIndependentTracker()
 	}
 	t.needsFullScan = t.needsFullScan || options.FullScan || t.committed.Load() == nil
-	capture := &Capture{tracker: t, options: options, openFiles: map[watch.Inode]*openFile{}}
-	capture.spool.directory = t.config.SpoolDirectory
-	capture.spool.copies = map[signature]func() (snapshot.Content, error){}
+	t.needsRenameCheck = true
+	capture := &Capture{
+		tracker: t, options: options, openFiles: map[watch.Inode]*openFile{},
+		spool: spool{
+			directory: t.config.SpoolDirectory, budget: t.config.SpoolMemory, copies: map[watch.Inode]*spooledCopy{},
+		},
+	}
 	err := capture.take(ctx)
 	if err == nil {
 		err = capture.addLinks(ctx)
@@ -126,6 +137,7 @@ func (c *Capture) findChanges(ctx context.Context) error {
 	if err := c.tracker.scan(ctx); err != nil {
 		return err
 	}
+	defer c.tracker.progress.beginComputation()()
 	committed := c.tracker.committed.Load()
 	c.root = c.tracker.index.root
 	c.policy = c.tracker.policy
@@ -135,6 +147,7 @@ func (c *Capture) findChanges(ctx context.Context) error {
 		policy:      c.policy,
 		openFile:    c.openFile,
 		isLinked:    c.tracker.index.isLinked,
+		isBaseCopy:  c.tracker.isBaseCopy,
 		linkedFiles: map[signature]changedFile{},
 		listOmissions: func(directory directoryVersion) ([]snapshot.Change, error) {
 			return c.policy.listOmissions(ctx, directory)
@@ -149,10 +162,13 @@ func (c *Capture) findChanges(ctx context.Context) error {
 	for _, file := range c.files {
 		c.ContentBytes += file.node.size
 	}
-	return nil
+	return differ.err
 }
 
 func (c *Capture) openFile(file changedFile) (snapshot.Content, error) {
+	if c.options.NeverFreeze && !c.options.IsIndependent {
+		return c.tracker.openForPreview(file)
+	}
 	if open := c.spool.findCopy(file.node.signature); open != nil {
 		return open()
 	}
@@ -199,16 +215,19 @@ func (c *Capture) tryPaused(ctx context.Context, earlierPauseCount int) (err err
 	}
 	// A freeze stalls every mount of the volume, so the first pause holds only opens. That would read a busy large file
 	// in vain.
-	resume, err := c.tracker.config.StartPause(ctx, earlierPauseCount > 0 || c.hasBusyLargeFile)
+	isFreezing := earlierPauseCount > 0 || c.hasBusyLargeFile
+	resume, err := c.tracker.config.StartPause(ctx, isFreezing)
 	if err != nil {
 		return err
 	}
 	start := time.Now()
 	c.isPaused = true
+	c.isFrozen = isFreezing
 	c.WasPaused = true
 	defer func() {
 		resume()
 		c.isPaused = false
+		c.isFrozen = false
 		c.tracker.config.ObservePause(time.Since(start))
 	}()
 	for round := 0; round < minRoundCount || time.Since(start) < firstPauseTimeout<<(2*earlierPauseCount); round++ {

@@ -23,10 +23,15 @@ type fileContent struct {
 	descriptor  int
 	start, size int64
 	close       func() error
+	// progress may be nil.
+	progress *progress
 }
 
 func (c *fileContent) ReadAt(buffer []byte, offset int64) (int, error) {
 	readCount, err := fd.ReadAt(c.descriptor, buffer[:max(min(int64(len(buffer)), c.size-offset), 0)], c.start+offset)
+	if c.progress != nil {
+		c.progress.addStep()
+	}
 	if err == nil && readCount < len(buffer) {
 		return readCount, io.EOF
 	}
@@ -55,9 +60,10 @@ func (t *Tracker) openUnchecked(file changedFile) (*fileContent, error) {
 	}
 	if err == nil {
 		if current, _ := t.aliases.readSignature(descriptor); current.mode&unix.S_IFMT == unix.S_IFREG {
-			return &fileContent{descriptor: descriptor, size: file.node.size, close: func() error {
-				return unix.Close(descriptor)
-			}}, nil
+			return &fileContent{
+				descriptor: descriptor, size: file.node.size, progress: t.progress,
+				close: func() error { return unix.Close(descriptor) },
+			}, nil
 		}
 		fd.Close(descriptor)
 	}

@@ -49,6 +49,9 @@ type differ struct {
 	listOmissions      func(directoryVersion) ([]snapshot.Change, error)
 	policy             *Policy
 	isLinked           func(watch.Inode) bool
+	isBaseCopy         func(path string) (bool, error)
+	// err is the first error of isBaseCopy.
+	err error
 	// files has one name of each changed file. linkedFiles has those of them with several names.
 	files         []changedFile
 	linkedFiles   map[signature]changedFile
@@ -135,7 +138,11 @@ func (d *differ) diffEntry(
 		return snapshot.Change{Deleted: true}, before.kind != kindHidden
 	case after.kind == kindExcluded:
 		isUnchanged := before != nil && before.kind == kindExcluded && before.getType() == after.getType()
-		return snapshot.Change{IsExcluded: true, Type: after.getType()}, !isUnchanged
+		change = snapshot.Change{IsExcluded: true, Type: after.getType()}
+		if before == nil {
+			change.Origin = d.findExcludedOrigin(newParent, after)
+		}
+		return change, !isUnchanged
 	case after.kind == kindDirectory:
 		target := newParent.getChild(after)
 		source, origin := d.findOrigin(oldParent, before, target)
@@ -198,7 +205,10 @@ func (d *differ) findOrigin(
 		return source, snapshot.Origin{}
 	default:
 		source.isUnfiltered = true
-		return source, snapshot.Origin{Kind: snapshot.FromBase, Path: target.lower.path}
+		// On a full layer the kernel can fail to mark a new directory as opaque. Only a redirect proves a lower one.
+		return source, snapshot.Origin{
+			Kind: snapshot.FromBase, Path: target.lower.path, MayBeMissing: !isMoved(target.node),
+		}
 	}
 }
 

@@ -10,6 +10,7 @@ import (
 
 	"github.com/nuvola-labs/tine/internal/fd"
 	"github.com/nuvola-labs/tine/internal/layer/overlay"
+	"github.com/nuvola-labs/tine/internal/metadata"
 	"github.com/nuvola-labs/tine/internal/snapshot"
 	"github.com/nuvola-labs/tine/internal/tree"
 )
@@ -29,6 +30,8 @@ type excludedLister struct {
 	pathBytes int
 	// nextPath is the lowest path that did not fit in the page, or empty.
 	nextPath string
+	// changeCount counts the changes of all pages.
+	changeCount int
 }
 
 // ListExcludedChanges returns one page of the changes that no checkpoint saves, sorted by path. Like `git status`,
@@ -37,18 +40,24 @@ type excludedLister struct {
 func (c *Capture) ListExcludedChanges(
 	ctx context.Context, reader *snapshot.Reader, head tree.Entry, page snapshot.ChangePage,
 ) (changes []snapshot.PathChange, hasMore bool, err error) {
-	if !c.hasExclusions {
-		return nil, false, nil
-	}
 	lister := &excludedLister{ctx: ctx, capture: c, reader: reader, head: head, page: page}
-	err = lister.visitDirectory(directoryVersion{node: c.root, lower: lowerRoot})
+	if c.hasExclusions {
+		err = lister.visitDirectory(directoryVersion{node: c.root, lower: lowerRoot})
+	}
+	if err == nil {
+		err = lister.visitExcludedLinks()
+	}
+	if err == nil && c.options.ListsAttributes {
+		err = lister.visitAttributes()
+	}
 	lister.trimToPage()
 	return lister.changes, lister.nextPath != "" && err == nil, err
 }
 
-// trimToPage sorts the changes, and drops those that belong to later pages.
+// trimToPage sorts the changes, keeps the first of each path, and drops those that belong to later pages.
 func (l *excludedLister) trimToPage() {
-	slices.SortFunc(l.changes, func(a, b snapshot.PathChange) int { return strings.Compare(a.Path, b.Path) })
+	slices.SortStableFunc(l.changes, func(a, b snapshot.PathChange) int { return strings.Compare(a.Path, b.Path) })
+	l.changes = slices.CompactFunc(l.changes, func(a, b snapshot.PathChange) bool { return a.Path == b.Path })
 	l.pathBytes = 0
 	if l.page.Limit == 0 {
 		return
@@ -64,6 +73,7 @@ func (l *excludedLister) trimToPage() {
 }
 
 func (l *excludedLister) addChange(path string, isDirectory bool, kind snapshot.ChangeKind) error {
+	l.changeCount++
 	if isDirectory {
 		path += "/"
 	}
@@ -175,6 +185,7 @@ func (l *excludedLister) compareEntry(
 	if !l.isLowerEqual(lower, saved) {
 		return l.addReplacement(path, true, saved)
 	}
+	earlierCount := l.changeCount
 	for _, childName := range names {
 		savedChild, err := l.reader.Lookup(l.ctx, saved.Ref, childName)
 		if err == nil {
@@ -183,6 +194,11 @@ func (l *excludedLister) compareEntry(
 		if err != nil {
 			return err
 		}
+	}
+	// A change below the directory explains a new mtime.
+	isTouched := l.changeCount == earlierCount && l.capture.policy.Views.GetStoredTime(found.modTime) != saved.ModTime
+	if isTouched || found.mode&tree.ModeMask != saved.Mode || found.loss&metadata.ExtendedAttributes != 0 {
+		return l.addChange(path, true, snapshot.Modified)
 	}
 	return nil
 }

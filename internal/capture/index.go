@@ -6,6 +6,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/nuvola-labs/tine/internal/snapshot"
+	"github.com/nuvola-labs/tine/internal/tree"
 	"github.com/nuvola-labs/tine/internal/watch"
 )
 
@@ -24,11 +25,15 @@ type index struct {
 	watched map[location]struct{}
 	// excluded has the nodes at or below which a checkpoint can differ from the mount because of the policy.
 	excluded map[location]struct{}
+	// replacements has the directories that are opaque or redirected. If ext4 rejects the rename of one with ENOTEMPTY,
+	// it undoes a whiteout, which changes the parent's mtime with no event.
+	replacements map[location]struct{}
 }
 
 func newIndex(root *node) *index {
 	created := &index{
 		locations: map[watch.Inode]locationSet{}, watched: map[location]struct{}{}, excluded: map[location]struct{}{},
+		replacements: map[location]struct{}{},
 	}
 	created.setRoot(root)
 	return created
@@ -73,6 +78,9 @@ func (x *index) addLocation(added location) {
 	if added.node.kind == kindExcluded || added.node.isReclassified {
 		x.excluded[added] = struct{}{}
 	}
+	if added.node.getType() == tree.Directory && !isCopiedUp(added.node) {
+		x.replacements[added] = struct{}{}
+	}
 }
 
 func (x *index) removeLocation(removed location) {
@@ -87,6 +95,7 @@ func (x *index) removeLocation(removed location) {
 	if !isLeft {
 		delete(x.watched, removed)
 		delete(x.excluded, removed)
+		delete(x.replacements, removed)
 	}
 }
 
@@ -140,7 +149,7 @@ func (x *index) listPaths(locations map[location]struct{}) []string {
 // candidates has, by directory, the names that a scan must examine. It includes the way to each from the root.
 type candidates map[watch.Inode]map[string]struct{}
 
-func (x *index) findCandidates(hints *watch.Hints) candidates {
+func (x *index) findCandidates(hints *watch.Hints, checksRenames bool) candidates {
 	found := candidates{}
 	var addInode func(inode watch.Inode)
 	addName := func(directory watch.Inode, name string) {
@@ -170,6 +179,11 @@ func (x *index) findCandidates(hints *watch.Hints) candidates {
 	watchedInodes := map[watch.Inode]struct{}{}
 	for current := range x.watched {
 		watchedInodes[current.node.inode] = struct{}{}
+	}
+	if checksRenames {
+		for current := range x.replacements {
+			watchedInodes[current.parent] = struct{}{}
+		}
 	}
 	for inode := range watchedInodes {
 		addInode(inode)

@@ -18,6 +18,8 @@ type linkPlan struct {
 	root *plannedDirectory
 	// names has the names that show each inode of the layer. The list is empty if all of them are left out.
 	names namesByInode
+	// excludedNames has the base's excluded names of the files in the overlay's index.
+	excludedNames []plannedName
 }
 
 type namesByInode map[watch.Inode][]*plannedName
@@ -159,6 +161,9 @@ func (p *linkPlanner) addBaseFile(names []snapshot.LinkedName, copied *node) {
 		if isShown && !p.rules.IsOmitted(path, false) {
 			paths = append(paths, path)
 			savedNames = append(savedNames, name)
+		} else if path != "" && copied != nil && p.rules.Classify(path, false) == exclude.Excluded {
+			excluded := plannedName{path: path, base: name, indexEntry: copied.name}
+			p.plan.excludedNames = append(p.plan.excludedNames, excluded)
 		}
 	}
 	switch {

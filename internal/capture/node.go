@@ -79,6 +79,7 @@ type node struct {
 	children []*node
 	// childLoss is the union of the losses of all saved entries below a directory.
 	childLoss metadata.Loss
+	below     treeSize
 	// scope decided the kinds of a directory's children.
 	scope *exclude.Scope
 	// links is set in the root of a committed version.
@@ -164,8 +165,8 @@ type lowerDirectory struct {
 
 var lowerRoot = lowerDirectory{exists: true}
 
-// resolveChild applies the overlay's lookup rules to a subdirectory. It needs no access to the base,
-// because the kernel marks a directory opaque when it is created in, or moved into, a merged one.
+// resolveChild applies the overlay's lookup rules to a subdirectory, with no access to the base. The kernel tries to
+// mark a directory opaque when it is created in a merged one. If that fails, the base lacks the result.
 func (l lowerDirectory) resolveChild(child *node) lowerDirectory {
 	switch {
 	case child.isOpaque:

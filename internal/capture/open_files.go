@@ -12,6 +12,9 @@ import (
 	"github.com/nuvola-labs/tine/internal/snapshot"
 )
 
+// maxRereadBytes is the size up to which another read of a file that has changed may fit between two writes.
+const maxRereadBytes = 64 << 20
+
 // Access says how the processes that have a file open can write to it.
 type Access uint8
 
@@ -21,8 +24,6 @@ const (
 	AnyAccess Access = iota
 	// BufferedAccess is through system calls that hold the inode lock from the ctime's change to their end.
 	BufferedAccess
-	// AppendAccess is BufferedAccess through descriptors with O_APPEND.
-	AppendAccess
 )
 
 // openFile is what one capture knows of a file that is open for writing.
@@ -34,6 +35,8 @@ type openFile struct {
 	hashed  signature
 	chunks  []chunk
 	isValid bool
+	// wasFrozen is true if chunks were read during a freeze.
+	wasFrozen bool
 	// needsCopy is true if the upload would probably find other digests.
 	needsCopy bool
 }
@@ -103,17 +106,12 @@ func (c *Capture) mustCopy(version signature) bool {
 	return version.size <= smallChangeBytes || c.mustCopyOpenFiles
 }
 
-// canHashTail reports whether the complete chunks of known are also those of version.
-func (c *Capture) canHashTail(version signature, known *openFile) bool {
-	return known.access == AppendAccess && version.size >= known.hashed.size && !c.mustCopy(version)
-}
-
 // protectOpenFile makes every write or page fault that starts afterwards change the signature first.
 func (c *Capture) protectOpenFile(_ context.Context, file changedFile, known *openFile) error {
 	version := file.node.signature
-	if known.isHashed(version) || c.canHashTail(version, known) {
+	if known.isHashed(version) {
 		return nil
-	} else if known.getPrefixBytes() > smallChangeBytes && !c.isPaused {
+	} else if known.getPrefixBytes() > maxRereadBytes && !c.isPaused {
 		return snapshot.ErrChanged // Another read of a large file would race with a write too.
 	}
 	content, err := c.tracker.openUnchecked(file)
@@ -140,31 +138,27 @@ func (c *Capture) hashOpenFile(ctx context.Context, file changedFile, known *ope
 	}
 	c.spool.removeCopy(version)
 	prefixLength, _ := findChunk(known.chunks, known.getPrefixBytes())
-	prefix := known.chunks[:prefixLength:prefixLength]
-	known.needsCopy = false
-	if c.canHashTail(version, known) {
-		known.chunks, err = c.tracker.hashAppended(ctx, file, prefix, known.getPrefixBytes())
-	} else {
-		known.chunks, err = c.tracker.hashWholeFile(ctx, file)
-		isOverwritten := !slices.Equal(prefix, known.chunks[:min(prefixLength, len(known.chunks))])
-		known.needsCopy = isOverwritten || prefixLength == 0 && c.isPaused
-	}
+	prefix := known.chunks[:prefixLength]
+	known.chunks, err = c.tracker.hashWholeFile(ctx, file)
+	isOverwritten := !slices.Equal(prefix, known.chunks[:min(prefixLength, len(known.chunks))])
+	known.needsCopy = isOverwritten || prefixLength == 0 && c.isPaused
 	known.isValid = err == nil
 	known.hashed = version
+	known.wasFrozen = c.isFrozen
 	if known.chunks == nil && err != nil {
 		known.hashed = signature{}
 	}
 	return err
 }
 
-// verifyOpenFile is the second read. It leaves that of a large file without a copy to the upload.
+// verifyOpenFile is the second read. It omits that if no write can have been pending during the first. The upload's
+// read is no substitute, because by then the job may have changed the bytes back.
 func (c *Capture) verifyOpenFile(ctx context.Context, file changedFile, known *openFile) (err error) {
 	version := file.node.signature
-	hasCopy := c.spool.findCopy(version) != nil
-	if hasCopy && !known.isSettled(version) {
-		err = c.tracker.verifyFile(ctx, file, known.chunks)
-	} else if !hasCopy && (known.needsCopy || c.mustCopy(version)) {
+	if c.spool.findCopy(version) == nil && (known.needsCopy || c.mustCopy(version)) {
 		err = c.copyFiles(ctx, []changedFile{file})
+	} else if !known.isSettled(version) && !known.wasFrozen {
+		err = c.tracker.verifyFile(ctx, file, known.chunks)
 	}
 	known.isValid = err == nil
 	return err
@@ -182,22 +176,6 @@ func (t *Tracker) verifyFile(ctx context.Context, file changedFile, chunks []chu
 		return err
 	}
 	return verified.verifyHoles()
-}
-
-// hashAppended needs no stable signature, because appending leaves the first file.node.size bytes as they are.
-func (t *Tracker) hashAppended(
-	ctx context.Context, file changedFile, prefix []chunk, prefixBytes int64,
-) ([]chunk, error) {
-	content, err := t.openUnchecked(file)
-	if err != nil {
-		return nil, err
-	}
-	defer fd.Close(content.descriptor)
-	tail, err := content.hashChunks(ctx, prefixBytes)
-	if err != nil {
-		return nil, err
-	}
-	return append(prefix, tail...), nil
 }
 
 // hashWholeFile also returns the chunks with snapshot.ErrChanged if the file changed while it was read.

@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+	"golang.org/x/sync/semaphore"
 	"golang.org/x/sys/unix"
 
 	"github.com/nuvola-labs/tine/internal/layer/overlay"
@@ -48,16 +49,17 @@ func newUnpausedTracker(t *testing.T, writers *gate.Gate) (*Tracker, string) {
 	return NewTracker(Config{
 		Root: int(root.Fd()), Gate: writers, SpoolDirectory: root.Name(), ReserveSpace: func(int64) {},
 		StartPause:  func(context.Context, bool) (func(), error) { return func() {}, nil },
+		SpoolMemory: semaphore.NewWeighted(0), MaxNameCount: 100,
 		FindAccess:  func(paths []string) []Access { return make([]Access, len(paths)) },
 		ObserveScan: func(bool, int64) {}, ObservePause: func(time.Duration) {},
 	}), upper
 }
 
 // storeWithSameSignature acts as a store to a dirty page, or as the end of a page fault or of a direct write.
-func storeWithSameSignature(t *testing.T, tracker *Tracker, file *os.File, offset int64) {
+func storeWithSameSignature(t *testing.T, tracker *Tracker, file *os.File, offset int64, value byte) {
 	before, err := tracker.aliases.readSignature(int(file.Fd()))
 	require.NoError(t, err)
-	_, err = file.WriteAt([]byte{1}, offset)
+	_, err = file.WriteAt([]byte{value}, offset)
 	var stat unix.Stat_t
 	require.NoError(t, errors.Join(err, os.Chtimes(file.Name(), time.Time{}, before.modTime.Time()),
 		unix.Fstat(int(file.Fd()), &stat)))
@@ -87,6 +89,19 @@ func readCapturedBytes(captured *Capture, offset int64) (map[string]byte, error)
 	return values, nil
 }
 
+// createOpenFiles creates files of size zeros, which stay open for writing.
+func createOpenFiles(t *testing.T, directory string, size int64, names ...string) (files []*os.File) {
+	for _, name := range names {
+		file, err := os.Create(filepath.Join(directory, name))
+		require.NoError(t, err)
+		t.Cleanup(func() { _ = file.Close() }) // The writer may have closed it.
+		_, err = file.Write([]byte{0})
+		require.NoError(t, errors.Join(err, file.Truncate(size)))
+		files = append(files, file)
+	}
+	return files
+}
+
 type storeTest struct {
 	size, offset       int64
 	hasRetry, isClosed bool
@@ -96,15 +111,7 @@ type storeTest struct {
 // verifyCapture stores to the files in order at storeStep of a capture, and reports whether that step was reached.
 func (test storeTest) verifyCapture(t *testing.T, writers *gate.Gate, order []string, storeStep int) (isStored bool) {
 	tracker, upper := newUnpausedTracker(t, writers)
-	var files []*os.File
-	for _, name := range order {
-		file, err := os.Create(filepath.Join(upper, name))
-		require.NoError(t, err)
-		t.Cleanup(func() { _ = file.Close() }) // The writer may have closed it.
-		_, err = file.Write([]byte{0})
-		require.NoError(t, errors.Join(err, file.Truncate(test.size)))
-		files = append(files, file)
-	}
+	files := createOpenFiles(t, upper, test.size, order...)
 	ctx := &steppedContext{Context: t.Context(), onStep: func(step int) {
 		if step == 1 && test.hasRetry {
 			require.NoError(t, os.WriteFile(filepath.Join(upper, "new"), nil, 0o600))
@@ -114,7 +121,7 @@ func (test storeTest) verifyCapture(t *testing.T, writers *gate.Gate, order []st
 		}
 		isStored = true
 		for _, file := range files {
-			storeWithSameSignature(t, tracker, file, test.offset)
+			storeWithSameSignature(t, tracker, file, test.offset, 1)
 			if test.isClosed {
 				require.NoError(t, file.Close())
 			}

@@ -12,7 +12,6 @@ import (
 
 	"golang.org/x/sys/unix"
 
-	"github.com/nuvola-labs/tine/internal/errcode"
 	"github.com/nuvola-labs/tine/internal/exclude"
 	"github.com/nuvola-labs/tine/internal/fd"
 	"github.com/nuvola-labs/tine/internal/metadata"
@@ -22,7 +21,6 @@ import (
 )
 
 const (
-	maxDepth = tree.MaxDepth
 	// helperCount bounds the extra goroutines of one scan.
 	helperCount = 7
 	// batchSize is the number of names that is worth a goroutine.
@@ -45,8 +43,9 @@ type scanner struct {
 type position struct {
 	parent int
 	name   string
-	path   string
-	depth  int
+	// path stops growing at maxReportedPathBytes.
+	path  string
+	depth int
 	// scope, lower and isInGraft are those of parent. They are unset for the root.
 	scope     *exclude.Scope
 	lower     lowerDirectory
@@ -60,14 +59,20 @@ type position struct {
 
 func (p position) getChild(name string) position {
 	p.name = name
-	p.path = snapshot.JoinPath(p.path, name)
+	if len(p.path) < maxReportedPathBytes {
+		p.path = snapshot.JoinPath(p.path, name)
+	}
 	p.depth++
 	return p
 }
 
 // examineEntry returns the node at a position, which is previous itself if nothing changed, or nil if there is none.
 func (s *scanner) examineEntry(at position, previous *node) (*node, error) {
-	s.examinedCount.Add(1)
+	if count := s.examinedCount.Add(1); count > s.tracker.config.MaxNameCount {
+		return nil, s.tracker.newNameCountError()
+	} else if count%progressNameCount == 0 {
+		s.tracker.progress.addStep()
+	}
 	var stat unix.Stat_t
 	if err := unix.Fstatat(at.parent, at.name, &stat, unix.AT_SYMLINK_NOFOLLOW); err != nil {
 		return nil, ignoreReplaced(err, at.path)
@@ -99,7 +104,7 @@ func (s *scanner) examineEntry(at position, previous *node) (*node, error) {
 	case at.knowsOpens && s.isUntouched(previous, version):
 		return previous, nil
 	default:
-		err = s.examineFile(at, inode, &found)
+		err = s.examineFile(at, &found)
 	}
 	if err != nil {
 		return nil, ignoreReplaced(err, at.path)
@@ -129,48 +134,6 @@ func ignoreReplaced(err error, path string) error {
 	return fmt.Errorf("examine %q in the layer: %w", path, err)
 }
 
-// isUntouched reports whether a file needs no test for writers, which costs several times its stat.
-func (s *scanner) isUntouched(previous *node, version signature) bool {
-	if previous == nil || previous.kind != kindFile || previous.isOpen || previous.isUnsettled {
-		return false
-	}
-	_, wasOpened := s.hints.Inodes[previous.inode]
-	return !wasOpened && previous.signature == s.tracker.aliases.resolveSignature(version)
-}
-
-func (s *scanner) examineFile(at position, inode watch.Inode, found *attributes) error {
-	file, err := fd.OpenFile(at.parent, at.name)
-	if errors.Is(err, unix.EACCES) {
-		if current, _ := watch.ReadInode(at.parent, at.name); current != inode {
-			return unix.ENOENT // A whiteout has replaced the file.
-		}
-	}
-	if err != nil {
-		return err
-	}
-	defer fd.Close(file)
-	tick := s.tracker.config.Clock.getTick()
-	// If the signature is the same before and after a probe that finds no writer, it is that of a moment with no write
-	// in progress. The next writer must open the file, which causes an event, and its first store changes the ctime.
-	err = s.tracker.config.Gate.ProbeWriters(file, func(hasWriter func() (bool, error)) error {
-		before, err := s.tracker.aliases.readSignature(file)
-		if err != nil {
-			return err
-		}
-		isOpen, _ := hasWriter() // After a failure the file counts as open, so its content is verified.
-		found.signature, err = s.tracker.aliases.readSignature(file)
-		found.isOpen = isOpen || found.signature != before
-		return err
-	})
-	if err == nil && found.mode&unix.S_IFMT != unix.S_IFREG {
-		return unix.ENOENT
-	}
-	found.kind = kindFile
-	found.loss = metadata.CheckAttributes(file)
-	found.isUnsettled = s.noteTimestamp(found.changeTime, tick) || found.isOpen
-	return err
-}
-
 // noteTimestamp reports whether a later change can get timestamp again, which was read after tick.
 func (s *scanner) noteTimestamp(timestamp, tick int64) (canRepeat bool) {
 	canRepeat = s.tracker.config.Clock.canRepeat(timestamp, tick)
@@ -191,9 +154,7 @@ func readSymlink(parent int, name string) (string, error) {
 
 func (s *scanner) examineDirectory(at position, previous *node) (*node, error) {
 	if at.depth > maxDepth {
-		return nil, errcode.LimitExceeded.Errorf(
-			"%.200q... is nested deeper than %d directories; move or delete it", at.path, maxDepth,
-		)
+		return nil, newDepthError(at.path)
 	}
 	directory, err := fd.OpenDirectory(at.parent, at.name)
 	if err != nil {
@@ -218,21 +179,11 @@ func (s *scanner) examineDirectory(at position, previous *node) (*node, error) {
 		at.isFull = true
 		at.knowsOpens = false
 	}
-	var names []string
 	// A directory that has moved into another scope needs a new classification for each of its names.
 	isListed := at.isFull || isNew || known == nil || !known.scope.Equal(at.scope)
-	if !isListed {
-		names = slices.Sorted(maps.Keys(s.candidates[found.inode]))
-	} else {
-		names, err = fd.ReadNames(directory)
-		if err != nil {
-			return nil, ignoreReplaced(err, at.path)
-		}
-	}
-	if at.path == indexName {
-		names = selectIndexEntries(names)
-	} else if at.depth == 0 {
-		names = slices.DeleteFunc(names, func(name string) bool { return name == indexName })
+	names, err := s.selectNames(at, found.inode, isListed)
+	if err != nil {
+		return nil, err
 	}
 	examined, err := s.examineNames(at, names, known)
 	if err != nil {
@@ -254,7 +205,29 @@ func (s *scanner) examineDirectory(at position, previous *node) (*node, error) {
 		slices.Equal(previous.children, children) {
 		return previous, nil
 	}
-	return &node{attributes: found, children: children, childLoss: sumLosses(children), scope: at.scope}, nil
+	return &node{
+		attributes: found, children: children, childLoss: sumLosses(children), below: measureChildren(children),
+		scope: at.scope,
+	}, nil
+}
+
+// selectNames returns the sorted names to examine in the directory at.parent, which is inode: all if isListed.
+func (s *scanner) selectNames(at position, inode watch.Inode, isListed bool) (names []string, err error) {
+	if isListed {
+		names, err = fd.ReadNamesUpTo(at.parent, int(s.tracker.config.MaxNameCount))
+	} else {
+		names = slices.Sorted(maps.Keys(s.candidates[inode]))
+	}
+	switch {
+	case errors.Is(err, unix.E2BIG):
+		return nil, s.tracker.newNameCountError()
+	case err != nil:
+		return nil, fmt.Errorf("list %q in the layer: %w", at.path, err)
+	case at.path == indexName:
+		return selectIndexEntries(names), nil
+	default:
+		return slices.DeleteFunc(names, func(name string) bool { return name == indexName }), nil
+	}
 }
 
 // enterDirectory returns the position from which the names of the directory at a position are examined.

@@ -1,6 +1,7 @@
 package capture
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -8,72 +9,95 @@ import (
 	"os"
 	"sync"
 
+	"golang.org/x/sync/semaphore"
 	"golang.org/x/sys/unix"
 
 	"github.com/nuvola-labs/tine/internal/snapshot"
+	"github.com/nuvola-labs/tine/internal/watch"
 )
 
 const (
-	maxMemoryBytes = 8 << 20
-	// maxFallbackBytes bounds the copies in memory when the disk is full.
-	maxFallbackBytes = 64 << 20
-	spoolAlignment   = 4096
-	copyBufferBytes  = 1 << 20
+	maxMemoryBytes  = 8 << 20
+	spoolAlignment  = 4096
+	copyBufferBytes = 1 << 20
 )
 
 var copyBuffers = sync.Pool{New: func() any { return new([copyBufferBytes]byte) }}
 
-// spool holds copies of file versions: small ones in memory, the others in ranges of one unlinked sparse file.
+// spool holds one copy of each file: small ones in memory, the others in ranges of one unlinked sparse file.
+// While the disk is full, those are in memory too, as far as budget allows.
 type spool struct {
 	directory string
+	budget    *semaphore.Weighted
 
 	mutex       sync.Mutex
-	copies      map[signature]func() (snapshot.Content, error)
+	copies      map[watch.Inode]*spooledCopy
 	memoryBytes int64
 	file        *os.File
 	fileBytes   int64
 }
 
+type spooledCopy struct {
+	version signature
+	open    func() (snapshot.Content, error)
+	// budgetBytes is what the copy holds of the spool's budget.
+	budgetBytes int64
+}
+
 func (s *spool) findCopy(version signature) func() (snapshot.Content, error) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	return s.copies[version]
-}
-
-func (s *spool) removeCopy(version signature) {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	delete(s.copies, version)
-}
-
-// addCopy reads and closes source, and keeps the copy if source did not change.
-func (s *spool) addCopy(ctx context.Context, version signature, source sparseContent) error {
-	open, err := s.copyContent(ctx, source, version.size, maxMemoryBytes)
-	if errors.Is(err, unix.ENOSPC) {
-		open, err = s.copyContent(ctx, source, version.size, maxFallbackBytes)
+	if found := s.copies[version.inode]; found != nil && found.version == version {
+		return found.open
 	}
-	if closeErr := source.Close(); closeErr != nil {
-		return closeErr // ErrChanged also explains a short read.
-	} else if err != nil {
-		return err
-	}
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	s.copies[version] = open
 	return nil
 }
 
+// setCopy replaces the copy of inode by added, which may be nil.
+func (s *spool) setCopy(inode watch.Inode, added *spooledCopy) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if removed := s.copies[inode]; removed != nil {
+		s.budget.Release(removed.budgetBytes)
+	}
+	s.copies[inode] = added
+}
+
+func (s *spool) removeCopy(version signature) { s.setCopy(version.inode, nil) }
+
+// addCopy reads and closes source, and keeps the copy if source did not change.
+func (s *spool) addCopy(ctx context.Context, version signature, source sparseContent) (err error) {
+	s.removeCopy(version)
+	added := &spooledCopy{version: version}
+	added.open, err = s.copyContent(ctx, source, version.size)
+	if errors.Is(err, unix.ENOSPC) && s.budget.TryAcquire(version.size) {
+		added.budgetBytes = version.size
+		added.open, err = copyToMemory(source, version.size)
+	}
+	// ErrChanged also explains a short read.
+	if err := cmp.Or(source.Close(), err); err != nil {
+		s.budget.Release(added.budgetBytes)
+		return err
+	}
+	s.setCopy(version.inode, added)
+	return nil
+}
+
+func copyToMemory(source sparseContent, size int64) (func() (snapshot.Content, error), error) {
+	data := make([]byte, size)
+	_, err := source.ReadAt(data, 0)
+	return snapshot.OpenBytes(data), err
+}
+
 func (s *spool) copyContent(
-	ctx context.Context, source sparseContent, size, memoryLimit int64,
+	ctx context.Context, source sparseContent, size int64,
 ) (func() (snapshot.Content, error), error) {
-	target, err := s.allocateRange(size, memoryLimit)
+	target, err := s.allocateRange(size)
 	if err != nil {
 		return nil, fmt.Errorf("allocate a spool of %d bytes in %s: %w", size, s.directory, err)
 	}
 	if target == nil {
-		data := make([]byte, size)
-		_, err := source.ReadAt(data, 0)
-		return snapshot.OpenBytes(data), err
+		return copyToMemory(source, size)
 	}
 	buffer := copyBuffers.Get().(*[copyBufferBytes]byte)
 	defer copyBuffers.Put(buffer)
@@ -92,11 +116,11 @@ func (s *spool) copyContent(
 	return func() (snapshot.Content, error) { return target, nil }, nil
 }
 
-// allocateRange returns an empty range of the spool file, or nil if the copy fits within memoryLimit.
-func (s *spool) allocateRange(size, memoryLimit int64) (*fileContent, error) {
+// allocateRange returns an empty range of the spool file, or nil if the copy fits within maxMemoryBytes.
+func (s *spool) allocateRange(size int64) (*fileContent, error) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	if s.memoryBytes+size <= memoryLimit {
+	if s.memoryBytes+size <= maxMemoryBytes {
 		s.memoryBytes += size
 		return nil, nil
 	}
@@ -124,5 +148,10 @@ func (s *spool) close() {
 		_ = s.file.Close() // The data is no longer needed.
 	}
 	s.file = nil
+	for _, removed := range s.copies {
+		if removed != nil {
+			s.budget.Release(removed.budgetBytes)
+		}
+	}
 	s.copies = nil
 }

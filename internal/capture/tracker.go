@@ -10,6 +10,8 @@ import (
 	"sync/atomic"
 	"time"
 
+	"golang.org/x/sync/semaphore"
+
 	"github.com/nuvola-labs/tine/internal/layer/overlay"
 	"github.com/nuvola-labs/tine/internal/snapshot"
 	"github.com/nuvola-labs/tine/internal/watch"
@@ -24,8 +26,12 @@ type Config struct {
 	// Subscription may be nil. Every scan is then a full one.
 	Subscription *watch.Subscription
 	Clock        Clock
+	// MaxNameCount bounds the names in the layer. Hard links and whiteouts take no inode, so no other limit does.
+	MaxNameCount int64
 	// SpoolDirectory is outside the layers' filesystem.
 	SpoolDirectory string
+	// SpoolMemory is the budget, in bytes, for the copies that all trackers hold in memory while the disk is full.
+	SpoolMemory *semaphore.Weighted
 	// ReserveSpace is called before byteCount bytes are spooled.
 	ReserveSpace func(byteCount int64)
 	// StartPause holds the mount's opens until resume is called. If isFreezing, it holds every write to the volume too.
@@ -45,8 +51,9 @@ type Config struct {
 //
 // lock is taken before the mutexes of aliases and of the watch.Group.
 type Tracker struct {
-	config  Config
-	aliases *aliases
+	config   Config
+	aliases  *aliases
+	progress *progress
 	// committed is nil if the head's relation to the layer is unknown.
 	committed atomic.Pointer[node]
 	newPolicy atomic.Pointer[Policy]
@@ -58,6 +65,8 @@ type Tracker struct {
 	links         linkTracker
 	policy        *Policy
 	needsFullScan bool
+	// needsRenameCheck makes the next scan examine the directories of index.replacements.
+	needsRenameCheck bool
 	// hasRecentChange is true if the last scan saw a timestamp of the current tick of a coarse clock.
 	hasRecentChange bool
 }
@@ -67,7 +76,8 @@ func NewTracker(config Config) *Tracker {
 	return &Tracker{
 		config: config, aliases: &aliases{byInode: map[watch.Inode]alias{}}, lock: make(chan struct{}, 1),
 		index: newIndex(nil), history: newHistory(), policy: &Policy{}, needsFullScan: true,
-		links: linkTracker{plan: emptyLinkPlan, baseFiles: map[uint64][]snapshot.LinkedName{}},
+		progress: &progress{},
+		links:    linkTracker{plan: emptyLinkPlan, baseFiles: map[uint64][]snapshot.LinkedName{}},
 	}
 }
 
@@ -124,6 +134,7 @@ func (t *Tracker) newIndependentTracker() *Tracker {
 	config.Subscription = nil
 	independent := NewTracker(config)
 	independent.policy = t.policy
+	independent.progress = t.progress
 	independent.aliases = t.aliases // A read-only switch may still be flagging the files.
 	return independent
 }
@@ -145,7 +156,7 @@ func (t *Tracker) scan(ctx context.Context) error {
 	hints := t.takeHints()
 	isFull := t.needsFullScan || hints.Incomplete
 	scanner := &scanner{
-		ctx: ctx, tracker: t, hints: hints, candidates: t.index.findCandidates(hints),
+		ctx: ctx, tracker: t, hints: hints, candidates: t.index.findCandidates(hints, t.needsRenameCheck),
 		helpers: make(chan struct{}, helperCount),
 	}
 	previous := t.index.root
@@ -160,13 +171,18 @@ func (t *Tracker) scan(ctx context.Context) error {
 	if err == nil && t.policy.Base.HasLinks() {
 		root, err = scanner.examineIndex(at, root, previous)
 	}
+	if err == nil {
+		err = t.checkLimits(root)
+	}
 	if err != nil {
 		t.config.Subscription.ReturnHints(hints)
 		return err
 	}
 	t.needsFullScan = false
+	t.needsRenameCheck = false
 	t.hasRecentChange = scanner.hasRecentChange.Load()
 	t.config.ObserveScan(isFull, scanner.examinedCount.Load())
+	defer t.progress.beginComputation()()
 	t.history.recordScan(t.index, root, hints)
 	return nil
 }

@@ -45,6 +45,7 @@ func newUnmountCommand(a *application) *cobra.Command {
 
 func addDiscardExcludedFlag(command *cobra.Command, discardsExcluded *bool) {
 	command.Flags().BoolVar(
-		discardsExcluded, "discard-excluded", false, "delete the files that --exclude keeps out of checkpoints",
+		discardsExcluded, "discard-excluded", false,
+		"delete the files that --exclude keeps out of checkpoints, and extended attributes",
 	)
 }

@@ -11,9 +11,6 @@ import (
 	"github.com/nuvola-labs/tine/internal/layer/overlay"
 )
 
-// originAttribute is on everything that overlayfs has copied up.
-const originAttribute = "trusted.overlay.origin"
-
 // CopyUps sums the snapshot's files whose content is now in a layer.
 type CopyUps struct{ FileCount, ByteCount int64 }
 
@@ -21,7 +18,7 @@ type CopyUps struct{ FileCount, ByteCount int64 }
 func (l *Layer) CountCopyUps(ctx context.Context) (total CopyUps, err error) {
 	walker := fd.Walker{
 		Enter: func(directory int, entry fd.Entry) error {
-			_, err := unix.Fgetxattr(directory, originAttribute, nil)
+			_, err := unix.Fgetxattr(directory, overlay.OriginAttribute, nil)
 			if err != nil && entry.Parent != l.root {
 				return fs.SkipDir
 			}
@@ -30,7 +27,8 @@ func (l *Layer) CountCopyUps(ctx context.Context) (total CopyUps, err error) {
 		Visit: func(entry fd.Entry) error {
 			path := fd.GetPath(entry.Parent) + "/" + entry.Name
 			var stat unix.Stat_t
-			if entry.Type == unix.DT_REG && hasAttribute(path, originAttribute) && unix.Lstat(path, &stat) == nil {
+			if entry.Type == unix.DT_REG && hasAttribute(path, overlay.OriginAttribute) &&
+				unix.Lstat(path, &stat) == nil {
 				total.FileCount++
 				total.ByteCount += stat.Size
 			}

@@ -246,6 +246,7 @@ func (f *fixture) requireHeadEqualsMount() {
 func (f *fixture) verifyCheckpoint() *Capture {
 	captured := f.saveCheckpoint()
 	f.requireHeadEqualsMount()
+	require.NoError(f, f.layer.tracker.VerifyHints(context.Background()))
 	// Only a file that is open for writing may be listed again.
 	if again := f.takeCapture(CaptureOptions{NeverFreeze: true}); again.Change != nil {
 		f.requireOnlyOpenFiles(*again.Change, "")

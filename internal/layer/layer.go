@@ -74,6 +74,7 @@ func (l *Layer) newTrackerConfig() capture.Config {
 	return capture.Config{
 		Root: l.root, Gate: &m.gate, Subscription: l.subscription, Clock: m.features.clock,
 		SpoolDirectory: m.getSpoolDirectory(), ReserveSpace: m.allocator.reserveSpoolSpace, FindAccess: l.findAccess,
+		SpoolMemory: m.spoolMemory, MaxNameCount: m.config.InodeCount + extraNameCount,
 		StartPause:   l.startPause,
 		ObserveScan:  m.metrics.observeScan,
 		ObservePause: func(duration time.Duration) { m.metrics.freezeSeconds.Observe(duration.Seconds()) },
@@ -96,6 +97,12 @@ func (l *Layer) useVolume(use func() error) error {
 // Capture returns the changes since the last committed capture; see capture.Tracker.Capture.
 // It works whether or not the layer is mounted.
 func (l *Layer) Capture(ctx context.Context, options CaptureOptions) (*Capture, error) {
+	if failpoint.Enabled("verify-hints") {
+		if err := l.tracker.VerifyHints(ctx); errors.Is(err, capture.ErrHintsWrong) {
+			l.manager.config.Logger.Error("the hints have missed a change", "layer", l.id, "error", err)
+			return nil, err
+		}
+	}
 	return l.tracker.Capture(ctx, options)
 }
 

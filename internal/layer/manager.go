@@ -15,9 +15,11 @@ import (
 	"sync"
 
 	"github.com/prometheus/client_golang/prometheus"
+	"golang.org/x/sync/semaphore"
 
 	"github.com/nuvola-labs/tine/internal/errcode"
 	"github.com/nuvola-labs/tine/internal/layer/overlay"
+	"github.com/nuvola-labs/tine/internal/layer/volume"
 	"github.com/nuvola-labs/tine/internal/lazyregexp"
 	"github.com/nuvola-labs/tine/internal/watch"
 	"github.com/nuvola-labs/tine/internal/writers/deadline"
@@ -33,6 +35,8 @@ const (
 	minInodeCount    = 16384
 	// maxDefaultInodeCount bounds the default of Config.InodeCount.
 	maxDefaultInodeCount = 4 << 20
+	// extraNameCount is the number of names that a capture accepts beyond Config.InodeCount.
+	extraNameCount = 4 << 20
 )
 
 var idPattern = lazyregexp.New(`^[A-Za-z0-9_-]{1,64}$`)
@@ -113,6 +117,8 @@ type Manager struct {
 	startupMounts *overlay.Table
 	// leftMounted has the IDs of the layers that this Manager closed while they had an overlay.
 	leftMounted sync.Map
+	// spoolMemory is capture.Config.SpoolMemory.
+	spoolMemory *semaphore.Weighted
 	allocator   allocator
 	watchdog    watchdog
 
@@ -133,6 +139,7 @@ func newManager(ctx context.Context, config Config) (m *Manager, err error) {
 	}
 	m = &Manager{config: config, metrics: newMetrics(config.Registerer), layers: map[string]*Layer{}}
 	m.ownImages = map[string]*image{}
+	m.spoolMemory = semaphore.NewWeighted(volume.GetMemoryBytes() / 8)
 	m.allocator.manager = m
 	m.allocator.signal = make(chan struct{}, 1)
 	m.watchdog.manager = m

@@ -2,13 +2,11 @@ package layer
 
 import (
 	"context"
-	"errors"
 	"flag"
 	"fmt"
 	"maps"
 	"math/rand/v2"
 	"os"
-	"path/filepath"
 	"slices"
 	"strings"
 	"testing"
@@ -66,11 +64,7 @@ func (m *mutator) mutate() {
 	case operation < 9:
 		_ = os.Mkdir(path, 0o755)
 	case operation < 13:
-		if errors.Is(unix.Rename(path, other), unix.ENOTEMPTY) {
-			// ext4 undoes the whiteout of this failed rename, which sets the parent's mtime and causes no event.
-			// A checkpoint then rightly keeps the old mtime, so give the parent one that both agree on.
-			_ = os.Chtimes(filepath.Dir(path), time.Time{}, time.Unix(1e9, 0))
-		}
+		_ = unix.Rename(path, other)
 	case operation == 13:
 		_ = unix.Renameat2(unix.AT_FDCWD, path, unix.AT_FDCWD, other, unix.RENAME_EXCHANGE)
 	case operation == 14:

@@ -2,6 +2,7 @@ package layer
 
 import (
 	"fmt"
+	"maps"
 	"path/filepath"
 	"slices"
 	"strings"
@@ -144,4 +145,29 @@ func (f *fixture) requireHeadFollowsPolicy(rules *exclude.Policy) {
 		listed = append(listed, strings.TrimSuffix(strings.TrimPrefix(line, "added "), "/"))
 	}
 	require.Equal(f, slices.Sorted(slices.Values(excluded)), slices.Sorted(slices.Values(listed)))
+}
+
+func TestSavedAndExcludedEntriesMoveWithTheirParent(t *testing.T) {
+	for _, isReset := range []bool{false, true} {
+		f := startMemoryFixture(t, map[string]string{"app/modules/saved": "base", "app/a.o": "base", "app/b.o": "base"})
+		f.setPatterns("modules/", "*.o")
+		f.runShell("rm app/b.o")
+		f.saveCheckpoint()
+		f.runShell("touch app/modules/cache app/b.o; echo edit >> app/a.o; mv app web")
+		if isReset {
+			f.layer.Reset()
+		}
+		f.saveCheckpoint()
+		head := f.readHead()
+		require.ElementsMatch(t, []string{"", "web", "web/a.o", "web/modules", "web/modules/saved"},
+			slices.Collect(maps.Keys(head)))
+		require.Equal(t, "base", head["web/a.o"].Data)
+	}
+}
+
+func TestModeAndModTimeOfExcludedDirectoryAreReported(t *testing.T) {
+	f := startMemoryFixture(t, map[string]string{"out/keys/file": "base", "out/stamp/file": "base"})
+	f.setPatterns("out/")
+	f.runShell("chmod 710 out/keys; touch -d 2001-01-01 out/stamp")
+	require.Equal(t, []string{"modified out/keys/", "modified out/stamp/"}, f.listExcludedChanges())
 }

@@ -100,8 +100,6 @@ func (l *Layer) findAccess(paths []string) []capture.Access {
 		access := capture.BufferedAccess
 		if handle.Kind != handles.Descriptor || handle.Flags&unix.O_DIRECT != 0 {
 			access = capture.AnyAccess
-		} else if handle.Flags&(unix.O_ACCMODE|unix.O_APPEND) == unix.O_WRONLY|unix.O_APPEND {
-			access = capture.AppendAccess
 		}
 		if known, isKnown := byInode[handle.Inode]; !isKnown || access < known {
 			byInode[handle.Inode] = access

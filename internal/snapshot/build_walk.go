@@ -100,12 +100,17 @@ func (b *builder) selectOrigin(ctx context.Context, d *directory, origin Origin)
 		if err != nil {
 			return err
 		}
-		if d.origin == nil || d.origin.Type != tree.Directory {
+		switch {
+		case d.origin != nil && d.origin.Type == tree.Directory:
+			err = b.checkMovedDepth(ctx, d, origin.Path)
+		case origin.MayBeMissing:
+			d.origin = nil
+		default:
 			return errcode.Internal.Errorf("its origin %q is not a directory of the snapshot", origin.Path)
 		}
 	}
 	d.candidates = appendCandidate(d.candidates, candidate{d.origin, noReference}, tree.Directory)
-	return nil
+	return err
 }
 
 func listSorted(change *Change) ([]Change, error) {
@@ -200,7 +205,7 @@ func (b *builder) walkEntry(ctx context.Context, d *directory, change *Change, r
 	case change.Deleted:
 		return nil
 	case change.IsExcluded:
-		return b.keepSavedEntry(ctx, result, JoinPath(d.path, change.Name))
+		return b.keepSavedEntry(ctx, result, JoinPath(d.path, change.Name), change.Origin)
 	case change.Type == tree.Directory:
 		return b.walkChild(ctx, d, change, &result.entry)
 	default:
@@ -214,12 +219,15 @@ func (b *builder) walkEntry(ctx context.Context, d *directory, change *Change, r
 }
 
 // keepSavedEntry carries out Change.IsExcluded.
-func (b *builder) keepSavedEntry(ctx context.Context, result *edit, path string) error {
+func (b *builder) keepSavedEntry(ctx context.Context, result *edit, path string, fallback Origin) error {
 	origin := Origin{Kind: FromHead, Path: path}
 	if b.config.Head == nil {
 		origin.Kind = FromBase
 	}
 	entry, err := b.resolveOrigin(ctx, origin)
+	if err == nil && entry == nil && fallback.Kind == FromBase {
+		entry, err = b.resolveOrigin(ctx, fallback)
+	}
 	result.isDeleted = entry == nil || (entry.Type == tree.Directory) != (result.entry.Type == tree.Directory)
 	if !result.isDeleted {
 		result.entry = *entry

@@ -21,7 +21,8 @@ type Change struct {
 	// Deleted removes the name, if the parent's origin has it. The other fields are then ignored.
 	Deleted bool
 	// IsExcluded gives the name what the head, or with no head the base, has at the same path, whatever the parent's
-	// origin is. It removes the name if only one of that entry and Type is a directory. The other fields are ignored.
+	// origin is. If that is nothing, a FromBase Origin gives the entry. It removes the name if only one of that entry
+	// and Type is a directory. The other fields are ignored.
 	IsExcluded bool
 	Type       tree.Type
 	Mode       uint32
@@ -79,6 +80,8 @@ const (
 type Origin struct {
 	Kind OriginKind
 	Path string
+	// MayBeMissing makes a directory start empty if the snapshot has none at Path.
+	MayBeMissing bool
 }
 
 // Content is the bytes of a file. Close returns ErrChanged if those that were read may not be those that were captured.

@@ -56,3 +56,21 @@ func TestCheckpointContents(t *testing.T) {
 		require.NoDirExists(t, h.runTine("fork", "deleted").Path+"/.git")
 	})
 }
+
+func TestUnmountFindsChangesThatEveryCheckpointHasMissed(t *testing.T) {
+	t.Parallel()
+	h, _ := startHosts(t, devcluster.Options{ServerCount: 1})
+	h.importScript("main", "echo old > file")
+	h.runScript(h.node.Directory, "touch drop-incremental-changes")
+	for _, name := range []string{"plain", "saving"} {
+		h.runScript(h.runTine("fork", "main", "--name", name).Path, "echo new > file; tine checkpoint")
+		require.Empty(t, h.runTine("status", name).Changes)
+	}
+	h.requireError("unsaved_changes", `"file"`, "unmount", "plain")
+	h.runTine("checkpoint", "plain")
+	h.runTine("unmount", "plain")
+	h.runTine("unmount", "saving", "--checkpoint")
+	for _, name := range []string{"plain", "saving"} {
+		require.Equal(t, "new\n", h.runScript(h.runTine("mount", name).Path, "cat file"))
+	}
+}

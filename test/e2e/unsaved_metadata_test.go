@@ -46,3 +46,17 @@ owners ./empty`, h.runScript(h.newDirectory(), `
 		rm job/top/fifo job/empty; print_warnings checkpoint fifo
 		tine run main -- chown 4242 empty 2>&1 | summarize | tr -d '\n'`))
 }
+
+func TestExtendedAttributeIsUnsavedAndOwnerIsNot(t *testing.T) {
+	t.Parallel()
+	h, _ := startHosts(t, devcluster.Options{ServerCount: 1})
+	h.importScript("main", "echo data > result")
+	h.runScript("", "tine run main -- chown "+jobOwner+" result")
+	path := h.runTine("fork", "main", "--name", "job").Path
+	h.runScript(path, "setfattr -n user.note -v value result; tine checkpoint")
+	require.Equal(t, []change{{"result", "modified"}}, h.runTine("status", "job").ExcludedChanges)
+	h.requireError("unsaved_changes", `"result"`, "unmount", "job")
+	h.requireError("unsaved_changes", `"result"`, "unmount", "job", "--checkpoint")
+	require.Equal(t, "value", h.runScript(path, "getfattr --only-values -n user.note result"))
+	h.runTine("unmount", "job", "--discard-excluded")
+}

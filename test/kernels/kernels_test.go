@@ -58,6 +58,7 @@ var notificationTests = []string{
 	"TestRenamedDirectoryCostsNoContent",
 	"TestScanCostFollowsChanges",
 	"TestUnlinkedFilesTakeNoWrite",
+	"TestVerificationFindsLostHint",
 }
 
 // errorNumberTests expect ENOSPC from a rejected open, which is EPERM before Linux 6.14.

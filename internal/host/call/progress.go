@@ -8,6 +8,9 @@ import (
 // maxProgressPollInterval bounds the delay with which a waiting call sees progress.
 const maxProgressPollInterval = time.Second
 
+// ReportActivity tells the client that work advances which has neither files nor bytes to count.
+func (p *Progress) ReportActivity() { p.ReportProgress(0, 1) }
+
 // WithSharedProgress bounds a wait in a queue. The result ends once getProgressCount, which measures the work ahead in
 // that queue, has not changed for IdleTimeout. Each change counts as one byte of progress, so the client waits too.
 func (c *Call) WithSharedProgress(
@@ -22,7 +25,7 @@ func (c *Call) WithSharedProgress(
 			if count := getProgressCount(); count != seenCount {
 				seenCount = count
 				timeout.Reset(c.IdleTimeout)
-				c.ReportProgress(0, 1)
+				c.ReportActivity()
 			}
 		}
 	}()

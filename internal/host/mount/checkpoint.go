@@ -86,6 +86,7 @@ func (m *Mount) saveLayer(ctx context.Context, c *call.Call, options saveOptions
 		m.rebase(attempt.Head)
 		capture, err := m.layer.Capture(ctx, layer.CaptureOptions{
 			CopyAll: errors.Is(earlierErrors, snapshot.ErrChanged), FullScan: options.isFullScan,
+			ReportProgress: c.ReportActivity,
 		})
 		if err != nil {
 			return checkpoint.Outcome{}, err
@@ -96,6 +97,10 @@ func (m *Mount) saveLayer(ctx context.Context, c *call.Call, options saveOptions
 			return checkpoint.Outcome{}, err
 		}
 		failpoint.Reach("checkpoint-after-capture")
+		if failpoint.Enabled("drop-incremental-changes") && !capture.IsRelativeToBase {
+			capture.Commit()
+			capture.Change = nil
+		}
 		if capture.Change == nil {
 			return checkpoint.ConfirmHead(ctx, c, m.lease, options.requestID)
 		}
@@ -146,6 +151,13 @@ func (m *Mount) rebase(head *controlv1.Checkpoint) {
 	defer m.baselineMutex.Unlock()
 	m.layer.Reset()
 	m.baseline = head
+}
+
+// resetLayer makes the layer's next capture relative to the base.
+func (m *Mount) resetLayer() {
+	m.baselineMutex.Lock()
+	defer m.baselineMutex.Unlock()
+	m.layer.Reset()
 }
 
 // commit makes head the baseline.

@@ -136,7 +136,8 @@ type unsavedChanges struct {
 	isExcludedIncomplete bool
 }
 
-// findUnsaved lists one page of changes. It neither pauses writers nor uploads.
+// findUnsaved lists one page of changes. It neither pauses writers nor uploads. If isFullScan, it reads every file of
+// the layer, and relies on no hint and no earlier capture.
 //
 // The mount pins only its base and its latest checkpoint. A head that moves during the comparison, by a concurrent
 // checkpoint or one whose reply was lost, may be collected at once. Its missing objects are then no corruption.
@@ -167,7 +168,9 @@ func (m *Mount) compareWithHead(
 	m.baselineMutex.RLock()
 	headCheckpoint := m.lease.GetState().Head
 	baselineCheckpoint := m.baseline
-	capture, err := m.layer.Capture(ctx, layer.CaptureOptions{NeverFreeze: true, FullScan: isFullScan})
+	capture, err := m.layer.Capture(ctx, layer.CaptureOptions{
+		NeverFreeze: true, IsIndependent: isFullScan, ListsAttributes: true, ReportProgress: c.ReportActivity,
+	})
 	m.baselineMutex.RUnlock()
 	if err != nil {
 		return unsavedChanges{}, err
@@ -189,6 +192,9 @@ func (m *Mount) compareWithHead(
 		unsaved.isExcludedIncomplete = true
 	} else if err != nil {
 		return unsaved, err
+	}
+	if isFullScan { // It reads directories of the head that no earlier comparison has needed.
+		reader = m.manager.Reader.WithRetryTimeout(c.IdleTimeout)
 	}
 	if capture.Change != nil {
 		config := snapshot.BuildConfig{Head: current, Base: m.base}

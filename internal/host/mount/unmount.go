@@ -113,7 +113,16 @@ func (m *Mount) saveForUnmount(
 		if m.getLifecycle().IsAttached {
 			return uploadedBytes, nil // The job may have written again, which the save after the seal takes.
 		}
-		options.isFullScan = false
+		err = m.checkSaved(ctx, c, request, options.isFullScan)
+		if !errors.Is(err, errcode.UnsavedChanges) || !options.isFullScan {
+			return uploadedBytes, err
+		}
+		// If the captures have missed a change, checkSaved has reset the layer, so this one has it.
+		result, err = m.saveMount(ctx, c, options)
+		if err != nil {
+			return 0, err
+		}
+		uploadedBytes += result.UploadedBytes
 	}
 	return uploadedBytes, m.checkSaved(ctx, c, request, options.isFullScan)
 }
@@ -205,6 +214,9 @@ func (m *Mount) checkSaved(ctx context.Context, c *call.Call, request *tinev1.Un
 	page := firstChangePage
 	page.omitsRelinking = m.record.Restore.HasReplays()
 	unsaved, err := m.findUnsaved(ctx, c, page, isFullScan)
+	if isFullScan && len(unsaved.changes) > 0 {
+		m.resetLayer() // The next checkpoint must save them, even if the tracker takes them for saved.
+	}
 	remediation := "save them with `tine unmount --checkpoint`"
 	if m.getState() == stateFenced {
 		remediation = "keep them with `tine rescue`"
@@ -228,6 +240,6 @@ func (m *Mount) checkSaved(ctx context.Context, c *call.Call, request *tinev1.Un
 	if len(unsaved.excluded) > 0 {
 		example = fmt.Sprintf(", such as %q", unsaved.excluded[0].Path)
 	}
-	return errcode.UnsavedChanges.Errorf("workspace %q has excluded files%s, which no checkpoint saves: "+
-		"remove them with `tine unmount --discard-excluded`", m.getName(), example)
+	return errcode.UnsavedChanges.Errorf("workspace %q has excluded files or extended attributes%s, "+
+		"which no checkpoint saves: remove them with `tine unmount --discard-excluded`", m.getName(), example)
 }

@@ -99,3 +99,6 @@ func removeRootOrigin(upperPath string) error {
 	}
 	return nil
 }
+
+// OriginAttribute is on everything that overlayfs has copied up.
+const OriginAttribute = "trusted.overlay.origin"

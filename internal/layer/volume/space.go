@@ -34,7 +34,8 @@ const (
 	NoLimit = math.MaxInt64 / 2
 )
 
-var getMemoryBytes = sync.OnceValue(func() int64 {
+// GetMemoryBytes returns the size of the machine's memory.
+var GetMemoryBytes = sync.OnceValue(func() int64 {
 	var info unix.Sysinfo_t
 	_ = unix.Sysinfo(&info) // It cannot fail.
 	return int64(info.Totalram) * int64(info.Unit)
@@ -69,7 +70,7 @@ func (v *Volume) GetSpace() Space {
 	}
 	s.UsedBytes = s.allocatedBytes - int64(stat.Bfree)*stat.Bsize - emptyBytes
 	// No more files can wait for writeback than there are inodes, or pages of memory.
-	treeBytes := min(int64(stat.Files)*BlockSize, getMemoryBytes()) + s.allocatedBytes/128
+	treeBytes := min(int64(stat.Files)*BlockSize, GetMemoryBytes()) + s.allocatedBytes/128
 	s.UsableBytes = s.allocatedBytes - min(s.allocatedBytes/reserveDivisor, treeBytes) - minReserveBytes - emptyBytes
 	limitBytes := v.limitBytes.Load()
 	s.AvailableBytes = min(s.UsableBytes, limitBytes) - s.UsedBytes

@@ -1,0 +1,12 @@
+# Moves nested a tree past the depth limit; the checkpoint was acknowledged, and `verify` and `diff` failed on it.
+
+A model tester found this by moving saved trees of 2,000 levels into each other, down to 18,000. Readers stop at 16,384.
+
+Neither the scan nor the build descends into a directory that has only moved, so neither check saw the depth.
+
+Each scanned node now has its height, which covers the layer's own directories at no cost. For stored directories a height would be a change of format, and absent from old packs.
+So the build reads a stored tree's directories if it moves them deeper, and below level 16. Reading them for every move was rejected: `mv src lib/src` would fetch the whole tree, and fail in a store outage.
+
+An unchecked move adds at most 15 levels, and only once for each new base. Passing the readers' bound that way takes over 900 rounds of move, unmount and mount on one tree.
+
+`TestMoveBeyondMaximumDepthIsRejected` and `TestMoveOfStoredDirectoryBeyondMaximumDepthIsRejected` show it. The tester's reproduction passes.
