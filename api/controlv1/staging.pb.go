@@ -21,6 +21,86 @@ const (
 	_ = protoimpl.EnforceVersion(protoimpl.MaxVersion - 20)
 )
 
+type CheckStoreRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Key           string                 `protobuf:"bytes,1,opt,name=key,proto3" json:"key,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *CheckStoreRequest) Reset() {
+	*x = CheckStoreRequest{}
+	mi := &file_tine_control_v1_staging_proto_msgTypes[0]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *CheckStoreRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*CheckStoreRequest) ProtoMessage() {}
+
+func (x *CheckStoreRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_tine_control_v1_staging_proto_msgTypes[0]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use CheckStoreRequest.ProtoReflect.Descriptor instead.
+func (*CheckStoreRequest) Descriptor() ([]byte, []int) {
+	return file_tine_control_v1_staging_proto_rawDescGZIP(), []int{0}
+}
+
+func (x *CheckStoreRequest) GetKey() string {
+	if x != nil {
+		return x.Key
+	}
+	return ""
+}
+
+type CheckStoreResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *CheckStoreResponse) Reset() {
+	*x = CheckStoreResponse{}
+	mi := &file_tine_control_v1_staging_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *CheckStoreResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*CheckStoreResponse) ProtoMessage() {}
+
+func (x *CheckStoreResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_tine_control_v1_staging_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use CheckStoreResponse.ProtoReflect.Descriptor instead.
+func (*CheckStoreResponse) Descriptor() ([]byte, []int) {
+	return file_tine_control_v1_staging_proto_rawDescGZIP(), []int{1}
+}
+
 type ReserveRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Size  uint64                 `protobuf:"varint,1,opt,name=size,proto3" json:"size,omitempty"`
@@ -32,7 +112,7 @@ type ReserveRequest struct {
 
 func (x *ReserveRequest) Reset() {
 	*x = ReserveRequest{}
-	mi := &file_tine_control_v1_staging_proto_msgTypes[0]
+	mi := &file_tine_control_v1_staging_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -44,7 +124,7 @@ func (x *ReserveRequest) String() string {
 func (*ReserveRequest) ProtoMessage() {}
 
 func (x *ReserveRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tine_control_v1_staging_proto_msgTypes[0]
+	mi := &file_tine_control_v1_staging_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -57,7 +137,7 @@ func (x *ReserveRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReserveRequest.ProtoReflect.Descriptor instead.
 func (*ReserveRequest) Descriptor() ([]byte, []int) {
-	return file_tine_control_v1_staging_proto_rawDescGZIP(), []int{0}
+	return file_tine_control_v1_staging_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *ReserveRequest) GetSize() uint64 {
@@ -85,7 +165,7 @@ type ReserveResponse struct {
 
 func (x *ReserveResponse) Reset() {
 	*x = ReserveResponse{}
-	mi := &file_tine_control_v1_staging_proto_msgTypes[1]
+	mi := &file_tine_control_v1_staging_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -97,7 +177,7 @@ func (x *ReserveResponse) String() string {
 func (*ReserveResponse) ProtoMessage() {}
 
 func (x *ReserveResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tine_control_v1_staging_proto_msgTypes[1]
+	mi := &file_tine_control_v1_staging_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -110,7 +190,7 @@ func (x *ReserveResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReserveResponse.ProtoReflect.Descriptor instead.
 func (*ReserveResponse) Descriptor() ([]byte, []int) {
-	return file_tine_control_v1_staging_proto_rawDescGZIP(), []int{1}
+	return file_tine_control_v1_staging_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *ReserveResponse) GetGrantId() uint64 {
@@ -142,7 +222,7 @@ type PutRequest struct {
 
 func (x *PutRequest) Reset() {
 	*x = PutRequest{}
-	mi := &file_tine_control_v1_staging_proto_msgTypes[2]
+	mi := &file_tine_control_v1_staging_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -154,7 +234,7 @@ func (x *PutRequest) String() string {
 func (*PutRequest) ProtoMessage() {}
 
 func (x *PutRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tine_control_v1_staging_proto_msgTypes[2]
+	mi := &file_tine_control_v1_staging_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -167,7 +247,7 @@ func (x *PutRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PutRequest.ProtoReflect.Descriptor instead.
 func (*PutRequest) Descriptor() ([]byte, []int) {
-	return file_tine_control_v1_staging_proto_rawDescGZIP(), []int{2}
+	return file_tine_control_v1_staging_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *PutRequest) GetGrantId() uint64 {
@@ -216,7 +296,7 @@ type PutResponse struct {
 
 func (x *PutResponse) Reset() {
 	*x = PutResponse{}
-	mi := &file_tine_control_v1_staging_proto_msgTypes[3]
+	mi := &file_tine_control_v1_staging_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -228,7 +308,7 @@ func (x *PutResponse) String() string {
 func (*PutResponse) ProtoMessage() {}
 
 func (x *PutResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tine_control_v1_staging_proto_msgTypes[3]
+	mi := &file_tine_control_v1_staging_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -241,7 +321,7 @@ func (x *PutResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PutResponse.ProtoReflect.Descriptor instead.
 func (*PutResponse) Descriptor() ([]byte, []int) {
-	return file_tine_control_v1_staging_proto_rawDescGZIP(), []int{3}
+	return file_tine_control_v1_staging_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *PutResponse) GetReceipt() *Receipt {
@@ -267,7 +347,7 @@ type GetRequest struct {
 
 func (x *GetRequest) Reset() {
 	*x = GetRequest{}
-	mi := &file_tine_control_v1_staging_proto_msgTypes[4]
+	mi := &file_tine_control_v1_staging_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -279,7 +359,7 @@ func (x *GetRequest) String() string {
 func (*GetRequest) ProtoMessage() {}
 
 func (x *GetRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tine_control_v1_staging_proto_msgTypes[4]
+	mi := &file_tine_control_v1_staging_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -292,7 +372,7 @@ func (x *GetRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetRequest.ProtoReflect.Descriptor instead.
 func (*GetRequest) Descriptor() ([]byte, []int) {
-	return file_tine_control_v1_staging_proto_rawDescGZIP(), []int{4}
+	return file_tine_control_v1_staging_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *GetRequest) GetId() *PackID {
@@ -314,7 +394,7 @@ type GetResponse struct {
 
 func (x *GetResponse) Reset() {
 	*x = GetResponse{}
-	mi := &file_tine_control_v1_staging_proto_msgTypes[5]
+	mi := &file_tine_control_v1_staging_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -326,7 +406,7 @@ func (x *GetResponse) String() string {
 func (*GetResponse) ProtoMessage() {}
 
 func (x *GetResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tine_control_v1_staging_proto_msgTypes[5]
+	mi := &file_tine_control_v1_staging_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -339,7 +419,7 @@ func (x *GetResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetResponse.ProtoReflect.Descriptor instead.
 func (*GetResponse) Descriptor() ([]byte, []int) {
-	return file_tine_control_v1_staging_proto_rawDescGZIP(), []int{5}
+	return file_tine_control_v1_staging_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *GetResponse) GetData() []byte {
@@ -378,7 +458,7 @@ type GetStateRequest struct {
 
 func (x *GetStateRequest) Reset() {
 	*x = GetStateRequest{}
-	mi := &file_tine_control_v1_staging_proto_msgTypes[6]
+	mi := &file_tine_control_v1_staging_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -390,7 +470,7 @@ func (x *GetStateRequest) String() string {
 func (*GetStateRequest) ProtoMessage() {}
 
 func (x *GetStateRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tine_control_v1_staging_proto_msgTypes[6]
+	mi := &file_tine_control_v1_staging_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -403,7 +483,7 @@ func (x *GetStateRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetStateRequest.ProtoReflect.Descriptor instead.
 func (*GetStateRequest) Descriptor() ([]byte, []int) {
-	return file_tine_control_v1_staging_proto_rawDescGZIP(), []int{6}
+	return file_tine_control_v1_staging_proto_rawDescGZIP(), []int{8}
 }
 
 type GetStateResponse struct {
@@ -424,7 +504,7 @@ type GetStateResponse struct {
 
 func (x *GetStateResponse) Reset() {
 	*x = GetStateResponse{}
-	mi := &file_tine_control_v1_staging_proto_msgTypes[7]
+	mi := &file_tine_control_v1_staging_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -436,7 +516,7 @@ func (x *GetStateResponse) String() string {
 func (*GetStateResponse) ProtoMessage() {}
 
 func (x *GetStateResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tine_control_v1_staging_proto_msgTypes[7]
+	mi := &file_tine_control_v1_staging_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -449,7 +529,7 @@ func (x *GetStateResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetStateResponse.ProtoReflect.Descriptor instead.
 func (*GetStateResponse) Descriptor() ([]byte, []int) {
-	return file_tine_control_v1_staging_proto_rawDescGZIP(), []int{7}
+	return file_tine_control_v1_staging_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *GetStateResponse) GetIncarnation() uint64 {
@@ -506,7 +586,7 @@ type Receipt struct {
 
 func (x *Receipt) Reset() {
 	*x = Receipt{}
-	mi := &file_tine_control_v1_staging_proto_msgTypes[8]
+	mi := &file_tine_control_v1_staging_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -518,7 +598,7 @@ func (x *Receipt) String() string {
 func (*Receipt) ProtoMessage() {}
 
 func (x *Receipt) ProtoReflect() protoreflect.Message {
-	mi := &file_tine_control_v1_staging_proto_msgTypes[8]
+	mi := &file_tine_control_v1_staging_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -531,7 +611,7 @@ func (x *Receipt) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Receipt.ProtoReflect.Descriptor instead.
 func (*Receipt) Descriptor() ([]byte, []int) {
-	return file_tine_control_v1_staging_proto_rawDescGZIP(), []int{8}
+	return file_tine_control_v1_staging_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Receipt) GetServerName() string {
@@ -562,7 +642,7 @@ type Staging struct {
 
 func (x *Staging) Reset() {
 	*x = Staging{}
-	mi := &file_tine_control_v1_staging_proto_msgTypes[9]
+	mi := &file_tine_control_v1_staging_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -574,7 +654,7 @@ func (x *Staging) String() string {
 func (*Staging) ProtoMessage() {}
 
 func (x *Staging) ProtoReflect() protoreflect.Message {
-	mi := &file_tine_control_v1_staging_proto_msgTypes[9]
+	mi := &file_tine_control_v1_staging_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -587,7 +667,7 @@ func (x *Staging) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Staging.ProtoReflect.Descriptor instead.
 func (*Staging) Descriptor() ([]byte, []int) {
-	return file_tine_control_v1_staging_proto_rawDescGZIP(), []int{9}
+	return file_tine_control_v1_staging_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Staging) GetId() *PackID {
@@ -623,7 +703,7 @@ type StagingServers struct {
 
 func (x *StagingServers) Reset() {
 	*x = StagingServers{}
-	mi := &file_tine_control_v1_staging_proto_msgTypes[10]
+	mi := &file_tine_control_v1_staging_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -635,7 +715,7 @@ func (x *StagingServers) String() string {
 func (*StagingServers) ProtoMessage() {}
 
 func (x *StagingServers) ProtoReflect() protoreflect.Message {
-	mi := &file_tine_control_v1_staging_proto_msgTypes[10]
+	mi := &file_tine_control_v1_staging_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -648,7 +728,7 @@ func (x *StagingServers) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StagingServers.ProtoReflect.Descriptor instead.
 func (*StagingServers) Descriptor() ([]byte, []int) {
-	return file_tine_control_v1_staging_proto_rawDescGZIP(), []int{10}
+	return file_tine_control_v1_staging_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *StagingServers) GetServers() []*StagingServer {
@@ -676,7 +756,7 @@ type StagingServer struct {
 
 func (x *StagingServer) Reset() {
 	*x = StagingServer{}
-	mi := &file_tine_control_v1_staging_proto_msgTypes[11]
+	mi := &file_tine_control_v1_staging_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -688,7 +768,7 @@ func (x *StagingServer) String() string {
 func (*StagingServer) ProtoMessage() {}
 
 func (x *StagingServer) ProtoReflect() protoreflect.Message {
-	mi := &file_tine_control_v1_staging_proto_msgTypes[11]
+	mi := &file_tine_control_v1_staging_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -701,7 +781,7 @@ func (x *StagingServer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StagingServer.ProtoReflect.Descriptor instead.
 func (*StagingServer) Descriptor() ([]byte, []int) {
-	return file_tine_control_v1_staging_proto_rawDescGZIP(), []int{11}
+	return file_tine_control_v1_staging_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *StagingServer) GetName() string {
@@ -734,7 +814,7 @@ type RegisterStagingRequest struct {
 
 func (x *RegisterStagingRequest) Reset() {
 	*x = RegisterStagingRequest{}
-	mi := &file_tine_control_v1_staging_proto_msgTypes[12]
+	mi := &file_tine_control_v1_staging_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -746,7 +826,7 @@ func (x *RegisterStagingRequest) String() string {
 func (*RegisterStagingRequest) ProtoMessage() {}
 
 func (x *RegisterStagingRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tine_control_v1_staging_proto_msgTypes[12]
+	mi := &file_tine_control_v1_staging_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -759,7 +839,7 @@ func (x *RegisterStagingRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RegisterStagingRequest.ProtoReflect.Descriptor instead.
 func (*RegisterStagingRequest) Descriptor() ([]byte, []int) {
-	return file_tine_control_v1_staging_proto_rawDescGZIP(), []int{12}
+	return file_tine_control_v1_staging_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *RegisterStagingRequest) GetCapacityBytes() uint64 {
@@ -778,7 +858,7 @@ type RegisterStagingResponse struct {
 
 func (x *RegisterStagingResponse) Reset() {
 	*x = RegisterStagingResponse{}
-	mi := &file_tine_control_v1_staging_proto_msgTypes[13]
+	mi := &file_tine_control_v1_staging_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -790,7 +870,7 @@ func (x *RegisterStagingResponse) String() string {
 func (*RegisterStagingResponse) ProtoMessage() {}
 
 func (x *RegisterStagingResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tine_control_v1_staging_proto_msgTypes[13]
+	mi := &file_tine_control_v1_staging_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -803,7 +883,7 @@ func (x *RegisterStagingResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RegisterStagingResponse.ProtoReflect.Descriptor instead.
 func (*RegisterStagingResponse) Descriptor() ([]byte, []int) {
-	return file_tine_control_v1_staging_proto_rawDescGZIP(), []int{13}
+	return file_tine_control_v1_staging_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *RegisterStagingResponse) GetIncarnation() uint64 {
@@ -825,7 +905,7 @@ type RecordStoredRequest struct {
 
 func (x *RecordStoredRequest) Reset() {
 	*x = RecordStoredRequest{}
-	mi := &file_tine_control_v1_staging_proto_msgTypes[14]
+	mi := &file_tine_control_v1_staging_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -837,7 +917,7 @@ func (x *RecordStoredRequest) String() string {
 func (*RecordStoredRequest) ProtoMessage() {}
 
 func (x *RecordStoredRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tine_control_v1_staging_proto_msgTypes[14]
+	mi := &file_tine_control_v1_staging_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -850,7 +930,7 @@ func (x *RecordStoredRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecordStoredRequest.ProtoReflect.Descriptor instead.
 func (*RecordStoredRequest) Descriptor() ([]byte, []int) {
-	return file_tine_control_v1_staging_proto_rawDescGZIP(), []int{14}
+	return file_tine_control_v1_staging_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *RecordStoredRequest) GetPacks() []*PackID {
@@ -877,7 +957,7 @@ type RecordStoredResponse struct {
 
 func (x *RecordStoredResponse) Reset() {
 	*x = RecordStoredResponse{}
-	mi := &file_tine_control_v1_staging_proto_msgTypes[15]
+	mi := &file_tine_control_v1_staging_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -889,7 +969,7 @@ func (x *RecordStoredResponse) String() string {
 func (*RecordStoredResponse) ProtoMessage() {}
 
 func (x *RecordStoredResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tine_control_v1_staging_proto_msgTypes[15]
+	mi := &file_tine_control_v1_staging_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -902,7 +982,7 @@ func (x *RecordStoredResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecordStoredResponse.ProtoReflect.Descriptor instead.
 func (*RecordStoredResponse) Descriptor() ([]byte, []int) {
-	return file_tine_control_v1_staging_proto_rawDescGZIP(), []int{15}
+	return file_tine_control_v1_staging_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *RecordStoredResponse) GetArePacksConfirmed() bool {
@@ -921,7 +1001,7 @@ type WaitForStoredRequest struct {
 
 func (x *WaitForStoredRequest) Reset() {
 	*x = WaitForStoredRequest{}
-	mi := &file_tine_control_v1_staging_proto_msgTypes[16]
+	mi := &file_tine_control_v1_staging_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -933,7 +1013,7 @@ func (x *WaitForStoredRequest) String() string {
 func (*WaitForStoredRequest) ProtoMessage() {}
 
 func (x *WaitForStoredRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tine_control_v1_staging_proto_msgTypes[16]
+	mi := &file_tine_control_v1_staging_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -946,7 +1026,7 @@ func (x *WaitForStoredRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WaitForStoredRequest.ProtoReflect.Descriptor instead.
 func (*WaitForStoredRequest) Descriptor() ([]byte, []int) {
-	return file_tine_control_v1_staging_proto_rawDescGZIP(), []int{16}
+	return file_tine_control_v1_staging_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *WaitForStoredRequest) GetRef() string {
@@ -970,7 +1050,7 @@ type WaitForStoredResponse struct {
 
 func (x *WaitForStoredResponse) Reset() {
 	*x = WaitForStoredResponse{}
-	mi := &file_tine_control_v1_staging_proto_msgTypes[17]
+	mi := &file_tine_control_v1_staging_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -982,7 +1062,7 @@ func (x *WaitForStoredResponse) String() string {
 func (*WaitForStoredResponse) ProtoMessage() {}
 
 func (x *WaitForStoredResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tine_control_v1_staging_proto_msgTypes[17]
+	mi := &file_tine_control_v1_staging_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -995,7 +1075,7 @@ func (x *WaitForStoredResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WaitForStoredResponse.ProtoReflect.Descriptor instead.
 func (*WaitForStoredResponse) Descriptor() ([]byte, []int) {
-	return file_tine_control_v1_staging_proto_rawDescGZIP(), []int{17}
+	return file_tine_control_v1_staging_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *WaitForStoredResponse) GetIsStored() bool {
@@ -1039,7 +1119,7 @@ type StagingStatus struct {
 
 func (x *StagingStatus) Reset() {
 	*x = StagingStatus{}
-	mi := &file_tine_control_v1_staging_proto_msgTypes[18]
+	mi := &file_tine_control_v1_staging_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1051,7 +1131,7 @@ func (x *StagingStatus) String() string {
 func (*StagingStatus) ProtoMessage() {}
 
 func (x *StagingStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_tine_control_v1_staging_proto_msgTypes[18]
+	mi := &file_tine_control_v1_staging_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1064,7 +1144,7 @@ func (x *StagingStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StagingStatus.ProtoReflect.Descriptor instead.
 func (*StagingStatus) Descriptor() ([]byte, []int) {
-	return file_tine_control_v1_staging_proto_rawDescGZIP(), []int{18}
+	return file_tine_control_v1_staging_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *StagingStatus) GetPackCount() uint64 {
@@ -1120,7 +1200,10 @@ var File_tine_control_v1_staging_proto protoreflect.FileDescriptor
 
 const file_tine_control_v1_staging_proto_rawDesc = "" +
 	"\n" +
-	"\x1dtine/control/v1/staging.proto\x12\x0ftine.control.v1\x1a\x1btine/control/v1/types.proto\"A\n" +
+	"\x1dtine/control/v1/staging.proto\x12\x0ftine.control.v1\x1a\x1btine/control/v1/types.proto\"%\n" +
+	"\x11CheckStoreRequest\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\tR\x03key\"\x14\n" +
+	"\x12CheckStoreResponse\"A\n" +
 	"\x0eReserveRequest\x12\x12\n" +
 	"\x04size\x18\x01 \x01(\x04R\x04size\x12\x1b\n" +
 	"\tis_urgent\x18\x02 \x01(\bR\bisUrgent\"E\n" +
@@ -1197,12 +1280,14 @@ const file_tine_control_v1_staging_proto_rawDesc = "" +
 	"\n" +
 	"stuck_refs\x18\x06 \x03(\tR\tstuckRefs\x12(\n" +
 	"\x10rolled_back_refs\x18\a \x03(\tR\x0erolledBackRefsB\x0f\n" +
-	"\r_seconds_left2\xb3\x02\n" +
+	"\r_seconds_left2\x8a\x03\n" +
 	"\x0eStagingService\x12L\n" +
 	"\aReserve\x12\x1f.tine.control.v1.ReserveRequest\x1a .tine.control.v1.ReserveResponse\x12@\n" +
 	"\x03Put\x12\x1b.tine.control.v1.PutRequest\x1a\x1c.tine.control.v1.PutResponse\x12@\n" +
 	"\x03Get\x12\x1b.tine.control.v1.GetRequest\x1a\x1c.tine.control.v1.GetResponse\x12O\n" +
-	"\bGetState\x12 .tine.control.v1.GetStateRequest\x1a!.tine.control.v1.GetStateResponseB5Z3github.com/nuvola-labs/tine/api/controlv1;controlv1b\x06proto3"
+	"\bGetState\x12 .tine.control.v1.GetStateRequest\x1a!.tine.control.v1.GetStateResponse\x12U\n" +
+	"\n" +
+	"CheckStore\x12\".tine.control.v1.CheckStoreRequest\x1a#.tine.control.v1.CheckStoreResponseB5Z3github.com/nuvola-labs/tine/api/controlv1;controlv1b\x06proto3"
 
 var (
 	file_tine_control_v1_staging_proto_rawDescOnce sync.Once
@@ -1216,48 +1301,52 @@ func file_tine_control_v1_staging_proto_rawDescGZIP() []byte {
 	return file_tine_control_v1_staging_proto_rawDescData
 }
 
-var file_tine_control_v1_staging_proto_msgTypes = make([]protoimpl.MessageInfo, 19)
+var file_tine_control_v1_staging_proto_msgTypes = make([]protoimpl.MessageInfo, 21)
 var file_tine_control_v1_staging_proto_goTypes = []any{
-	(*ReserveRequest)(nil),          // 0: tine.control.v1.ReserveRequest
-	(*ReserveResponse)(nil),         // 1: tine.control.v1.ReserveResponse
-	(*PutRequest)(nil),              // 2: tine.control.v1.PutRequest
-	(*PutResponse)(nil),             // 3: tine.control.v1.PutResponse
-	(*GetRequest)(nil),              // 4: tine.control.v1.GetRequest
-	(*GetResponse)(nil),             // 5: tine.control.v1.GetResponse
-	(*GetStateRequest)(nil),         // 6: tine.control.v1.GetStateRequest
-	(*GetStateResponse)(nil),        // 7: tine.control.v1.GetStateResponse
-	(*Receipt)(nil),                 // 8: tine.control.v1.Receipt
-	(*Staging)(nil),                 // 9: tine.control.v1.Staging
-	(*StagingServers)(nil),          // 10: tine.control.v1.StagingServers
-	(*StagingServer)(nil),           // 11: tine.control.v1.StagingServer
-	(*RegisterStagingRequest)(nil),  // 12: tine.control.v1.RegisterStagingRequest
-	(*RegisterStagingResponse)(nil), // 13: tine.control.v1.RegisterStagingResponse
-	(*RecordStoredRequest)(nil),     // 14: tine.control.v1.RecordStoredRequest
-	(*RecordStoredResponse)(nil),    // 15: tine.control.v1.RecordStoredResponse
-	(*WaitForStoredRequest)(nil),    // 16: tine.control.v1.WaitForStoredRequest
-	(*WaitForStoredResponse)(nil),   // 17: tine.control.v1.WaitForStoredResponse
-	(*StagingStatus)(nil),           // 18: tine.control.v1.StagingStatus
-	(*PackID)(nil),                  // 19: tine.control.v1.PackID
+	(*CheckStoreRequest)(nil),       // 0: tine.control.v1.CheckStoreRequest
+	(*CheckStoreResponse)(nil),      // 1: tine.control.v1.CheckStoreResponse
+	(*ReserveRequest)(nil),          // 2: tine.control.v1.ReserveRequest
+	(*ReserveResponse)(nil),         // 3: tine.control.v1.ReserveResponse
+	(*PutRequest)(nil),              // 4: tine.control.v1.PutRequest
+	(*PutResponse)(nil),             // 5: tine.control.v1.PutResponse
+	(*GetRequest)(nil),              // 6: tine.control.v1.GetRequest
+	(*GetResponse)(nil),             // 7: tine.control.v1.GetResponse
+	(*GetStateRequest)(nil),         // 8: tine.control.v1.GetStateRequest
+	(*GetStateResponse)(nil),        // 9: tine.control.v1.GetStateResponse
+	(*Receipt)(nil),                 // 10: tine.control.v1.Receipt
+	(*Staging)(nil),                 // 11: tine.control.v1.Staging
+	(*StagingServers)(nil),          // 12: tine.control.v1.StagingServers
+	(*StagingServer)(nil),           // 13: tine.control.v1.StagingServer
+	(*RegisterStagingRequest)(nil),  // 14: tine.control.v1.RegisterStagingRequest
+	(*RegisterStagingResponse)(nil), // 15: tine.control.v1.RegisterStagingResponse
+	(*RecordStoredRequest)(nil),     // 16: tine.control.v1.RecordStoredRequest
+	(*RecordStoredResponse)(nil),    // 17: tine.control.v1.RecordStoredResponse
+	(*WaitForStoredRequest)(nil),    // 18: tine.control.v1.WaitForStoredRequest
+	(*WaitForStoredResponse)(nil),   // 19: tine.control.v1.WaitForStoredResponse
+	(*StagingStatus)(nil),           // 20: tine.control.v1.StagingStatus
+	(*PackID)(nil),                  // 21: tine.control.v1.PackID
 }
 var file_tine_control_v1_staging_proto_depIdxs = []int32{
-	19, // 0: tine.control.v1.PutRequest.id:type_name -> tine.control.v1.PackID
-	8,  // 1: tine.control.v1.PutResponse.receipt:type_name -> tine.control.v1.Receipt
-	19, // 2: tine.control.v1.GetRequest.id:type_name -> tine.control.v1.PackID
-	19, // 3: tine.control.v1.Staging.id:type_name -> tine.control.v1.PackID
-	8,  // 4: tine.control.v1.Staging.receipts:type_name -> tine.control.v1.Receipt
-	11, // 5: tine.control.v1.StagingServers.servers:type_name -> tine.control.v1.StagingServer
-	19, // 6: tine.control.v1.RecordStoredRequest.packs:type_name -> tine.control.v1.PackID
-	19, // 7: tine.control.v1.RecordStoredRequest.unconfirmed_packs:type_name -> tine.control.v1.PackID
-	0,  // 8: tine.control.v1.StagingService.Reserve:input_type -> tine.control.v1.ReserveRequest
-	2,  // 9: tine.control.v1.StagingService.Put:input_type -> tine.control.v1.PutRequest
-	4,  // 10: tine.control.v1.StagingService.Get:input_type -> tine.control.v1.GetRequest
-	6,  // 11: tine.control.v1.StagingService.GetState:input_type -> tine.control.v1.GetStateRequest
-	1,  // 12: tine.control.v1.StagingService.Reserve:output_type -> tine.control.v1.ReserveResponse
-	3,  // 13: tine.control.v1.StagingService.Put:output_type -> tine.control.v1.PutResponse
-	5,  // 14: tine.control.v1.StagingService.Get:output_type -> tine.control.v1.GetResponse
-	7,  // 15: tine.control.v1.StagingService.GetState:output_type -> tine.control.v1.GetStateResponse
-	12, // [12:16] is the sub-list for method output_type
-	8,  // [8:12] is the sub-list for method input_type
+	21, // 0: tine.control.v1.PutRequest.id:type_name -> tine.control.v1.PackID
+	10, // 1: tine.control.v1.PutResponse.receipt:type_name -> tine.control.v1.Receipt
+	21, // 2: tine.control.v1.GetRequest.id:type_name -> tine.control.v1.PackID
+	21, // 3: tine.control.v1.Staging.id:type_name -> tine.control.v1.PackID
+	10, // 4: tine.control.v1.Staging.receipts:type_name -> tine.control.v1.Receipt
+	13, // 5: tine.control.v1.StagingServers.servers:type_name -> tine.control.v1.StagingServer
+	21, // 6: tine.control.v1.RecordStoredRequest.packs:type_name -> tine.control.v1.PackID
+	21, // 7: tine.control.v1.RecordStoredRequest.unconfirmed_packs:type_name -> tine.control.v1.PackID
+	2,  // 8: tine.control.v1.StagingService.Reserve:input_type -> tine.control.v1.ReserveRequest
+	4,  // 9: tine.control.v1.StagingService.Put:input_type -> tine.control.v1.PutRequest
+	6,  // 10: tine.control.v1.StagingService.Get:input_type -> tine.control.v1.GetRequest
+	8,  // 11: tine.control.v1.StagingService.GetState:input_type -> tine.control.v1.GetStateRequest
+	0,  // 12: tine.control.v1.StagingService.CheckStore:input_type -> tine.control.v1.CheckStoreRequest
+	3,  // 13: tine.control.v1.StagingService.Reserve:output_type -> tine.control.v1.ReserveResponse
+	5,  // 14: tine.control.v1.StagingService.Put:output_type -> tine.control.v1.PutResponse
+	7,  // 15: tine.control.v1.StagingService.Get:output_type -> tine.control.v1.GetResponse
+	9,  // 16: tine.control.v1.StagingService.GetState:output_type -> tine.control.v1.GetStateResponse
+	1,  // 17: tine.control.v1.StagingService.CheckStore:output_type -> tine.control.v1.CheckStoreResponse
+	13, // [13:18] is the sub-list for method output_type
+	8,  // [8:13] is the sub-list for method input_type
 	8,  // [8:8] is the sub-list for extension type_name
 	8,  // [8:8] is the sub-list for extension extendee
 	0,  // [0:8] is the sub-list for field type_name
@@ -1269,14 +1358,14 @@ func file_tine_control_v1_staging_proto_init() {
 		return
 	}
 	file_tine_control_v1_types_proto_init()
-	file_tine_control_v1_staging_proto_msgTypes[18].OneofWrappers = []any{}
+	file_tine_control_v1_staging_proto_msgTypes[20].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_tine_control_v1_staging_proto_rawDesc), len(file_tine_control_v1_staging_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   19,
+			NumMessages:   21,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

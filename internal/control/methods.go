@@ -83,7 +83,7 @@ func (c *Client) RetainHead(
 func (c *Client) FindProbe(
 	ctx context.Context, request *controlv1.FindProbeRequest,
 ) (*controlv1.FindProbeResponse, error) {
-	return invoke(ctx, c, policy{name: "FindProbe"}, service.FindProbe, request)
+	return invoke(ctx, c, policy{name: "FindProbe", isLongRunning: true}, service.FindProbe, request)
 }
 
 // ConfirmPack reports whether the leader's store has a pack.

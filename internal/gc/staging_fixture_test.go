@@ -32,8 +32,13 @@ type stagingFixture struct {
 	hostCopies sync.Map
 }
 
-func newStagingFixture(t *testing.T, serverCount int) *stagingFixture {
-	configure := func(_ int, config *server.Config) { config.StagingBytes = packlog.MinSizeBytes }
+func newStagingFixture(t *testing.T, serverCount int, edits ...func(index int, config *server.Config)) *stagingFixture {
+	configure := func(index int, config *server.Config) {
+		config.StagingBytes = packlog.MinSizeBytes
+		for _, edit := range edits {
+			edit(index, config)
+		}
+	}
 	f := &stagingFixture{fixture: newFixture(t, servertest.Options{Size: serverCount, Configure: configure})}
 	f.job = f.importContents("main", contents{"first": "file"}).fork("job")
 	f.job.reader = snapshot.NewReader(hostSource{storeSource{f.fixture}, &f.hostCopies}, snapshot.ReaderConfig{})

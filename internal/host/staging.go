@@ -1,6 +1,8 @@
 package host
 
 import (
+	"slices"
+
 	"github.com/nuvola-labs/tine/internal/pack"
 	"github.com/nuvola-labs/tine/internal/pki"
 	"github.com/nuvola-labs/tine/internal/staging"
@@ -19,7 +21,11 @@ func (d *daemon) mayBeStaged(id pack.ID) bool {
 }
 
 // setFlushBases saves bases, without which a restart in a control outage could not find some packs.
+// It keeps the earlier ones, since a restored catalog lacks those of the history that a fenced mount still reads.
 func (d *daemon) setFlushBases(bases []uint64) error {
+	bases = slices.Concat(bases, d.host.Get().FlushBases)
+	slices.Sort(bases)
+	bases = slices.Compact(bases)
 	d.data.Packs.SetFlushBases(bases)
 	return d.host.SetFlushBases(bases)
 }

@@ -95,9 +95,9 @@ func (a *admission) getLimiter(method string) *limiter {
 		return a.waits
 	case "Reconcile", "RegisterStaging":
 		return a.reconciliations
-	case "ConfirmLease", "LookupRequest", "Resolve", "ListCheckpoints", "ListWorkspaces", "ListRetained", "FindProbe":
+	case "ConfirmLease", "LookupRequest", "Resolve", "ListCheckpoints", "ListWorkspaces", "ListRetained":
 		return a.reads
-	case "ConfirmPack", "ConfirmCheckpoint":
+	case "ConfirmPack", "FindProbe", "ConfirmCheckpoint":
 		return a.confirmations
 	case "Collect", "SetCollection", "GetClusterStatus", "RemoveHost", "AddServer", "RemoveServer", "Backup":
 		return a.operations

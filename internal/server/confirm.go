@@ -24,7 +24,7 @@ func (s *server) Publish(
 	}
 	command := &catalogv1.Command{Operation: &catalogv1.Command_Publish{Publish: request.Msg}}
 	if request.Msg.GetStaging() != nil {
-		command.ServerNames = s.staging.ListMemberNames()
+		command.ServerNames = s.staging.ListVoterNames()
 	}
 	response, err := executeCall[controlv1.PublishResponse](ctx, s, request.Header(), command)
 	if err != nil {

@@ -22,8 +22,8 @@ const (
 	sampledPackCount         = 64
 	firstStoreIDPollInterval = 20 * time.Millisecond
 	storeIDPollInterval      = time.Second
-	// probeTimeout leaves time to reply within a client's try.
-	probeTimeout = 3 * time.Second
+	// probeTimeout covers several requests to a slow store, and their waits behind the collector's.
+	probeTimeout = 25 * time.Second
 )
 
 // errStoreFailure marks the errors of the object store, which a client must not mistake for the control service's.

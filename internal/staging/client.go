@@ -201,7 +201,14 @@ func invoke[Request, Response any](
 	parent context.Context, c *Client, e *endpoint, message *Request,
 	method func(service, context.Context, *connect.Request[Request]) (*connect.Response[Response], error),
 ) (*Response, error) {
-	ctx, cancel := context.WithTimeout(parent, requestTimeout)
+	return invokeWithin(parent, requestTimeout, c, e, message, method)
+}
+
+func invokeWithin[Request, Response any](
+	parent context.Context, timeout time.Duration, c *Client, e *endpoint, message *Request,
+	method func(service, context.Context, *connect.Request[Request]) (*connect.Response[Response], error),
+) (*Response, error) {
+	ctx, cancel := context.WithTimeout(parent, timeout)
 	defer cancel()
 	response, err := method(e.service, ctx, connect.NewRequest(message))
 	rejection := errcode.FromConnect(err)
@@ -228,6 +235,16 @@ func (c *Client) GetState(ctx context.Context, name string) (*controlv1.GetState
 		return nil, err
 	}
 	return invoke(ctx, c, e, &controlv1.GetStateRequest{}, service.GetState)
+}
+
+// CheckStore has the server name look for key in its store, or write a probe if key is empty.
+func (c *Client) CheckStore(ctx context.Context, name, key string, timeout time.Duration) error {
+	e, err := c.getEndpoint(name)
+	if err != nil {
+		return err
+	}
+	_, err = invokeWithin(ctx, timeout, c, e, &controlv1.CheckStoreRequest{Key: key}, service.CheckStore)
+	return err
 }
 
 // GetFrom returns the copy of the pack id on the server name. The incarnation is also valid with errcode.NotFound.

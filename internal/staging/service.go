@@ -31,7 +31,7 @@ const (
 	busyFetchInterval = 10 * time.Millisecond
 )
 
-// Policy is what a Service asks of its server. No method may block.
+// Policy is what a Service asks of its server. Only CheckStore may block.
 type Policy interface {
 	// GetServerName returns the name in the server's certificate.
 	GetServerName() string
@@ -41,6 +41,8 @@ type Policy interface {
 	// errcode.Unavailable if this server's receipts do not count.
 	CheckAdmission(size int) error
 	GetState() *controlv1.GetStateResponse
+	// CheckStore serves the call of that name.
+	CheckStore(ctx context.Context, key string) error
 }
 
 // Log is the part of a packlog.Log that a Service uses.
@@ -178,6 +180,16 @@ func (s *Service) GetState(
 	context.Context, *connect.Request[controlv1.GetStateRequest],
 ) (*connect.Response[controlv1.GetStateResponse], error) {
 	return connect.NewResponse(s.policy.GetState()), nil
+}
+
+// CheckStore implements StagingService.
+func (s *Service) CheckStore(
+	ctx context.Context, request *connect.Request[controlv1.CheckStoreRequest],
+) (*connect.Response[controlv1.CheckStoreResponse], error) {
+	if err := s.policy.CheckStore(ctx, request.Msg.GetKey()); err != nil {
+		return nil, errcode.ToConnect(err)
+	}
+	return connect.NewResponse(&controlv1.CheckStoreResponse{}), nil
 }
 
 // HasBacklog reports whether hosts have recently had more urgent packs than this server could receive.

@@ -39,6 +39,8 @@ func (s *testServer) GetServerName() string                 { return s.name }
 func (s *testServer) GetIncarnation() uint64                { return s.incarnation.Load() }
 func (s *testServer) GetState() *controlv1.GetStateResponse { return nil }
 
+func (s *testServer) CheckStore(context.Context, string) error { return nil }
+
 func (s *testServer) CheckAdmission(int) error {
 	if s.isFull.Load() {
 		return errcode.NoSpace.Errorf("full")

@@ -3,6 +3,7 @@ package storeid
 import (
 	"context"
 	"crypto/rand"
+	"errors"
 	"fmt"
 	"strings"
 
@@ -31,6 +32,20 @@ func (v *Verifier) FindProbe(ctx context.Context, probeID string) (bool, error) 
 		_ = v.Delete(ctx, []string{key}) // A probe that stays takes a few bytes.
 	}
 	return err == nil, err
+}
+
+// RunProbe writes a probe, passes its key to check, and deletes it.
+func (v *Verifier) RunProbe(ctx context.Context, check func(ctx context.Context, key string) error) error {
+	key := getProbeKey(v.clusterID, strings.ToLower(rand.Text()))
+	err := v.Put(ctx, key, []byte(probeText))
+	if err != nil && !errors.Is(err, ErrNotReadBack) {
+		return err
+	}
+	if err == nil {
+		err = check(ctx, key)
+	}
+	_ = v.Delete(ctx, []string{key}) // A probe that stays takes a few bytes.
+	return err
 }
 
 // Prober runs a host's side of the probe. It is not safe for concurrent use.

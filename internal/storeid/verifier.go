@@ -49,10 +49,11 @@ type Verifier struct {
 	// hasStoreID is closed by the first SetStoreID.
 	hasStoreID chan struct{}
 
-	mutex      sync.Mutex
-	storeID    string
-	isVerified bool
-	rejection  error
+	mutex          sync.Mutex
+	storeID        string
+	isVerified     bool
+	rejection      error
+	hasFailedCheck bool
 	// firstCheckDeadline is zero once a check of storeID has ended.
 	firstCheckDeadline time.Time
 	// next is the check in progress, or else the next one.
@@ -167,6 +168,7 @@ func (v *Verifier) recordCheck(storeID string, err error) bool {
 		v.rejection = err
 	}
 	v.firstCheckDeadline = time.Time{}
+	v.hasFailedCheck = err != nil
 	v.next.err = err
 	close(v.next.done)
 	v.next = &check{done: make(chan struct{})}
@@ -225,6 +227,13 @@ func (v *Verifier) GetRejection() error {
 	v.mutex.Lock()
 	defer v.mutex.Unlock()
 	return v.rejection
+}
+
+// HasFailedCheck reports whether the last check did not find the marker, for any reason. It does not block.
+func (v *Verifier) HasFailedCheck() bool {
+	v.mutex.Lock()
+	defer v.mutex.Unlock()
+	return v.hasFailedCheck
 }
 
 // NewCollector returns the Verifier's metric.

@@ -62,3 +62,13 @@ func TestOptionalRewriteDoesNotKeepACheckpointFromBeingStaged(t *testing.T) {
 		return h.sumMetric("tine_store_write_requests_total") >= putCount+2
 	})
 }
+
+func TestNewHostImportsOnAStoreThatIsSlowForTheLeader(t *testing.T) {
+	t.Parallel()
+	b := startTwoBuckets(t)
+	b.first.importScript("earlier", "echo earlier > file")
+	b.serverProxy.setDelay(3500 * time.Millisecond)
+	b.first.runScript(b.first.node.DataDirectory, "rm store-proof")
+	b.first.restartDaemon()
+	b.first.importScript("main", "echo base > file")
+}

@@ -41,6 +41,9 @@ const (
 	StagingServiceGetProcedure = "/tine.control.v1.StagingService/Get"
 	// StagingServiceGetStateProcedure is the fully-qualified name of the StagingService's GetState RPC.
 	StagingServiceGetStateProcedure = "/tine.control.v1.StagingService/GetState"
+	// StagingServiceCheckStoreProcedure is the fully-qualified name of the StagingService's CheckStore
+	// RPC.
+	StagingServiceCheckStoreProcedure = "/tine.control.v1.StagingService/CheckStore"
 )
 
 // StagingServiceClient is a client for the tine.control.v1.StagingService service.
@@ -53,6 +56,9 @@ type StagingServiceClient interface {
 	// Get returns a whole pack. It fails with unavailable until the server has registered.
 	Get(context.Context, *connect.Request[controlv1.GetRequest]) (*connect.Response[controlv1.GetResponse], error)
 	GetState(context.Context, *connect.Request[controlv1.GetStateRequest]) (*connect.Response[controlv1.GetStateResponse], error)
+	// CheckStore fails unless the server's own store has an object. Without a key, it fails unless the server can write
+	// an object that a majority of the voters finds.
+	CheckStore(context.Context, *connect.Request[controlv1.CheckStoreRequest]) (*connect.Response[controlv1.CheckStoreResponse], error)
 }
 
 // NewStagingServiceClient constructs a client for the tine.control.v1.StagingService service. By
@@ -90,15 +96,22 @@ func NewStagingServiceClient(httpClient connect.HTTPClient, baseURL string, opts
 			connect.WithSchema(stagingServiceMethods.ByName("GetState")),
 			connect.WithClientOptions(opts...),
 		),
+		checkStore: connect.NewClient[controlv1.CheckStoreRequest, controlv1.CheckStoreResponse](
+			httpClient,
+			baseURL+StagingServiceCheckStoreProcedure,
+			connect.WithSchema(stagingServiceMethods.ByName("CheckStore")),
+			connect.WithClientOptions(opts...),
+		),
 	}
 }
 
 // stagingServiceClient implements StagingServiceClient.
 type stagingServiceClient struct {
-	reserve  *connect.Client[controlv1.ReserveRequest, controlv1.ReserveResponse]
-	put      *connect.Client[controlv1.PutRequest, controlv1.PutResponse]
-	get      *connect.Client[controlv1.GetRequest, controlv1.GetResponse]
-	getState *connect.Client[controlv1.GetStateRequest, controlv1.GetStateResponse]
+	reserve    *connect.Client[controlv1.ReserveRequest, controlv1.ReserveResponse]
+	put        *connect.Client[controlv1.PutRequest, controlv1.PutResponse]
+	get        *connect.Client[controlv1.GetRequest, controlv1.GetResponse]
+	getState   *connect.Client[controlv1.GetStateRequest, controlv1.GetStateResponse]
+	checkStore *connect.Client[controlv1.CheckStoreRequest, controlv1.CheckStoreResponse]
 }
 
 // Reserve calls tine.control.v1.StagingService.Reserve.
@@ -121,6 +134,11 @@ func (c *stagingServiceClient) GetState(ctx context.Context, req *connect.Reques
 	return c.getState.CallUnary(ctx, req)
 }
 
+// CheckStore calls tine.control.v1.StagingService.CheckStore.
+func (c *stagingServiceClient) CheckStore(ctx context.Context, req *connect.Request[controlv1.CheckStoreRequest]) (*connect.Response[controlv1.CheckStoreResponse], error) {
+	return c.checkStore.CallUnary(ctx, req)
+}
+
 // StagingServiceHandler is an implementation of the tine.control.v1.StagingService service.
 type StagingServiceHandler interface {
 	// Reserve grants the right to send one pack. It fails with unavailable if the server is busy, unregistered or
@@ -131,6 +149,9 @@ type StagingServiceHandler interface {
 	// Get returns a whole pack. It fails with unavailable until the server has registered.
 	Get(context.Context, *connect.Request[controlv1.GetRequest]) (*connect.Response[controlv1.GetResponse], error)
 	GetState(context.Context, *connect.Request[controlv1.GetStateRequest]) (*connect.Response[controlv1.GetStateResponse], error)
+	// CheckStore fails unless the server's own store has an object. Without a key, it fails unless the server can write
+	// an object that a majority of the voters finds.
+	CheckStore(context.Context, *connect.Request[controlv1.CheckStoreRequest]) (*connect.Response[controlv1.CheckStoreResponse], error)
 }
 
 // NewStagingServiceHandler builds an HTTP handler from the service implementation. It returns the
@@ -164,6 +185,12 @@ func NewStagingServiceHandler(svc StagingServiceHandler, opts ...connect.Handler
 		connect.WithSchema(stagingServiceMethods.ByName("GetState")),
 		connect.WithHandlerOptions(opts...),
 	)
+	stagingServiceCheckStoreHandler := connect.NewUnaryHandler(
+		StagingServiceCheckStoreProcedure,
+		svc.CheckStore,
+		connect.WithSchema(stagingServiceMethods.ByName("CheckStore")),
+		connect.WithHandlerOptions(opts...),
+	)
 	return "/tine.control.v1.StagingService/", http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		switch r.URL.Path {
 		case StagingServiceReserveProcedure:
@@ -174,6 +201,8 @@ func NewStagingServiceHandler(svc StagingServiceHandler, opts ...connect.Handler
 			stagingServiceGetHandler.ServeHTTP(w, r)
 		case StagingServiceGetStateProcedure:
 			stagingServiceGetStateHandler.ServeHTTP(w, r)
+		case StagingServiceCheckStoreProcedure:
+			stagingServiceCheckStoreHandler.ServeHTTP(w, r)
 		default:
 			http.NotFound(w, r)
 		}
@@ -197,4 +226,8 @@ func (UnimplementedStagingServiceHandler) Get(context.Context, *connect.Request[
 
 func (UnimplementedStagingServiceHandler) GetState(context.Context, *connect.Request[controlv1.GetStateRequest]) (*connect.Response[controlv1.GetStateResponse], error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("tine.control.v1.StagingService.GetState is not implemented"))
+}
+
+func (UnimplementedStagingServiceHandler) CheckStore(context.Context, *connect.Request[controlv1.CheckStoreRequest]) (*connect.Response[controlv1.CheckStoreResponse], error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("tine.control.v1.StagingService.CheckStore is not implemented"))
 }

@@ -51,6 +51,11 @@ func (m *Manager) RunFlusher(ctx context.Context) {
 			m.pollBacklog(ctx)
 		}
 	})
+	poller.Go(func() {
+		for ; ctx.Err() == nil; sleep(ctx, accessCheckInterval) {
+			m.resignIfCutOff(ctx)
+		}
+	})
 	poller.Go(func() { m.repeatTask(ctx, "find the keys of stuck packs", m.recordStuckPacks) })
 	m.repeatTask(ctx, "flush staged packs", (&flusher{Manager: m}).flushOverdue)
 }
@@ -184,9 +189,12 @@ func (f *flusher) putObject(ctx context.Context, key string, data []byte) error 
 	if err := f.service.WaitForEgress(ctx, len(data)); err != nil {
 		return err
 	}
-	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
+	putCtx, cancel := context.WithTimeout(ctx, requestTimeout)
 	defer cancel()
-	return f.config.Store.Put(ctx, key, data)
+	if err := f.config.Store.Put(putCtx, key, data); err != nil {
+		return err
+	}
+	return f.confirmKey(ctx, key)
 }
 
 // writeBatch commits a new key number for each pack, writes each key once, and records those that it read back.

@@ -48,6 +48,8 @@ type Config struct {
 	SizeBytes int64
 	Node      *consensus.Node
 	Store     *storeid.Verifier
+	// IsStoreSuspect reports a sign that this server may not reach the cluster's store. It must not block.
+	IsStoreSuspect func() bool
 	// Execute commits a command, and returns its response or rejection. It fails on a server that is not the leader.
 	Execute func(context.Context, *catalogv1.Command) (any, error)
 	TLS     *tls.Config

@@ -25,7 +25,19 @@ func (m *Manager) ListMemberNames() []string {
 	return names
 }
 
-// ListServers returns the members whose receipts count, or nil if they are no majority.
+// ListVoterNames returns the members of which staging needs a majority. A learner may never have started, and fetches
+// the staged packs like any new server.
+func (m *Manager) ListVoterNames() []string {
+	var names []string
+	for _, member := range m.config.Node.GetStatus().Members {
+		if !member.IsLearner {
+			names = append(names, member.Name)
+		}
+	}
+	return names
+}
+
+// ListServers returns the voters whose receipts count, or nil if they are no majority.
 // It uses the caller's view, since m.state lags just after a start.
 func (m *Manager) ListServers(reader *catalog.Reader) (*controlv1.StagingServers, error) {
 	registry, err := reader.GetStagingRegistry()
@@ -33,9 +45,9 @@ func (m *Manager) ListServers(reader *catalog.Reader) (*controlv1.StagingServers
 		return nil, err
 	}
 	status := m.config.Node.GetStatus()
-	list := &controlv1.StagingServers{RequiredCount: uint32(len(status.Members)/2 + 1)}
+	list := &controlv1.StagingServers{RequiredCount: uint32(len(m.ListVoterNames())/2 + 1)}
 	for _, member := range status.Members {
-		if catalog.CanStage(catalog.FindRegistration(registry, member.Name)) {
+		if !member.IsLearner && catalog.CanStage(catalog.FindRegistration(registry, member.Name)) {
 			list.Servers = append(list.Servers, &controlv1.StagingServer{
 				Name: member.Name, Address: member.Address, IsLeader: member.Name == status.Leader.Name,
 			})
@@ -102,9 +114,9 @@ func (m *Manager) RegisterServer(
 	return response, err
 }
 
+// isRepaired holds for a server without a file once the packs from before its start are stored.
 func isRepaired(state *controlv1.GetStateResponse) bool {
-	hasNoFile := state.GetCapacityBytes() == 0
-	return state.GetIncarnation() != 0 && (hasNoFile || state.GetCompleteIndex() >= state.GetIncarnation())
+	return state.GetIncarnation() != 0 && state.GetCompleteIndex() >= state.GetIncarnation()
 }
 
 // CheckHealth fails until this server is repaired. It passes while no server has registered, as under a leader of
@@ -174,12 +186,7 @@ func (m *Manager) waitForMajority(ctx context.Context, removedName string, index
 	defer cancel()
 	isComplete := func(state *controlv1.GetStateResponse) bool { return state.GetCompleteIndex() >= index }
 	for ; ctx.Err() == nil; sleep(ctx, pollInterval) {
-		var voters []string
-		for _, member := range m.config.Node.GetStatus().Members {
-			if member.Name != removedName && !member.IsLearner {
-				voters = append(voters, member.Name)
-			}
-		}
+		voters := slices.DeleteFunc(m.ListVoterNames(), func(name string) bool { return name == removedName })
 		if len(m.selectServers(ctx, voters, isComplete)) > len(voters)/2 {
 			return true
 		}

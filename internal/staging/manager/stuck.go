@@ -42,7 +42,11 @@ func (m *Manager) recordIfStuck(ctx context.Context, staged *catalogv1.StagedPac
 		return err
 	}
 	for _, number := range row.GetFlushNumbers() {
-		err = m.config.Store.ReadBack(ctx, id.GetNumberedKey(m.config.ClusterID, number), data)
+		key := id.GetNumberedKey(m.config.ClusterID, number)
+		err = m.config.Store.ReadBack(ctx, key, data)
+		if err == nil {
+			err = m.confirmKey(ctx, key)
+		}
 		if err == nil {
 			stored := &catalogv1.StoredPack{Id: staged.GetId(), KeyNumber: number}
 			return m.recordStored(ctx, &catalogv1.RecordStored{Packs: []*catalogv1.StoredPack{stored}})
