@@ -44,8 +44,10 @@ type Cache struct {
 	// The queues hold the flights that wait to start, the most urgent first.
 	demandQueue, prefetchQueue list.List
 	demandCount, prefetchCount int
-	maxPrefetchCount           int
-	window                     prefetchWindow
+	// stalledCount is the part of demandCount that has run for stallTimeout.
+	stalledCount     int
+	maxPrefetchCount int
+	window           prefetchWindow
 	// prefetchBytes counts running prefetches, queuedBytes waiting ones,
 	// and writeBytes results on their way to the disk.
 	prefetchBytes, queuedBytes, writeBytes int

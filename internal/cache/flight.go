@@ -13,8 +13,11 @@ import (
 )
 
 const (
-	// maxDemandCount bounds the fetches that reads wait for.
+	// maxDemandCount bounds the fetches that reads wait for. Up to maxStalledCount that have run for stallTimeout do
+	// not count, so those that wait for the store do not block those that a peer can serve.
 	maxDemandCount        = 256
+	maxStalledCount       = 4096
+	stallTimeout          = time.Second
 	defaultPrefetchCount  = 64
 	maxQueuedPrefetchSize = 512 << 20
 	// maxWriteBytes bounds the results that wait for a slow disk. Further ones are not cached.
@@ -162,7 +165,7 @@ func (c *Cache) startFlights() {
 	if c.ctx.Err() != nil {
 		return
 	}
-	for c.demandQueue.Len() > 0 && c.demandCount < maxDemandCount {
+	for c.demandQueue.Len() > 0 && c.demandCount < maxDemandCount+min(c.stalledCount, maxStalledCount) {
 		f := c.demandQueue.Remove(c.demandQueue.Front()).(*flight)
 		f.queued = nil
 		c.demandCount++
@@ -179,9 +182,34 @@ func (c *Cache) startFlights() {
 	}
 }
 
+// startStallTimer counts a fetch as stalled from stallTimeout until the call of stop, which needs c.mutex.
+func (c *Cache) startStallTimer() (stop func()) {
+	var isStalled, isStopped bool
+	timer := time.AfterFunc(stallTimeout, func() {
+		c.mutex.Lock()
+		defer c.mutex.Unlock()
+		if !isStopped {
+			isStalled = true
+			c.stalledCount++
+			c.startFlights()
+		}
+	})
+	return func() {
+		timer.Stop()
+		isStopped = true
+		if isStalled {
+			c.stalledCount--
+		}
+	}
+}
+
 // runFlight fetches f, wakes its readers, and only then writes to the disk.
 func (c *Cache) runFlight(f *flight) {
 	start := time.Now()
+	var stopStallTimer func()
+	if !f.isPrefetch {
+		stopStallTimer = c.startStallTimer()
+	}
 	f.data, f.err = c.upstream.Fetch(context.WithValue(c.ctx, readstat.Key{}, f), f.extent)
 	latency := time.Since(start)
 
@@ -193,6 +221,7 @@ func (c *Cache) runFlight(f *flight) {
 		c.prefetchedBytes.Add(float64(len(f.data)))
 	} else {
 		c.demandCount--
+		stopStallTimer()
 	}
 	shouldWrite := f.err == nil && c.writeBytes < maxWriteBytes
 	if shouldWrite {

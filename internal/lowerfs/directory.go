@@ -11,6 +11,9 @@ import (
 
 const (
 	maxCachedDirectories = 1 << 15
+	// maxScannedEntryCount bounds the parent of a rebuilt Directory. The scan of a larger one would time out or evict
+	// its own results, and each request would repeat it.
+	maxScannedEntryCount = maxCachedDirectories / 4
 	// directoryHintTimeout bounds the reads for a Directory that is not cached. It serves hints only, and a request
 	// that needs no store must not wait for one.
 	directoryHintTimeout = 20 * time.Millisecond
@@ -61,6 +64,9 @@ func (f *Filesystem) rebuildDirectory(ctx context.Context, id inode.ID) *Directo
 		if parent == nil {
 			return nil
 		}
+	}
+	if parent.Entry.Ref.Size > maxScannedEntryCount {
+		return nil
 	}
 	var result *Directory
 	for entry, err := range f.reader.ListEntries(ctx, parent.Entry.Ref) {

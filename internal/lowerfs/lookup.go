@@ -1,6 +1,7 @@
 package lowerfs
 
 import (
+	"context"
 	"strings"
 
 	"github.com/hanwen/go-fuse/v2/fuse"
@@ -56,7 +57,9 @@ func (h *handler) Lookup(_ <-chan struct{}, header *fuse.InHeader, name string, 
 	if directory != nil && !directory.wasEntered.Swap(true) {
 		h.observer.ObserveDirectory(directory, false)
 	}
-	entry, err := h.reader.Lookup(request, key.Ref, name)
+	entry, err := runRead(request, &h.failedReads, header.NodeId, func(ctx context.Context) (*tree.Entry, error) {
+		return h.reader.Lookup(ctx, key.Ref, name)
+	})
 	switch {
 	case err != nil:
 		return h.reportError(header, err)

@@ -29,7 +29,7 @@ func (h *handler) Read(_ <-chan struct{}, in *fuse.ReadIn, buffer []byte) (fuse.
 			population = h.observer.ObserveRead(directory, key.Ref)
 		}
 	}
-	count, err := h.failedReads.run(request, inode.ID(in.NodeId), func(ctx context.Context) (int, error) {
+	count, err := runRead(request, &h.failedReads, in.NodeId, func(ctx context.Context) (int, error) {
 		return h.readFile(ctx, &key, buffer[:in.Size], in.Offset)
 	})
 	if err != nil {
@@ -50,7 +50,9 @@ func (h *handler) Readlink(_ <-chan struct{}, header *fuse.InHeader) ([]byte, fu
 	}
 	request := h.beginRequest(header)
 	defer h.callers.end(request)
-	target, err := h.reader.ReadBlob(request, key.Ref)
+	target, err := runRead(request, &h.failedReads, header.NodeId, func(ctx context.Context) ([]byte, error) {
+		return h.reader.ReadBlob(ctx, key.Ref)
+	})
 	if err == nil && bytes.IndexByte(target, 0) >= 0 {
 		err = errcode.Corrupt.Errorf("symlink target %s contains a NUL byte", key.Ref.Digest)
 	}

@@ -1,6 +1,8 @@
 package lowerfs
 
 import (
+	"context"
+
 	"github.com/hanwen/go-fuse/v2/fuse"
 	"golang.org/x/sys/unix"
 
@@ -50,7 +52,9 @@ func (h *handler) ReadDirPlus(_ <-chan struct{}, in *fuse.ReadIn, list *fuse.Dir
 		list.AddDirLookupEntry(fuse.DirEntry{Name: "..", Mode: unix.S_IFDIR, Ino: parent.ComputeNumber()})
 	}
 	for {
-		entries, err := h.reader.ReadEntries(request, key.Ref, list.Offset-dotEntryCount)
+		entries, err := runRead(request, &h.failedReads, in.NodeId, func(ctx context.Context) ([]tree.Entry, error) {
+			return h.reader.ReadEntries(ctx, key.Ref, list.Offset-dotEntryCount)
+		})
 		if err != nil && list.Offset <= max(in.Offset, dotEntryCount) {
 			return h.reportError(&in.InHeader, err)
 		}
