@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/nuvola-labs/tine/internal/errcode"
+	"github.com/nuvola-labs/tine/internal/gitrepo/gitconfig"
 	"github.com/nuvola-labs/tine/internal/gitrepo/gitindex"
 	"github.com/nuvola-labs/tine/internal/snapshot"
 	"github.com/nuvola-labs/tine/internal/tree"
@@ -23,6 +24,7 @@ type AdvanceRequest struct {
 	// Checkout is any snapshot that descends from an import. Target is the unchanged result of one.
 	Checkout, Target tree.Entry
 	// Force replaces local changes to tracked files and to HEAD, and untracked files that are in the way.
+	// It also ends an unfinished git command, such as a merge.
 	Force bool
 	// KeepsEqualCheckout leaves a clean checkout of the target's commit as it is. Otherwise its .git gets new mtimes.
 	KeepsEqualCheckout bool
@@ -42,9 +44,15 @@ type advance struct {
 	oldIndex, newIndex *gitindex.File
 	edits              *directoryEdit
 	modTime            tree.Timestamp
+	// config is the checkout's own configuration.
+	config gitconfig.File
+	// newRefs has the commit of each ref that the target sets.
+	newRefs map[string]string
 
 	// removed has the paths that only the old index lists, and each directory above one with a final slash.
 	removed map[string]bool
+	// changedBlobs has the paths that both indexes list, with different objects or modes.
+	changedBlobs map[string]bool
 	// replaced has the checkout's entry, which may be nil, for each file that is written or deleted.
 	replaced map[string]*tree.Entry
 	// written has the target's entry of each file that is written.
@@ -66,7 +74,7 @@ func PrepareAdvance(ctx context.Context, request AdvanceRequest) (snapshot.Chang
 		checkout: storedRepository{request.Reader, request.Checkout},
 		target:   storedRepository{request.Reader, request.Target},
 		removed:  map[string]bool{}, replaced: map[string]*tree.Entry{},
-		written: map[string]*tree.Entry{}, kept: map[string]*tree.Entry{},
+		written: map[string]*tree.Entry{}, kept: map[string]*tree.Entry{}, changedBlobs: map[string]bool{},
 	}
 	err := a.computeEdits()
 	if errors.Is(err, gitindex.ErrUnsupported) {
@@ -81,6 +89,9 @@ func (a *advance) computeEdits() error {
 	if err := a.openRepositories(); err != nil {
 		return err
 	}
+	if err := errors.Join(a.inspectGitDirectory(), a.readTargetRefs()); err != nil {
+		return err
+	}
 	hasSameEntries, err := a.compareIndexes()
 	if err != nil {
 		return err
@@ -88,19 +99,22 @@ func (a *advance) computeEdits() error {
 	if err := a.mergeChildren(snapshot.Difference{Old: &a.Checkout, New: &a.Target}); err != nil {
 		return err
 	}
-	head, err := a.checkout.resolveHead(a.ctx)
-	if err != nil {
+	if err := a.checkConversions(); err != nil {
 		return err
 	}
-	if a.KeepsEqualCheckout && hasSameEntries && a.edits.isEmpty() &&
-		head == a.newState.Commit && a.oldState.Commit == a.newState.Commit {
-		return nil
+	for path, entry := range a.written {
+		a.edits.copyEntry(path, entry)
 	}
-	if err := a.checkExcludedFiles(); err != nil {
+	if a.KeepsEqualCheckout && hasSameEntries && a.edits.isEmpty() {
+		if isEqual, err := a.hasTargetRefs(); isEqual || err != nil {
+			return err
+		}
+	}
+	if err := errors.Join(a.checkExcludedFiles(), a.checkLinkedWorktrees()); err != nil {
 		return err
 	}
 	if !a.Force {
-		if err := a.checkLocalChanges(head); err != nil {
+		if err := a.checkLocalChanges(); err != nil {
 			return err
 		}
 	}
@@ -154,7 +168,11 @@ func (a *advance) addConflict(path, problem string) {
 	a.conflicts = append(a.conflicts, fmt.Sprintf("%.300q %s", path, problem))
 }
 
-func (a *advance) checkLocalChanges(head string) error {
+func (a *advance) checkLocalChanges() error {
+	head, err := a.checkout.resolveHead(a.ctx)
+	if err != nil {
+		return err
+	}
 	if head != a.oldState.Commit {
 		a.addConflict("HEAD", fmt.Sprintf("has moved from commit %.12s", a.oldState.Commit))
 	}

@@ -57,9 +57,13 @@ func (e *directoryEdit) copyEntry(entryPath string, entry *tree.Entry) {
 }
 
 func (e *directoryEdit) writeFile(filePath, content string) {
-	e.setEntry(filePath, snapshot.Change{
+	e.setEntry(filePath, newTextFile(content))
+}
+
+func newTextFile(content string) snapshot.Change {
+	return snapshot.Change{
 		Type: tree.File, Mode: 0o644, Size: int64(len(content)), Open: snapshot.OpenBytes([]byte(content)),
-	})
+	}
 }
 
 // convertEdit returns the change of a directory. old is the checkout's entry of that name, or nil.

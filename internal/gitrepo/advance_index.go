@@ -16,7 +16,7 @@ import (
 	"github.com/nuvola-labs/tine/internal/tree"
 )
 
-// compareIndexes fills a.removed, and reports whether both indexes list the same paths with the same objects.
+// compareIndexes fills a.removed and a.changedBlobs, and reports whether both indexes have the same entries.
 func (a *advance) compareIndexes() (isSame bool, err error) {
 	oldEntries := a.oldIndex.NewScanner()
 	newEntries := a.newIndex.NewScanner()
@@ -31,7 +31,10 @@ func (a *advance) compareIndexes() (isSame bool, err error) {
 			hasNewEntry = newEntries.Scan()
 		}
 		if hasNewEntry && bytes.Equal(newEntry.Path, oldEntry.Path) {
-			isSame = isSame && oldEntry.Mode == newEntry.Mode && bytes.Equal(oldEntry.ObjectID, newEntry.ObjectID)
+			if oldEntry.Mode != newEntry.Mode || !bytes.Equal(oldEntry.ObjectID, newEntry.ObjectID) {
+				isSame = false
+				a.changedBlobs[string(oldEntry.Path)] = true
+			}
 			matchedPath = append(matchedPath[:0], oldEntry.Path...)
 			hasNewEntry = newEntries.Scan()
 			continue
@@ -69,6 +72,9 @@ func (a *advance) findFileConflicts() error {
 	for entries.Scan() {
 		listed := &entries.Entry
 		hasher.Add(listed)
+		if entries.IsUnchecked() {
+			a.addConflict(string(listed.Path), "is marked as skip-worktree or assume-unchanged")
+		}
 		stored, isReplaced := unlisted[string(listed.Path)]
 		if !isReplaced {
 			continue
@@ -79,10 +85,7 @@ func (a *advance) findFileConflicts() error {
 			a.addConflict(entryPath, "is deleted")
 			continue
 		}
-		// The stat data covers a file whose attributes convert it. As for git, it counts only if the index is newer.
-		prefix, _ := path.Split(entryPath)
-		if predictor.Predict(prefix, stored).IsSameVersion(listed.Stat) &&
-			stored.ModTime.Time().Before(index.ModTime.Time()) {
+		if hasCleanStat(&predictor, stored, listed, index) {
 			continue
 		}
 		isEqual, err := a.hasBlob(stored, listed)
@@ -103,6 +106,31 @@ func (a *advance) findFileConflicts() error {
 		a.addConflict(".git/index", "has staged changes")
 	}
 	return entries.Err()
+}
+
+// hasCleanStat reports whether the stat data of listed shows that stored is unmodified, which also covers a file whose
+// attributes convert it. As for git, it counts only if index is newer.
+func hasCleanStat(
+	predictor *gitmount.StatPredictor, stored *tree.Entry, listed *gitindex.Entry, index *tree.Entry,
+) bool {
+	prefix, _ := path.Split(string(listed.Path))
+	return predictor.Predict(prefix, stored).IsSameVersion(listed.Stat) &&
+		stored.ModTime.Time().Before(index.ModTime.Time())
+}
+
+// visitCleanFiles calls visit for each regular file in a.replaced that hasCleanStat accepts.
+func (a *advance) visitCleanFiles(visit func(stored *tree.Entry, listed *gitindex.Entry) error) error {
+	index, err := a.checkout.findEntry(a.ctx, "index")
+	var predictor gitmount.StatPredictor
+	entries := a.oldIndex.NewScanner()
+	for err == nil && entries.Scan() {
+		stored := a.replaced[string(entries.Entry.Path)]
+		if stored != nil && stored.Type == tree.File && hasCleanStat(&predictor, stored, &entries.Entry, index) {
+			a.ReportActivity()
+			err = visit(stored, &entries.Entry)
+		}
+	}
+	return cmp.Or(err, entries.Err())
 }
 
 func (a *advance) hasCacheTree(treeID string) bool {

@@ -59,7 +59,6 @@ func (a *advance) mergeFile(d snapshot.Difference) error {
 		a.replaced[d.Path] = d.Old
 	}
 	a.written[d.Path] = d.New
-	a.edits.copyEntry(d.Path, d.New)
 	return nil
 }
 

@@ -9,10 +9,11 @@ import (
 	"slices"
 	"strings"
 
+	"github.com/nuvola-labs/tine/internal/gitrepo/gitattr"
 	"github.com/nuvola-labs/tine/internal/gitrepo/gitindex"
 )
 
-const attributeFileName = ".gitattributes"
+const attributeFileName = gitattr.FileName
 
 // conversions is what the commit's attributes do to its files. git itself converts them, in the scratch repository,
 // whose configuration defines no filter.

@@ -19,9 +19,11 @@ const cloneSettings = `[core]
 [remote "origin"]
 	url = %[2]s
 	fetch = +refs/heads/*:refs/remotes/origin/*
-[branch %[3]s]
+`
+
+const branchSettings = `[branch %s]
 	remote = origin
-	merge = %[4]s
+	merge = %s
 `
 
 // formatToken returns the fsmonitor token in the index that an import of commit writes.
@@ -40,9 +42,9 @@ func (m *importer) buildGitDirectory(
 
 	branchRef := "refs/heads/" + state.Branch
 	trackingRef := "refs/remotes/origin/" + state.Branch
-	config := formatRepositorySettings(m.source.format) + fmt.Sprintf(cloneSettings,
-		gitmount.ConfigFileName, quoteConfigValue(m.source.originURL), quoteConfigValue(state.Branch),
-		quoteConfigValue(branchRef))
+	config := formatRepositorySettings(m.source.format) +
+		fmt.Sprintf(cloneSettings, gitmount.ConfigFileName, quoteConfigValue(m.source.originURL)) +
+		fmt.Sprintf(branchSettings, quoteConfigValue(state.Branch), quoteConfigValue(branchRef))
 	head := "ref: " + branchRef
 	if m.request.IsDetached {
 		head = state.Commit

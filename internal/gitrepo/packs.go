@@ -5,6 +5,7 @@ import (
 	"context"
 	"encoding/binary"
 	"errors"
+	"maps"
 	"slices"
 	"strings"
 
@@ -23,11 +24,9 @@ func (m *importer) updatePacks(
 	ctx context.Context, previous importState, state *importState, isFastForward bool,
 ) ([]snapshot.Change, error) {
 	if m.source.isShallow {
-		roots, err := m.repository.run(ctx, "", "rev-list", "--max-parents=0", state.Commit)
-		if err != nil {
+		if err := m.findShallowCommits(ctx, state); err != nil {
 			return nil, err
 		}
-		state.Shallow = strings.Join(slices.Sorted(strings.SplitSeq(roots, "\n")), "\n") + "\n"
 	}
 	kept := slices.Clone(previous.Packs)
 	if state.Shallow != previous.Shallow {
@@ -64,6 +63,24 @@ func (m *importer) updatePacks(
 		}
 	}
 	return appendDeletions(changes, removedNames), nil
+}
+
+// findShallowCommits sets state.Shallow and state.ShallowParents. The raw format shows the parents that git hides.
+func (m *importer) findShallowCommits(ctx context.Context, state *importState) error {
+	roots, err := m.repository.run(ctx, "", "rev-list", "--max-parents=0", "--format=raw", state.Commit)
+	state.ShallowParents = map[string][]string{}
+	var commit string
+	for line := range strings.SplitSeq(roots, "\n") {
+		switch field, value, _ := strings.Cut(line, " "); field {
+		case "commit":
+			commit = value
+			state.ShallowParents[commit] = nil
+		case "parent":
+			state.ShallowParents[commit] = append(state.ShallowParents[commit], value)
+		}
+	}
+	state.Shallow = strings.Join(slices.Sorted(maps.Keys(state.ShallowParents)), "\n") + "\n"
+	return err
 }
 
 func (m *importer) createPack(ctx context.Context, added packState, kept []packState) (name string, err error) {

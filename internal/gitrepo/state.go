@@ -22,8 +22,10 @@ type importState struct {
 	Tree    string  `json:"tree,omitempty"`
 	History History `json:"history,omitempty"`
 	// Shallow is the content of .git/shallow.
-	Shallow string      `json:"shallow,omitempty"`
-	Packs   []packState `json:"packs"`
+	Shallow string `json:"shallow,omitempty"`
+	// ShallowParents has the parents of each commit in Shallow, which the packs lack. Release 0.2.0 did not write it.
+	ShallowParents map[string][]string `json:"shallow_parents,omitempty"`
+	Packs          []packState         `json:"packs"`
 	// AttributeFiles maps the path of each .gitattributes, quoted because JSON holds only UTF-8, to its blob's ID.
 	AttributeFiles map[string]string `json:"attribute_files,omitempty"`
 }

@@ -43,13 +43,16 @@ func (r storedRepository) openFile(ctx context.Context, path string) (*io.Sectio
 
 // readText returns "" if .git has no file at path.
 func (r storedRepository) readText(ctx context.Context, path string) (string, error) {
+	return r.readLimitedText(ctx, path, maxTextFileSize)
+}
+
+func (r storedRepository) readLimitedText(ctx context.Context, path string, maxSize int64) (string, error) {
 	file, err := r.openFile(ctx, path)
 	if err != nil {
 		return "", err
 	}
-	if file.Size() > maxTextFileSize {
-		return "", errcode.LimitExceeded.Errorf(
-			"%q in .git has %d bytes; the limit is %d", path, file.Size(), maxTextFileSize)
+	if file.Size() > maxSize {
+		return "", errcode.LimitExceeded.Errorf("%q in .git has %d bytes; the limit is %d", path, file.Size(), maxSize)
 	}
 	data := make([]byte, file.Size())
 	_, err = io.ReadFull(file, data)

@@ -53,7 +53,10 @@ const (
 	hashBufferSize      = 256 << 10
 	extensionHeaderSize = 8
 	maxStoredPathLength = 0xfff
+	assumeUnchangedFlag = 0x8000
 	extendedFlag        = 0x4000
+	// skipWorktreeFlag is one of the extended flags.
+	skipWorktreeFlag = 0x4000
 	// maxIndexSize follows from the 32-bit offsets in extensions.
 	maxIndexSize = 1<<32 - 1
 )

@@ -89,6 +89,13 @@ func (s *Scanner) Scan() bool {
 // Err returns the error that ended the iteration, if any.
 func (s *Scanner) Err() error { return s.err }
 
+// IsUnchecked reports whether Entry has a flag that keeps git from looking at its file.
+func (s *Scanner) IsUnchecked() bool {
+	flags := binary.BigEndian.Uint16(s.encoded[statSize+s.hashSize:])
+	return flags&assumeUnchangedFlag != 0 ||
+		flags&extendedFlag != 0 && binary.BigEndian.Uint16(s.encoded[statSize+s.hashSize+2:])&skipWorktreeFlag != 0
+}
+
 func (s *Scanner) parseEntry() error {
 	flagsOffset := statSize + s.hashSize
 	if len(s.data) < flagsOffset+4 {

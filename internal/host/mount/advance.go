@@ -4,11 +4,14 @@ import (
 	"bytes"
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 
 	"github.com/nuvola-labs/tine/api/controlv1"
 	"github.com/nuvola-labs/tine/api/tinev1"
+	"github.com/nuvola-labs/tine/internal/catalog"
 	"github.com/nuvola-labs/tine/internal/control"
+	"github.com/nuvola-labs/tine/internal/errcode"
 	"github.com/nuvola-labs/tine/internal/host/call"
 	"github.com/nuvola-labs/tine/internal/host/checkpoint"
 	"github.com/nuvola-labs/tine/internal/host/importer"
@@ -24,16 +27,33 @@ func (g *Manager) Advance(
 	if m == nil {
 		return result, err
 	}
-	// A wait or an import must not hold the mount's lock. The error counts only if the call is not a finished one's.
-	target, targetErr := resolveRefOnce(c, request.GetRef(), func(ref string) (*controlv1.Checkpoint, error) {
+	resolve := func(ref string) (*controlv1.Checkpoint, error) {
 		return g.resolveTarget(ctx, c, ref, request.GetWait())
-	})
-	return m.runRestoreCall(ctx, c, func(ctx context.Context) (*record.Restore, error) {
-		if targetErr != nil {
-			return nil, targetErr
+	}
+	// A commit means the same to every try, whichever workspace holds it. resolve reports a malformed ref.
+	parsed, _ := catalog.ParseRef(request.GetRef())
+	for count := 1; ; count++ {
+		// A wait or an import must not hold the mount's lock. targetErr counts only for an unfinished call.
+		var target *controlv1.Checkpoint
+		var targetErr error
+		if count == 1 && parsed.GitCommit == "" {
+			target, targetErr = resolveRefOnce(c, request.GetRef(), resolve)
+		} else {
+			target, targetErr = resolve(request.GetRef())
 		}
-		return m.planAdvance(ctx, c, request, target)
-	})
+		isTargetGone := false
+		result, err = m.runRestoreCall(ctx, c, func(ctx context.Context) (*record.Restore, error) {
+			if targetErr != nil {
+				return nil, targetErr
+			}
+			intent, err := m.planAdvance(ctx, c, request, target)
+			isTargetGone = errors.Is(err, errcode.NotFound) // It was trimmed or deleted during the save.
+			return intent, err
+		})
+		if !isTargetGone || count == maxForkAttemptCount {
+			return result, err
+		}
+	}
 }
 
 // resolveTarget returns the import that an advance to ref moves to.

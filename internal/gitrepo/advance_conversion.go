@@ -1,0 +1,105 @@
+package gitrepo
+
+import (
+	"errors"
+	"maps"
+	"slices"
+	"strings"
+
+	"github.com/nuvola-labs/tine/internal/errcode"
+	"github.com/nuvola-labs/tine/internal/gitrepo/gitattr"
+	"github.com/nuvola-labs/tine/internal/gitrepo/gitindex"
+	"github.com/nuvola-labs/tine/internal/tree"
+)
+
+// conversionCheck compares what git converts in the checkout with what the import has converted. An import runs no
+// filter, and knows no attribute besides the commit's.
+type conversionCheck struct {
+	*advance
+	// before and after have the attributes in the checkout, and imported those of the target alone.
+	before, after, imported *gitattr.Matcher
+	// appliedFilters has the filters whose output is in a file of the checkout.
+	appliedFilters map[string]bool
+}
+
+// checkConversions moves the files that git would leave alone, such as the output of a filter, from a.written to
+// a.kept. It fails if git would write other bytes than the target has.
+func (a *advance) checkConversions() error {
+	override, err := a.checkout.findEntry(a.ctx, "info/attributes")
+	if err != nil || len(a.written) == 0 || override == nil && len(a.newState.AttributeFiles) == 0 {
+		return err
+	}
+	c := conversionCheck{
+		advance: a, appliedFilters: map[string]bool{}, before: gitattr.NewMatcher(a.Reader, a.Checkout),
+		after: gitattr.NewMatcher(a.Reader, a.Target), imported: gitattr.NewMatcher(a.Reader, a.Target),
+	}
+	if err := errors.Join(c.before.LoadOverride(a.ctx, override), c.after.LoadOverride(a.ctx, override)); err != nil {
+		return err
+	}
+	err = a.visitCleanFiles(c.inspectCleanFile)
+	for _, filePath := range slices.Sorted(maps.Keys(a.written)) {
+		if err == nil && a.written[filePath].Type == tree.File {
+			err = c.checkWrittenFile(filePath)
+		}
+	}
+	return err
+}
+
+// inspectCleanFile handles a file that differs from the target's, and that git takes as unmodified.
+func (c *conversionCheck) inspectCleanFile(stored *tree.Entry, listed *gitindex.Entry) error {
+	filePath := string(listed.Path)
+	before, beforeErr := c.before.FindConversion(c.ctx, filePath)
+	after, afterErr := c.after.FindConversion(c.ctx, filePath)
+	if err := errors.Join(beforeErr, afterErr); err != nil {
+		return err
+	}
+	if before.Filter != "" && !c.appliedFilters[before.Filter] {
+		isBlob, err := c.hasBlob(stored, listed)
+		if err != nil {
+			return err
+		}
+		c.appliedFilters[before.Filter] = !isBlob && listed.Stat.Device != gitindex.ConvertedDevice
+	}
+	written := c.written[filePath]
+	if written != nil && !c.changedBlobs[filePath] && before == after && (stored.Mode^written.Mode)&executableBit == 0 {
+		c.kept[filePath] = stored
+		delete(c.written, filePath)
+		delete(c.replaced, filePath)
+	}
+	return nil
+}
+
+func (c *conversionCheck) checkWrittenFile(filePath string) error {
+	c.ReportActivity()
+	after, afterErr := c.after.FindConversion(c.ctx, filePath)
+	imported, importedErr := c.imported.FindConversion(c.ctx, filePath)
+	if err := errors.Join(afterErr, importedErr); err != nil {
+		return err
+	}
+	if after.Filter != "" && c.isFilterActive(after.Filter) {
+		return errcode.FailedPrecondition.Errorf("%.300q would change, and an advance cannot run its filter %.100q; "+
+			"move the checkout with git, or set the filter's smudge and process to empty values in .git/config "+
+			"(for LFS, `git lfs install --local --skip-smudge`) and convert the files after the advance",
+			filePath, after.Filter)
+	}
+	after.Filter = imported.Filter
+	if after != imported {
+		return newUnsupportedStateError(".git/info/attributes for " + filePath)
+	}
+	return nil
+}
+
+// isFilterActive reports whether `git checkout` would change a blob with that filter. One that the repository does not
+// configure can be in the user's configuration, which only its output reveals.
+func (c *conversionCheck) isFilterActive(filter string) bool {
+	process, hasProcess := c.config.GetValue("filter." + filter + ".process")
+	command, hasSmudge := c.config.GetValue("filter." + filter + ".smudge")
+	if !hasProcess && !hasSmudge {
+		return c.appliedFilters[filter]
+	}
+	if process != "" {
+		command = process
+	}
+	isSkipped := strings.HasPrefix(command, "git-lfs ") && slices.Contains(strings.Fields(command), "--skip")
+	return command != "" && command != "cat" && !isSkipped
+}
