@@ -76,9 +76,8 @@ func (m *mirror) removeGitLocks() error {
 		switch {
 		case err != nil:
 			return err
-		case path == filepath.Join(m.directory, "objects"):
-			return fs.SkipDir
-		case !entry.IsDir() && strings.HasSuffix(path, ".lock"):
+		case !entry.IsDir() && strings.HasSuffix(path, ".lock"),
+			path == filepath.Join(m.directory, "packed-refs.new"), path == filepath.Join(m.directory, "gc.pid"):
 			return os.Remove(path)
 		default:
 			return nil
@@ -113,7 +112,10 @@ func (m *mirror) initialize(ctx context.Context, url, branchRef string, idleTime
 // fetchTips makes the refs that match patterns equal to the remote's, and returns those that name commits.
 // Only the first pattern must match a ref.
 func (m *mirror) fetchTips(ctx context.Context, patterns []string, idleTimeout time.Duration) ([]tip, error) {
-	arguments := []string{"fetch", "--progress", "--prune", "--no-tags", "--no-auto-gc", "--", "origin"}
+	// Without --update-shallow, git leaves the refs of a shallow remote as they were, and still exits with 0.
+	arguments := []string{
+		"fetch", "--progress", "--prune", "--no-tags", "--no-auto-gc", "--update-shallow", "--", "origin",
+	}
 	for index, pattern := range patterns {
 		// git fails the whole fetch if the remote lacks a ref that is named without an asterisk.
 		if index > 0 && !strings.Contains(pattern, "*") {

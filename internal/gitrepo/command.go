@@ -103,6 +103,8 @@ func (p *process) wrapError(err error) error {
 		return errcode.Unsupported.Errorf("git is not on the host daemon's PATH; install git 2.39 or later: %w", err)
 	case bytes.Contains(p.errorOutput, []byte("Permission denied")):
 		return errcode.PermissionDenied.Errorf("git %s: %w: %q", p.subcommand, err, bytes.TrimSpace(p.errorOutput))
+	case p.ProcessState == nil, wasSignaled(err):
+		return errcode.Unavailable.Errorf("git %s: %w: %q", p.subcommand, err, bytes.TrimSpace(p.errorOutput))
 	default:
 		return errcode.FailedPrecondition.Errorf("git %s: %w: %q", p.subcommand, err, bytes.TrimSpace(p.errorOutput))
 	}
@@ -127,4 +129,9 @@ func (w errorOutputWriter) Write(data []byte) (int, error) {
 func isNotFoundStatus(err error) bool {
 	var exit *exec.ExitError
 	return errors.As(err, &exit) && exit.ExitCode() == 1
+}
+
+func wasSignaled(err error) bool {
+	var exit *exec.ExitError
+	return errors.As(err, &exit) && !exit.Exited()
 }

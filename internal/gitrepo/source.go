@@ -39,14 +39,11 @@ func inspectSource(ctx context.Context, request Request) (*source, error) {
 		return nil, errcode.InvalidArgument.Errorf("revision %q does not name one commit", revision)
 	}
 	path := filepath.Clean(request.Repository)
-	result := &source{git: runner{
-		credential: request.Credential,
-		// The ceiling keeps git from choosing an enclosing repository. The ownership check guards against
-		// programs named in a repository's configuration, and core.fsmonitor is the only one that these commands start.
-		environment: []string{"GIT_CEILING_DIRECTORIES=" + filepath.Dir(path)},
-		options:     []string{"-C", path, "-c", "safe.directory=*", "-c", "core.fsmonitor=false"},
-	}}
-	if err := result.readLayout(ctx); err != nil {
+	result, err := openSource(ctx, request, path, ".git")
+	if errors.Is(err, errcode.NotFound) {
+		result, err = openSource(ctx, request, path, ".")
+	}
+	if err != nil {
 		return nil, err
 	}
 	var group errgroup.Group
@@ -73,6 +70,19 @@ func inspectSource(ctx context.Context, request Request) (*source, error) {
 	}
 	result.originURL = cmp.Or(removeCredentials(result.originURL), path)
 	return result, nil
+}
+
+// openSource names gitDirectory, which is relative to path, because git's search could find an enclosing repository.
+func openSource(ctx context.Context, request Request, path, gitDirectory string) (*source, error) {
+	result := &source{git: runner{
+		credential: request.Credential,
+		// The ownership check guards against programs named in a repository's configuration,
+		// and core.fsmonitor is the only one that these commands start.
+		options: []string{
+			"-C", path, "--git-dir", gitDirectory, "-c", "safe.directory=*", "-c", "core.fsmonitor=false",
+		},
+	}}
+	return result, result.readLayout(ctx)
 }
 
 func (s *source) readLayout(ctx context.Context) error {

@@ -34,6 +34,7 @@ func (h *handler) reportError(header *fuse.InHeader, err error) fuse.Status {
 		return fuse.EIO // No job sees it: the caller is killed, or the reply is left to the next worker.
 	}
 	h.metrics.errors.Inc()
+	h.metrics.failureCount.Add(1)
 	h.errorLog.Do(func() {
 		h.logger.Error("a snapshot read failed with EIO", "opcode", header.Opcode, "pid", header.Pid, "error", err)
 	})

@@ -1,6 +1,8 @@
 package lowerfs
 
 import (
+	"sync/atomic"
+
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
@@ -11,7 +13,12 @@ type metrics struct {
 	lookups, listings, reads, readlinks, stats prometheus.Counter
 	errors, readBytes, storedFiles             prometheus.Counter
 	inodes, tableBytes, pendingRequests        prometheus.Gauge
+	// failureCount is the value of errors, which a Counter does not reveal.
+	failureCount atomic.Uint64
 }
+
+// GetFailureCount returns how many requests have failed with EIO.
+func (f *Filesystem) GetFailureCount() uint64 { return f.metrics.failureCount.Load() }
 
 func newMetrics(registerer prometheus.Registerer) *metrics {
 	factory := promauto.With(registerer)

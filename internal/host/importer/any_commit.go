@@ -85,7 +85,13 @@ func (i *Importer) resolveDetached(ctx context.Context, c *call.Call, ref catalo
 		if head.GetGitCommit() == "" {
 			return nil
 		}
+		failureCount := i.Lower.GetFailureCount()
 		found, err = i.importAncestor(ctx, c, ref, root)
+		// git reports a failed read as a missing repository or commit, as corruption, or by its death.
+		if found == nil && i.Lower.GetFailureCount() != failureCount {
+			return errcode.Unavailable.Errorf(
+				"reads from the store failed while git searched workspace %q for commit %s", ref.Name, ref.GitCommit)
+		}
 		if found == nil && err == nil {
 			i.missedCommits.Add(missedCommit{string(head.GetDigest()), ref.GitCommit}, struct{}{})
 		}
