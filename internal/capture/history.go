@@ -7,6 +7,7 @@ import (
 	"strconv"
 	"strings"
 
+	"github.com/nuvola-labs/tine/internal/metadata"
 	"github.com/nuvola-labs/tine/internal/snapshot"
 	"github.com/nuvola-labs/tine/internal/watch"
 )
@@ -14,6 +15,8 @@ import (
 const (
 	maxHistoryBytes   = 4 << 20
 	pathOverheadBytes = 48
+	// publicDirectoryMode lets the group and all others list and enter a directory.
+	publicDirectoryMode = 0o055
 )
 
 // history records which scan last saw each path change. Its tokens name a scan of one Tracker.
@@ -92,9 +95,9 @@ func listDifferences(directory string, before, after *node, isMerged bool, addPa
 		path := snapshot.JoinPath(directory, name)
 		switch {
 		case before == nil && isMerged && isCopiedUp(after):
-			listDifferences(path, nil, after, true, addPath)
+			listDirectoryDifferences(path, nil, after, true, addPath)
 		case before.isDirectory() && after.isDirectory() && before.inode == after.inode:
-			listDifferences(path, before, after, isMerged && isCopiedUp(after), addPath)
+			listDirectoryDifferences(path, before, after, isMerged && isCopiedUp(after), addPath)
 		case before.isDirectory() || after.isDirectory() || after != nil && after.kind == kindHidden && before == nil:
 			// A whiteout may hide a directory.
 			addPath(path)
@@ -105,8 +108,45 @@ func listDifferences(directory string, before, after *node, isMerged bool, addPa
 	})
 }
 
+// listDirectoryDifferences is listDifferences, and also adds a directory whose mode or owner may have changed, because
+// a reader may now see other files in it. A path below the directory makes git list it again in any case.
+func listDirectoryDifferences(directory string, before, after *node, isMerged bool, addPath func(string)) {
+	isReported := false
+	listDifferences(directory, before, after, isMerged, func(path string) {
+		isReported = true
+		addPath(path)
+	})
+	// A change of an entry sets both times of its directory.
+	hasNewAttributes := before == nil ||
+		before.changeTime != after.changeTime && after.changeTime != after.modTime.Time().UnixNano()
+	if before != nil && (before.mode != after.mode || before.loss != after.loss) {
+		addPath(directory + "/")
+	} else if hasNewAttributes && !isReported {
+		addPath(directory + "/.")
+	}
+}
+
+// appendPrivateDirectories appends the directories of other users that the mount's owner may be unable to read.
+// In a fork they belong to that owner, so what was seen of them here is not valid there.
+func appendPrivateDirectories(paths []string, path string, directory *node) []string {
+	if directory.childLoss&metadata.Owner == 0 {
+		return paths
+	}
+	for _, child := range directory.children {
+		switch {
+		case !child.isDirectory():
+		case child.loss&metadata.Owner != 0 && child.mode&publicDirectoryMode != publicDirectoryMode:
+			paths = append(paths, snapshot.JoinPath(path, child.name)+"/")
+		default:
+			paths = appendPrivateDirectories(paths, snapshot.JoinPath(path, child.name), child)
+		}
+	}
+	return paths
+}
+
 // ChangedSince returns every path that may have changed since token was issued, and the token for the next call.
-// A path that ends in "/" stands for everything below it. The empty token means since the layer was created.
+// A path that ends in "/" stands for everything below it, and one that ends in "/." for the directory alone.
+// The empty token means since the layer was created.
 // If isKnown is false, anything may have changed, and ListPaths is the fallback. nextToken is valid anyway.
 func (t *Tracker) ChangedSince(
 	ctx context.Context, token string,
@@ -123,7 +163,7 @@ func (t *Tracker) ChangedSince(
 	if !isKnown {
 		return nil, nextToken, false, nil
 	}
-	paths = t.index.listPaths(t.index.excluded)
+	paths = appendPrivateDirectories(t.index.listPaths(t.index.excluded), "", t.index.root)
 	for path, scanNumber := range t.history.lastScans {
 		if scanNumber > since {
 			paths = append(paths, path)

@@ -22,6 +22,8 @@ const (
 	// inSubmodules is at or below the directory "modules" of a repository. A submodule's name may contain slashes,
 	// so any directory there can be a repository.
 	inSubmodules
+	// inSubmoduleObjects is such a directory that is named "objects".
+	inSubmoduleObjects
 	// inDatabase is at or below a directory in which only git names files. No ref's name ends in ".lock".
 	inDatabase
 	// inObjects, inLogs and inInfo are those directories of a repository. Git locks only known names there.
@@ -45,7 +47,8 @@ func (c gitContext) enter(name string) gitContext {
 		return inRepository
 	case c == outsideGit, c == inDatabase:
 		return c
-	case c == inObjects && (name == "pack" || name == "info"), c == inLogs && name == "refs":
+	case (c == inObjects || c == inSubmoduleObjects) && (name == "pack" || name == "info"),
+		c == inLogs && name == "refs":
 		return inDatabase
 	case c == inObjects, c == inLogs, c == inInfo:
 		return outsideGit
@@ -53,6 +56,14 @@ func (c gitContext) enter(name string) gitContext {
 	switch name {
 	case "refs", "reftable", "sequencer", "rebase-merge", "rebase-apply":
 		return inDatabase
+	}
+	if c == inSubmodules || c == inSubmoduleObjects {
+		if name == "objects" {
+			return inSubmoduleObjects
+		}
+		return inSubmodules
+	}
+	switch name {
 	case "objects":
 		return inObjects
 	case "logs":
@@ -61,11 +72,7 @@ func (c gitContext) enter(name string) gitContext {
 		return inInfo
 	case "modules":
 		return inSubmodules
-	}
-	switch {
-	case c == inSubmodules:
-		return c
-	case name == "worktrees":
+	case "worktrees":
 		return inWorktreeList
 	default:
 		return outsideGit
@@ -78,7 +85,9 @@ func (c gitContext) isLock(name string) bool {
 	switch c {
 	case inDatabase:
 		return strings.HasSuffix(name, ".lock")
-	case inRepository, inSubmodules:
+	case inSubmodules, inSubmoduleObjects:
+		return repositoryLockName.MatchString(name) || otherLockName.MatchString(name)
+	case inRepository:
 		return repositoryLockName.MatchString(name)
 	case inObjects, inLogs, inInfo:
 		return otherLockName.MatchString(name)

@@ -21,6 +21,7 @@ func TestOnlyLocksOfGitAreTransient(t *testing.T) {
 	for _, repository := range []string{
 		".git/", "nested/.git/", ".git/worktrees/x/", ".git/modules/libs/a/", ".git/modules/a/modules/b/",
 		".git/modules/a/worktrees/x/", ".git/worktrees/x/modules/a/", ".git/wt/x/nested/.git/",
+		".git/modules/services/logs/", ".git/modules/info/a/", ".git/modules/objects/a/",
 	} {
 		for _, name := range strings.Fields(`index.lock HEAD.lock ORIG_HEAD.lock config.lock packed-refs.lock
 			packed-refs.new gc.pid shallow.lock next-index-12.lock refs/heads/a/b.lock logs/HEAD.lock

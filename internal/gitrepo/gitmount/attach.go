@@ -33,8 +33,8 @@ func IsImported(ctx context.Context, reader *snapshot.Reader, root tree.Entry) (
 }
 
 // Attach starts to serve git in the mount whose root directory openRoot opens. It never overlaps with Detach, and does
-// nothing if the Monitor is attached or the mount has no .git from an import. It writes nothing to the mount until git
-// runs. git is right without it, so an error need not fail the mount.
+// nothing if the Monitor is attached or the mount has no .git from an import. Until git runs, it writes nothing to
+// the mount but the removal of a dead worker's lock. git is right without it, so an error need not fail the mount.
 func (m *Monitor) Attach(openRoot func() (*os.File, error)) error {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
@@ -54,6 +54,7 @@ func (m *Monitor) Attach(openRoot func() (*os.File, error)) error {
 		return err
 	}
 	defer closeFile(configFile)
+	m.removeStaleIndexLock(root)
 	created := &attachment{monitor: m, root: root, slots: make(chan struct{}, maxMountPendingOpenCount)}
 	created.ctx, created.cancel = context.WithCancel(context.Background())
 	if err := m.config.Interceptor.watch(configFile, created); err != nil {
@@ -91,6 +92,7 @@ func (a *attachment) handleOpen(processID, configDescriptor int) (hasResponded b
 	// Nothing may change in .git under a program that only copies it, such as tar. The ID 0 stands for a process in a
 	// PID namespace that the daemon cannot see, which is more likely git.
 	if processID == 0 || needsUntrackedCache(arguments) {
+		a.monitor.removeStaleIndexLock(a.root)
 		err = a.relocateIndex(processID, configDescriptor)
 	}
 	return false, errors.Join(err, a.fillBlankStatData(processID, arguments))

@@ -55,6 +55,9 @@ type Monitor struct {
 	// restored is the record of the latest restore's target.
 	restored atomic.Pointer[record]
 
+	// staleLockMutex keeps a second removal of a stale index lock from deleting the lock that git has taken since.
+	staleLockMutex sync.Mutex
+
 	mutex      sync.Mutex
 	attachment *attachment
 }

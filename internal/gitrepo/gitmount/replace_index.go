@@ -8,6 +8,8 @@ import (
 	"time"
 
 	"golang.org/x/sys/unix"
+
+	"github.com/nuvola-labs/tine/internal/failpoint"
 )
 
 const (
@@ -43,20 +45,18 @@ func replaceIndex(git *os.File, index *openIndex, modTime time.Time, write func(
 	); err != nil {
 		return err
 	}
-	if err := unix.Renameat2(directory, draftName, directory, indexLockName, unix.RENAME_NOREPLACE); err != nil {
+	if err := unix.Symlinkat(getLockTarget(), directory, indexLockName); err != nil {
 		return fmt.Errorf("take the index lock: %w", err)
 	}
+	failpoint.Reach("git-index-locked")
 	err = unix.Fstatat(directory, indexFileName, &stat, unix.AT_SYMLINK_NOFOLLOW)
 	if err == nil && (getFileID(&stat) != getFileID(&index.stat) || stat.Ctim != index.stat.Ctim) {
 		err = errors.New("the index changed during the copy")
 	}
 	if err == nil {
-		err = unix.Renameat(directory, indexLockName, directory, indexFileName)
+		err = unix.Renameat(directory, draftName, directory, indexFileName)
 	}
-	if err != nil {
-		return errors.Join(err, unix.Unlinkat(directory, indexLockName, 0))
-	}
-	return nil
+	return errors.Join(err, unix.Unlinkat(directory, indexLockName, 0))
 }
 
 // copyFrom returns a function for replaceIndex that writes content.

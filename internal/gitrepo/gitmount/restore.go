@@ -21,6 +21,7 @@ import (
 // It deletes the mount's copy of the record, which nothing reads and which the restore must skip.
 func (m *Monitor) BeginRestore(root *os.File) {
 	m.Detach()
+	m.removeStaleIndexLock(root)
 	// If this fails there is no such file, or the restore fails too.
 	_ = editGitDirectory(root, func(git *os.File) error { return unix.Unlinkat(int(git.Fd()), recordFileName, 0) })
 }

@@ -1,0 +1,63 @@
+package git_test
+
+import "testing"
+
+func TestKilledWorkerLeavesNoIndexLock(t *testing.T) {
+	t.Parallel()
+	f := newImportedFixture(t)
+	f.runCommits("step=" + f.getFailpointPath("git-index-locked") + `
+		tine fork main job --name job; echo edit >>job/d1/f1; git -C job commit -qam edit; touch $step.pause
+		tine restore job job@0 & caller=$!; wait_until "test -e $step.reached"
+		kill -9 $(tine host status --json | jq .worker_pid); rm $step.pause; wait $caller
+		echo later >>job/d1/f1; git -C job commit -qam later`)
+}
+
+func TestStatusListsADirectoryThatHasBecomeReadable(t *testing.T) {
+	t.Parallel()
+	runWithCluster(t, func(f fixture) {
+		f.run(`tine fork main job --name job --owner 4242:4242; cd job
+			hide() { rm -rf d1/new; mkdir -m 700 d1/new; touch d1/new/file; eval "$1"
+				expect '' "$(as_user git status -s; as_user git status -s)"; }
+			expect_listed() { expect '?? d1/new/' "$(as_user git status -s)"; }
+			hide :; chmod 755 d1/new; expect_listed
+			hide :; chown 4242:4242 d1/new; expect_listed
+			hide 'chown 4242:4242 d1/new; chmod 0 d1/new'; chmod 700 d1/new; expect_listed
+			hide :; tine checkpoint; tine fork job ../fork --owner 4242:4242; (cd ../fork; expect_listed)
+			hide 'chmod 0 d1/new'; tine checkpoint; tine fork job ../next --owner 4242:4242; cd ../next
+			expect '' "$(as_user git status -s)"; chmod 700 d1/new; expect_listed`)
+	})
+}
+
+func TestChangeThatAnotherConfigurationFileHidIsSeenWithoutIt(t *testing.T) {
+	t.Parallel()
+	runWithCluster(t, func(f fixture) {
+		for _, setup := range []string{
+			"file=$HOME/.gitconfig",
+			"mkdir -p $HOME/.config/git; file=$HOME/.config/git/config",
+			"export GIT_CONFIG_GLOBAL=$file",
+			"unset GIT_CONFIG_NOSYSTEM; export GIT_CONFIG_SYSTEM=$file",
+			"git config --global includeIf.onbranch:main.path '~/settings'",
+			"git config --add include.path included; file=.git/included",
+		} {
+			f.requireAsInClone(" D d1/f1\n?? d1/F1", "export HOME=$(dirname $PWD); file=$HOME/settings; "+setup+`
+				git config --file $file core.ignoreCase true; git status -s; mv d1/f1 d1/F1
+				git status >/dev/null; git status >/dev/null; rm $file; git status -s`)
+		}
+	})
+}
+
+func TestLinkedWorktreeOfAForkCommitsIntoThatFork(t *testing.T) {
+	t.Parallel()
+	runWithCluster(t, func(f fixture) {
+		f.run("tine fork main parent --name parent --owner 4242:4242")
+		f.runInContainer("parent", `git worktree add -q trees/topic -b topic
+			git clone -q . nested; git -C nested worktree add -q ../trees/other -b other`)
+		f.run(`saved=$(tine checkpoint parent --quiet); expect $saved $(tine checkpoint parent --quiet)
+			tine fork parent child --name child
+			for branch in topic other; do
+				git -C child/trees/$branch commit -q --allow-empty -m forked
+				expect first "$(as_user git -C parent/trees/$branch log -1 --format=%s)"; done
+			expect forked "$(git -C child log -1 --format=%s topic)"
+			expect forked "$(git -C child/nested log -1 --format=%s other)"; tine unmount parent`)
+	})
+}
