@@ -1,6 +1,7 @@
 package host
 
 import (
+	"cmp"
 	"context"
 	"log/slog"
 	"net"
@@ -135,8 +136,9 @@ func (d *daemon) openState(ctx context.Context) error {
 	})
 	d.mounts.Store(mounts)
 	d.service = api.NewService(api.Config{
-		HostName: hostName, Version: d.config.Version, WorkerPath: d.config.WorkerCommand[0],
-		Host: d.host, Worker: d.worker, Keeper: d.keeper, Catalog: catalog,
+		HostName: hostName, Version: d.config.Version,
+		WorkerPath: cmp.Or(d.worker.InstalledPath, d.config.WorkerCommand[0]),
+		Host:       d.host, Worker: d.worker, Keeper: d.keeper, Catalog: catalog,
 		Requests: d.requests, JobRequests: d.jobRequests, Staging: d.staging,
 		Data: d.data, Mounts: mounts, Importer: imports, Logger: d.logger, Registerer: d.registry,
 	})

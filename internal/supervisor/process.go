@@ -39,6 +39,7 @@ func (s *supervisor) startProcess(binary *executable) (*process, error) {
 	var keptFiles []*os.File
 	s.parameters.KeptNames, keptFiles = s.kept.listLocked()
 	s.parameters.Generation++
+	s.parameters.InstalledPath = s.WorkerCommand[0]
 	parameters, err := json.Marshal(s.parameters)
 	if err != nil {
 		return nil, err

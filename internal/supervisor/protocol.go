@@ -38,6 +38,7 @@ type startupParameters struct {
 	KeptNames     []string `json:"kept_names,omitempty"`
 	Generation    int      `json:"generation"`
 	UpgradeError  string   `json:"upgrade_error,omitempty"`
+	InstalledPath string   `json:"installed_path,omitempty"`
 }
 
 type messageKind string

@@ -28,6 +28,8 @@ type Worker struct {
 	Generation int
 	// UpgradeError says why the latest upgrade was rolled back. It is empty otherwise.
 	UpgradeError string
+	// InstalledPath is that of the supervisor's first worker. It is empty under a supervisor before release 0.3.0.
+	InstalledPath string
 
 	dataDirectory string
 	control       *controlSocket
@@ -69,6 +71,7 @@ func Inherit() (*Worker, error) {
 		Listeners:     map[string]net.Listener{},
 		Generation:    parameters.Generation,
 		UpgradeError:  parameters.UpgradeError,
+		InstalledPath: parameters.InstalledPath,
 		dataDirectory: parameters.DataDirectory,
 		control:       control,
 	}
