@@ -1070,15 +1070,17 @@ func (x *GetClusterStatusResponse) GetStaging() *StagingStatus {
 type RemoveHostRequest struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
 	RequestId string                 `protobuf:"bytes,1,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
-	// A host id, or a certificate name for all ids that are bound to it.
+	// A host id, or a certificate name to which only one id is bound.
 	Host string `protobuf:"bytes,2,opt,name=host,proto3" json:"host,omitempty"`
 	// In place of host: selects the hosts that expired at least this long ago, up to 20,000 mounts in one call.
 	// Neither their ids nor their certificate names are rejected afterwards.
 	LapsedFor *durationpb.Duration `protobuf:"bytes,3,opt,name=lapsed_for,json=lapsedFor,proto3" json:"lapsed_for,omitempty"`
 	// Rejects the certificate name in host even if no host id is bound to it.
 	AllowUnregistered bool `protobuf:"varint,4,opt,name=allow_unregistered,json=allowUnregistered,proto3" json:"allow_unregistered,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	// Lets the certificate name in host select several host ids.
+	AllIds        bool `protobuf:"varint,5,opt,name=all_ids,json=allIds,proto3" json:"all_ids,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *RemoveHostRequest) Reset() {
@@ -1135,6 +1137,13 @@ func (x *RemoveHostRequest) GetLapsedFor() *durationpb.Duration {
 func (x *RemoveHostRequest) GetAllowUnregistered() bool {
 	if x != nil {
 		return x.AllowUnregistered
+	}
+	return false
+}
+
+func (x *RemoveHostRequest) GetAllIds() bool {
+	if x != nil {
+		return x.AllIds
 	}
 	return false
 }
@@ -1564,14 +1573,15 @@ const file_tine_control_v1_cluster_proto_rawDesc = "" +
 	"\bauditing\x18\x0e \x01(\bR\bauditing\x128\n" +
 	"\x18corrupt_checkpoint_count\x18\x0f \x01(\x04R\x16corruptCheckpointCount\x12/\n" +
 	"\x13corrupt_checkpoints\x18\x10 \x03(\tR\x12corruptCheckpoints\x128\n" +
-	"\astaging\x18\x11 \x01(\v2\x1e.tine.control.v1.StagingStatusR\astaging\"\xaf\x01\n" +
+	"\astaging\x18\x11 \x01(\v2\x1e.tine.control.v1.StagingStatusR\astaging\"\xc8\x01\n" +
 	"\x11RemoveHostRequest\x12\x1d\n" +
 	"\n" +
 	"request_id\x18\x01 \x01(\tR\trequestId\x12\x12\n" +
 	"\x04host\x18\x02 \x01(\tR\x04host\x128\n" +
 	"\n" +
 	"lapsed_for\x18\x03 \x01(\v2\x19.google.protobuf.DurationR\tlapsedFor\x12-\n" +
-	"\x12allow_unregistered\x18\x04 \x01(\bR\x11allowUnregistered\"\x98\x01\n" +
+	"\x12allow_unregistered\x18\x04 \x01(\bR\x11allowUnregistered\x12\x17\n" +
+	"\aall_ids\x18\x05 \x01(\bR\x06allIds\"\x98\x01\n" +
 	"\x12RemoveHostResponse\x12\x19\n" +
 	"\bhost_ids\x18\x01 \x03(\tR\ahostIds\x120\n" +
 	"\x14released_mount_count\x18\x02 \x01(\x04R\x12releasedMountCount\x12\x19\n" +

@@ -32,7 +32,7 @@ const (
 	ClaimState_CLAIM_STATE_LOST ClaimState = 2
 	// The mount has pins and never had a lease.
 	ClaimState_CLAIM_STATE_PINNED ClaimState = 3
-	// The catalog has no row for the mount: its first call never committed, or it was released.
+	// The catalog had no row for the mount: its first call never committed, it was released, or a restore lost it.
 	ClaimState_CLAIM_STATE_UNKNOWN ClaimState = 4
 )
 
@@ -423,7 +423,9 @@ type Claim struct {
 	// The highest attempt that the mount's local state accounts for.
 	SyncedAttempt uint64 `protobuf:"varint,2,opt,name=synced_attempt,json=syncedAttempt,proto3" json:"synced_attempt,omitempty"`
 	// The host has fenced the mount, which keeps only its pins.
-	IsLost        bool `protobuf:"varint,3,opt,name=is_lost,json=isLost,proto3" json:"is_lost,omitempty"`
+	IsLost bool `protobuf:"varint,3,opt,name=is_lost,json=isLost,proto3" json:"is_lost,omitempty"`
+	// The mount's head and base. If the catalog has no row for the mount, it pins those of them that it still holds.
+	Checkpoints   []*ClaimedCheckpoint `protobuf:"bytes,4,rep,name=checkpoints,proto3" json:"checkpoints,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -479,6 +481,75 @@ func (x *Claim) GetIsLost() bool {
 	return false
 }
 
+func (x *Claim) GetCheckpoints() []*ClaimedCheckpoint {
+	if x != nil {
+		return x.Checkpoints
+	}
+	return nil
+}
+
+// ClaimedCheckpoint matches the checkpoint id, or else any checkpoint with the same root, such as a fork's origin.
+type ClaimedCheckpoint struct {
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Id     *CheckpointID          `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
+	Digest []byte                 `protobuf:"bytes,2,opt,name=digest,proto3" json:"digest,omitempty"`
+	// The 64-bit FNV-1a hash of the encoded root.
+	RootHash      uint64 `protobuf:"fixed64,3,opt,name=root_hash,json=rootHash,proto3" json:"root_hash,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ClaimedCheckpoint) Reset() {
+	*x = ClaimedCheckpoint{}
+	mi := &file_tine_control_v1_lease_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ClaimedCheckpoint) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ClaimedCheckpoint) ProtoMessage() {}
+
+func (x *ClaimedCheckpoint) ProtoReflect() protoreflect.Message {
+	mi := &file_tine_control_v1_lease_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ClaimedCheckpoint.ProtoReflect.Descriptor instead.
+func (*ClaimedCheckpoint) Descriptor() ([]byte, []int) {
+	return file_tine_control_v1_lease_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *ClaimedCheckpoint) GetId() *CheckpointID {
+	if x != nil {
+		return x.Id
+	}
+	return nil
+}
+
+func (x *ClaimedCheckpoint) GetDigest() []byte {
+	if x != nil {
+		return x.Digest
+	}
+	return nil
+}
+
+func (x *ClaimedCheckpoint) GetRootHash() uint64 {
+	if x != nil {
+		return x.RootHash
+	}
+	return 0
+}
+
 type ReconcileRequest struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
 	RequestId string                 `protobuf:"bytes,1,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
@@ -491,14 +562,17 @@ type ReconcileRequest struct {
 	// Identifies the data directory on this boot of this machine. A copy of the directory has another.
 	InstanceId string `protobuf:"bytes,6,opt,name=instance_id,json=instanceId,proto3" json:"instance_id,omitempty"`
 	// Random. By it the caller recognizes a session as its own after a lost reply.
-	SessionToken  string `protobuf:"bytes,7,opt,name=session_token,json=sessionToken,proto3" json:"session_token,omitempty"`
+	SessionToken string `protobuf:"bytes,7,opt,name=session_token,json=sessionToken,proto3" json:"session_token,omitempty"`
+	// The session expires at once, and the reply has no results. A host that a clone has replaced keeps its pins that
+	// way, under a new host id.
+	IsPinOnly     bool `protobuf:"varint,8,opt,name=is_pin_only,json=isPinOnly,proto3" json:"is_pin_only,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ReconcileRequest) Reset() {
 	*x = ReconcileRequest{}
-	mi := &file_tine_control_v1_lease_proto_msgTypes[4]
+	mi := &file_tine_control_v1_lease_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -510,7 +584,7 @@ func (x *ReconcileRequest) String() string {
 func (*ReconcileRequest) ProtoMessage() {}
 
 func (x *ReconcileRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tine_control_v1_lease_proto_msgTypes[4]
+	mi := &file_tine_control_v1_lease_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -523,7 +597,7 @@ func (x *ReconcileRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReconcileRequest.ProtoReflect.Descriptor instead.
 func (*ReconcileRequest) Descriptor() ([]byte, []int) {
-	return file_tine_control_v1_lease_proto_rawDescGZIP(), []int{4}
+	return file_tine_control_v1_lease_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *ReconcileRequest) GetRequestId() string {
@@ -575,6 +649,13 @@ func (x *ReconcileRequest) GetSessionToken() string {
 	return ""
 }
 
+func (x *ReconcileRequest) GetIsPinOnly() bool {
+	if x != nil {
+		return x.IsPinOnly
+	}
+	return false
+}
+
 type ClaimResult struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	MountId string                 `protobuf:"bytes,1,opt,name=mount_id,json=mountId,proto3" json:"mount_id,omitempty"`
@@ -599,7 +680,7 @@ type ClaimResult struct {
 
 func (x *ClaimResult) Reset() {
 	*x = ClaimResult{}
-	mi := &file_tine_control_v1_lease_proto_msgTypes[5]
+	mi := &file_tine_control_v1_lease_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -611,7 +692,7 @@ func (x *ClaimResult) String() string {
 func (*ClaimResult) ProtoMessage() {}
 
 func (x *ClaimResult) ProtoReflect() protoreflect.Message {
-	mi := &file_tine_control_v1_lease_proto_msgTypes[5]
+	mi := &file_tine_control_v1_lease_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -624,7 +705,7 @@ func (x *ClaimResult) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClaimResult.ProtoReflect.Descriptor instead.
 func (*ClaimResult) Descriptor() ([]byte, []int) {
-	return file_tine_control_v1_lease_proto_rawDescGZIP(), []int{5}
+	return file_tine_control_v1_lease_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *ClaimResult) GetMountId() string {
@@ -707,7 +788,7 @@ type ReconcileResponse struct {
 
 func (x *ReconcileResponse) Reset() {
 	*x = ReconcileResponse{}
-	mi := &file_tine_control_v1_lease_proto_msgTypes[6]
+	mi := &file_tine_control_v1_lease_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -719,7 +800,7 @@ func (x *ReconcileResponse) String() string {
 func (*ReconcileResponse) ProtoMessage() {}
 
 func (x *ReconcileResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tine_control_v1_lease_proto_msgTypes[6]
+	mi := &file_tine_control_v1_lease_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -732,7 +813,7 @@ func (x *ReconcileResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReconcileResponse.ProtoReflect.Descriptor instead.
 func (*ReconcileResponse) Descriptor() ([]byte, []int) {
-	return file_tine_control_v1_lease_proto_rawDescGZIP(), []int{6}
+	return file_tine_control_v1_lease_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *ReconcileResponse) GetSession() uint64 {
@@ -779,14 +860,16 @@ type ForkRequest struct {
 	// exclude_patterns are appended to those of the source workspace.
 	Options *WorkspaceOptions `protobuf:"bytes,4,opt,name=options,proto3" json:"options,omitempty"`
 	// If present, the mount takes the lease and pins checkpoint 0.
-	Mount         *MountIdentity `protobuf:"bytes,5,opt,name=mount,proto3" json:"mount,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Mount *MountIdentity `protobuf:"bytes,5,opt,name=mount,proto3" json:"mount,omitempty"`
+	// A hash of the arguments from which the host derived ref. LookupRequest returns it.
+	SourceFingerprint uint64 `protobuf:"fixed64,6,opt,name=source_fingerprint,json=sourceFingerprint,proto3" json:"source_fingerprint,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *ForkRequest) Reset() {
 	*x = ForkRequest{}
-	mi := &file_tine_control_v1_lease_proto_msgTypes[7]
+	mi := &file_tine_control_v1_lease_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -798,7 +881,7 @@ func (x *ForkRequest) String() string {
 func (*ForkRequest) ProtoMessage() {}
 
 func (x *ForkRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tine_control_v1_lease_proto_msgTypes[7]
+	mi := &file_tine_control_v1_lease_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -811,7 +894,7 @@ func (x *ForkRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ForkRequest.ProtoReflect.Descriptor instead.
 func (*ForkRequest) Descriptor() ([]byte, []int) {
-	return file_tine_control_v1_lease_proto_rawDescGZIP(), []int{7}
+	return file_tine_control_v1_lease_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *ForkRequest) GetRequestId() string {
@@ -849,6 +932,13 @@ func (x *ForkRequest) GetMount() *MountIdentity {
 	return nil
 }
 
+func (x *ForkRequest) GetSourceFingerprint() uint64 {
+	if x != nil {
+		return x.SourceFingerprint
+	}
+	return 0
+}
+
 type ForkResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// With replayed, this is the workspace as it is now: holder tells whether the caller's mount has the lease.
@@ -861,7 +951,7 @@ type ForkResponse struct {
 
 func (x *ForkResponse) Reset() {
 	*x = ForkResponse{}
-	mi := &file_tine_control_v1_lease_proto_msgTypes[8]
+	mi := &file_tine_control_v1_lease_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -873,7 +963,7 @@ func (x *ForkResponse) String() string {
 func (*ForkResponse) ProtoMessage() {}
 
 func (x *ForkResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tine_control_v1_lease_proto_msgTypes[8]
+	mi := &file_tine_control_v1_lease_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -886,7 +976,7 @@ func (x *ForkResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ForkResponse.ProtoReflect.Descriptor instead.
 func (*ForkResponse) Descriptor() ([]byte, []int) {
-	return file_tine_control_v1_lease_proto_rawDescGZIP(), []int{8}
+	return file_tine_control_v1_lease_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *ForkResponse) GetWorkspace() *Workspace {
@@ -932,7 +1022,7 @@ type AcquireRequest struct {
 
 func (x *AcquireRequest) Reset() {
 	*x = AcquireRequest{}
-	mi := &file_tine_control_v1_lease_proto_msgTypes[9]
+	mi := &file_tine_control_v1_lease_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -944,7 +1034,7 @@ func (x *AcquireRequest) String() string {
 func (*AcquireRequest) ProtoMessage() {}
 
 func (x *AcquireRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tine_control_v1_lease_proto_msgTypes[9]
+	mi := &file_tine_control_v1_lease_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -957,7 +1047,7 @@ func (x *AcquireRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AcquireRequest.ProtoReflect.Descriptor instead.
 func (*AcquireRequest) Descriptor() ([]byte, []int) {
-	return file_tine_control_v1_lease_proto_rawDescGZIP(), []int{9}
+	return file_tine_control_v1_lease_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *AcquireRequest) GetRequestId() string {
@@ -1026,16 +1116,18 @@ func (x *AcquireRequest) GetWorkspaceId() uint64 {
 type AcquireResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The head is pinned as the mount's base. With replayed, see ForkResponse.workspace.
-	Workspace     *Workspace   `protobuf:"bytes,1,opt,name=workspace,proto3" json:"workspace,omitempty"`
-	Replayed      bool         `protobuf:"varint,2,opt,name=replayed,proto3" json:"replayed,omitempty"`
-	RewriteHint   *RewriteHint `protobuf:"bytes,3,opt,name=rewrite_hint,json=rewriteHint,proto3" json:"rewrite_hint,omitempty"`
+	Workspace   *Workspace   `protobuf:"bytes,1,opt,name=workspace,proto3" json:"workspace,omitempty"`
+	Replayed    bool         `protobuf:"varint,2,opt,name=replayed,proto3" json:"replayed,omitempty"`
+	RewriteHint *RewriteHint `protobuf:"bytes,3,opt,name=rewrite_hint,json=rewriteHint,proto3" json:"rewrite_hint,omitempty"`
+	// The request took the lease from another mount, whether or not that lease had expired.
+	HasFenced     bool `protobuf:"varint,4,opt,name=has_fenced,json=hasFenced,proto3" json:"has_fenced,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *AcquireResponse) Reset() {
 	*x = AcquireResponse{}
-	mi := &file_tine_control_v1_lease_proto_msgTypes[10]
+	mi := &file_tine_control_v1_lease_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1047,7 +1139,7 @@ func (x *AcquireResponse) String() string {
 func (*AcquireResponse) ProtoMessage() {}
 
 func (x *AcquireResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tine_control_v1_lease_proto_msgTypes[10]
+	mi := &file_tine_control_v1_lease_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1060,7 +1152,7 @@ func (x *AcquireResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AcquireResponse.ProtoReflect.Descriptor instead.
 func (*AcquireResponse) Descriptor() ([]byte, []int) {
-	return file_tine_control_v1_lease_proto_rawDescGZIP(), []int{10}
+	return file_tine_control_v1_lease_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *AcquireResponse) GetWorkspace() *Workspace {
@@ -1084,6 +1176,13 @@ func (x *AcquireResponse) GetRewriteHint() *RewriteHint {
 	return nil
 }
 
+func (x *AcquireResponse) GetHasFenced() bool {
+	if x != nil {
+		return x.HasFenced
+	}
+	return false
+}
+
 type PinRequest struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
 	RequestId string                 `protobuf:"bytes,1,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
@@ -1102,7 +1201,7 @@ type PinRequest struct {
 
 func (x *PinRequest) Reset() {
 	*x = PinRequest{}
-	mi := &file_tine_control_v1_lease_proto_msgTypes[11]
+	mi := &file_tine_control_v1_lease_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1114,7 +1213,7 @@ func (x *PinRequest) String() string {
 func (*PinRequest) ProtoMessage() {}
 
 func (x *PinRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tine_control_v1_lease_proto_msgTypes[11]
+	mi := &file_tine_control_v1_lease_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1127,7 +1226,7 @@ func (x *PinRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PinRequest.ProtoReflect.Descriptor instead.
 func (*PinRequest) Descriptor() ([]byte, []int) {
-	return file_tine_control_v1_lease_proto_rawDescGZIP(), []int{11}
+	return file_tine_control_v1_lease_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *PinRequest) GetRequestId() string {
@@ -1182,7 +1281,7 @@ type PinResponse struct {
 
 func (x *PinResponse) Reset() {
 	*x = PinResponse{}
-	mi := &file_tine_control_v1_lease_proto_msgTypes[12]
+	mi := &file_tine_control_v1_lease_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1194,7 +1293,7 @@ func (x *PinResponse) String() string {
 func (*PinResponse) ProtoMessage() {}
 
 func (x *PinResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tine_control_v1_lease_proto_msgTypes[12]
+	mi := &file_tine_control_v1_lease_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1207,7 +1306,7 @@ func (x *PinResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PinResponse.ProtoReflect.Descriptor instead.
 func (*PinResponse) Descriptor() ([]byte, []int) {
-	return file_tine_control_v1_lease_proto_rawDescGZIP(), []int{12}
+	return file_tine_control_v1_lease_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *PinResponse) GetCheckpoint() *Checkpoint {
@@ -1240,7 +1339,7 @@ type ReleaseRequest struct {
 
 func (x *ReleaseRequest) Reset() {
 	*x = ReleaseRequest{}
-	mi := &file_tine_control_v1_lease_proto_msgTypes[13]
+	mi := &file_tine_control_v1_lease_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1252,7 +1351,7 @@ func (x *ReleaseRequest) String() string {
 func (*ReleaseRequest) ProtoMessage() {}
 
 func (x *ReleaseRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tine_control_v1_lease_proto_msgTypes[13]
+	mi := &file_tine_control_v1_lease_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1265,7 +1364,7 @@ func (x *ReleaseRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReleaseRequest.ProtoReflect.Descriptor instead.
 func (*ReleaseRequest) Descriptor() ([]byte, []int) {
-	return file_tine_control_v1_lease_proto_rawDescGZIP(), []int{13}
+	return file_tine_control_v1_lease_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *ReleaseRequest) GetMount() *MountIdentity {
@@ -1306,7 +1405,7 @@ type ReleaseResponse struct {
 
 func (x *ReleaseResponse) Reset() {
 	*x = ReleaseResponse{}
-	mi := &file_tine_control_v1_lease_proto_msgTypes[14]
+	mi := &file_tine_control_v1_lease_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1318,7 +1417,7 @@ func (x *ReleaseResponse) String() string {
 func (*ReleaseResponse) ProtoMessage() {}
 
 func (x *ReleaseResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tine_control_v1_lease_proto_msgTypes[14]
+	mi := &file_tine_control_v1_lease_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1331,7 +1430,7 @@ func (x *ReleaseResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReleaseResponse.ProtoReflect.Descriptor instead.
 func (*ReleaseResponse) Descriptor() ([]byte, []int) {
-	return file_tine_control_v1_lease_proto_rawDescGZIP(), []int{14}
+	return file_tine_control_v1_lease_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *ReleaseResponse) GetIsWorkspaceDeleted() bool {
@@ -1351,7 +1450,7 @@ type ConfirmCheckpointRequest struct {
 
 func (x *ConfirmCheckpointRequest) Reset() {
 	*x = ConfirmCheckpointRequest{}
-	mi := &file_tine_control_v1_lease_proto_msgTypes[15]
+	mi := &file_tine_control_v1_lease_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1363,7 +1462,7 @@ func (x *ConfirmCheckpointRequest) String() string {
 func (*ConfirmCheckpointRequest) ProtoMessage() {}
 
 func (x *ConfirmCheckpointRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tine_control_v1_lease_proto_msgTypes[15]
+	mi := &file_tine_control_v1_lease_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1376,7 +1475,7 @@ func (x *ConfirmCheckpointRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ConfirmCheckpointRequest.ProtoReflect.Descriptor instead.
 func (*ConfirmCheckpointRequest) Descriptor() ([]byte, []int) {
-	return file_tine_control_v1_lease_proto_rawDescGZIP(), []int{15}
+	return file_tine_control_v1_lease_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *ConfirmCheckpointRequest) GetId() *CheckpointID {
@@ -1396,7 +1495,7 @@ type ConfirmCheckpointResponse struct {
 
 func (x *ConfirmCheckpointResponse) Reset() {
 	*x = ConfirmCheckpointResponse{}
-	mi := &file_tine_control_v1_lease_proto_msgTypes[16]
+	mi := &file_tine_control_v1_lease_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1408,7 +1507,7 @@ func (x *ConfirmCheckpointResponse) String() string {
 func (*ConfirmCheckpointResponse) ProtoMessage() {}
 
 func (x *ConfirmCheckpointResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tine_control_v1_lease_proto_msgTypes[16]
+	mi := &file_tine_control_v1_lease_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1421,7 +1520,7 @@ func (x *ConfirmCheckpointResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ConfirmCheckpointResponse.ProtoReflect.Descriptor instead.
 func (*ConfirmCheckpointResponse) Descriptor() ([]byte, []int) {
-	return file_tine_control_v1_lease_proto_rawDescGZIP(), []int{16}
+	return file_tine_control_v1_lease_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *ConfirmCheckpointResponse) GetIsIntact() bool {
@@ -1437,14 +1536,18 @@ type RetainHeadRequest struct {
 	// The call fails with failed_precondition unless this is the head of the mount's workspace.
 	Sequence uint64 `protobuf:"varint,2,opt,name=sequence,proto3" json:"sequence,omitempty"`
 	// If set, the call also adds an element to Workspace.restores.
-	RestoreTime   *timestamppb.Timestamp `protobuf:"bytes,3,opt,name=restore_time,json=restoreTime,proto3" json:"restore_time,omitempty"`
+	RestoreTime *timestamppb.Timestamp `protobuf:"bytes,3,opt,name=restore_time,json=restoreTime,proto3" json:"restore_time,omitempty"`
+	// The restore has changed no file, so the call undoes the earlier one for sequence.
+	IsRolledBack bool `protobuf:"varint,4,opt,name=is_rolled_back,json=isRolledBack,proto3" json:"is_rolled_back,omitempty"`
+	// Such a call may follow, so the oldest of 17 exemptions stays until the next Publish.
+	MayRollBack   bool `protobuf:"varint,5,opt,name=may_roll_back,json=mayRollBack,proto3" json:"may_roll_back,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *RetainHeadRequest) Reset() {
 	*x = RetainHeadRequest{}
-	mi := &file_tine_control_v1_lease_proto_msgTypes[17]
+	mi := &file_tine_control_v1_lease_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1456,7 +1559,7 @@ func (x *RetainHeadRequest) String() string {
 func (*RetainHeadRequest) ProtoMessage() {}
 
 func (x *RetainHeadRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tine_control_v1_lease_proto_msgTypes[17]
+	mi := &file_tine_control_v1_lease_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1469,7 +1572,7 @@ func (x *RetainHeadRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RetainHeadRequest.ProtoReflect.Descriptor instead.
 func (*RetainHeadRequest) Descriptor() ([]byte, []int) {
-	return file_tine_control_v1_lease_proto_rawDescGZIP(), []int{17}
+	return file_tine_control_v1_lease_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *RetainHeadRequest) GetMount() *MountIdentity {
@@ -1493,6 +1596,20 @@ func (x *RetainHeadRequest) GetRestoreTime() *timestamppb.Timestamp {
 	return nil
 }
 
+func (x *RetainHeadRequest) GetIsRolledBack() bool {
+	if x != nil {
+		return x.IsRolledBack
+	}
+	return false
+}
+
+func (x *RetainHeadRequest) GetMayRollBack() bool {
+	if x != nil {
+		return x.MayRollBack
+	}
+	return false
+}
+
 type RetainHeadResponse struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	unknownFields protoimpl.UnknownFields
@@ -1501,7 +1618,7 @@ type RetainHeadResponse struct {
 
 func (x *RetainHeadResponse) Reset() {
 	*x = RetainHeadResponse{}
-	mi := &file_tine_control_v1_lease_proto_msgTypes[18]
+	mi := &file_tine_control_v1_lease_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1513,7 +1630,7 @@ func (x *RetainHeadResponse) String() string {
 func (*RetainHeadResponse) ProtoMessage() {}
 
 func (x *RetainHeadResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tine_control_v1_lease_proto_msgTypes[18]
+	mi := &file_tine_control_v1_lease_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1526,7 +1643,7 @@ func (x *RetainHeadResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RetainHeadResponse.ProtoReflect.Descriptor instead.
 func (*RetainHeadResponse) Descriptor() ([]byte, []int) {
-	return file_tine_control_v1_lease_proto_rawDescGZIP(), []int{18}
+	return file_tine_control_v1_lease_proto_rawDescGZIP(), []int{19}
 }
 
 type PublishRequest struct {
@@ -1564,7 +1681,7 @@ type PublishRequest struct {
 
 func (x *PublishRequest) Reset() {
 	*x = PublishRequest{}
-	mi := &file_tine_control_v1_lease_proto_msgTypes[19]
+	mi := &file_tine_control_v1_lease_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1576,7 +1693,7 @@ func (x *PublishRequest) String() string {
 func (*PublishRequest) ProtoMessage() {}
 
 func (x *PublishRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tine_control_v1_lease_proto_msgTypes[19]
+	mi := &file_tine_control_v1_lease_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1589,7 +1706,7 @@ func (x *PublishRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PublishRequest.ProtoReflect.Descriptor instead.
 func (*PublishRequest) Descriptor() ([]byte, []int) {
-	return file_tine_control_v1_lease_proto_rawDescGZIP(), []int{19}
+	return file_tine_control_v1_lease_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *PublishRequest) GetRequestId() string {
@@ -1739,7 +1856,7 @@ type PublishResponse struct {
 
 func (x *PublishResponse) Reset() {
 	*x = PublishResponse{}
-	mi := &file_tine_control_v1_lease_proto_msgTypes[20]
+	mi := &file_tine_control_v1_lease_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1751,7 +1868,7 @@ func (x *PublishResponse) String() string {
 func (*PublishResponse) ProtoMessage() {}
 
 func (x *PublishResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tine_control_v1_lease_proto_msgTypes[20]
+	mi := &file_tine_control_v1_lease_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1764,7 +1881,7 @@ func (x *PublishResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PublishResponse.ProtoReflect.Descriptor instead.
 func (*PublishResponse) Descriptor() ([]byte, []int) {
-	return file_tine_control_v1_lease_proto_rawDescGZIP(), []int{20}
+	return file_tine_control_v1_lease_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *PublishResponse) GetCheckpoint() *Checkpoint {
@@ -1834,14 +1951,16 @@ type ConfirmLeaseRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Mount *MountIdentity         `protobuf:"bytes,1,opt,name=mount,proto3" json:"mount,omitempty"`
 	// If a Publish with this id has committed, its result is returned whatever the state of the lease.
-	RequestId     string `protobuf:"bytes,2,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
+	RequestId string `protobuf:"bytes,2,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
+	// The mount's workspace, for when the catalog no longer has a row for the mount.
+	WorkspaceId   uint64 `protobuf:"varint,3,opt,name=workspace_id,json=workspaceId,proto3" json:"workspace_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ConfirmLeaseRequest) Reset() {
 	*x = ConfirmLeaseRequest{}
-	mi := &file_tine_control_v1_lease_proto_msgTypes[21]
+	mi := &file_tine_control_v1_lease_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1853,7 +1972,7 @@ func (x *ConfirmLeaseRequest) String() string {
 func (*ConfirmLeaseRequest) ProtoMessage() {}
 
 func (x *ConfirmLeaseRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tine_control_v1_lease_proto_msgTypes[21]
+	mi := &file_tine_control_v1_lease_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1866,7 +1985,7 @@ func (x *ConfirmLeaseRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ConfirmLeaseRequest.ProtoReflect.Descriptor instead.
 func (*ConfirmLeaseRequest) Descriptor() ([]byte, []int) {
-	return file_tine_control_v1_lease_proto_rawDescGZIP(), []int{21}
+	return file_tine_control_v1_lease_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *ConfirmLeaseRequest) GetMount() *MountIdentity {
@@ -1881,6 +2000,13 @@ func (x *ConfirmLeaseRequest) GetRequestId() string {
 		return x.RequestId
 	}
 	return ""
+}
+
+func (x *ConfirmLeaseRequest) GetWorkspaceId() uint64 {
+	if x != nil {
+		return x.WorkspaceId
+	}
+	return 0
 }
 
 type ConfirmLeaseResponse struct {
@@ -1898,7 +2024,7 @@ type ConfirmLeaseResponse struct {
 
 func (x *ConfirmLeaseResponse) Reset() {
 	*x = ConfirmLeaseResponse{}
-	mi := &file_tine_control_v1_lease_proto_msgTypes[22]
+	mi := &file_tine_control_v1_lease_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1910,7 +2036,7 @@ func (x *ConfirmLeaseResponse) String() string {
 func (*ConfirmLeaseResponse) ProtoMessage() {}
 
 func (x *ConfirmLeaseResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tine_control_v1_lease_proto_msgTypes[22]
+	mi := &file_tine_control_v1_lease_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1923,7 +2049,7 @@ func (x *ConfirmLeaseResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ConfirmLeaseResponse.ProtoReflect.Descriptor instead.
 func (*ConfirmLeaseResponse) Descriptor() ([]byte, []int) {
-	return file_tine_control_v1_lease_proto_rawDescGZIP(), []int{22}
+	return file_tine_control_v1_lease_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *ConfirmLeaseResponse) GetCheckpoint() *Checkpoint {
@@ -1970,7 +2096,7 @@ type LookupRequestRequest struct {
 
 func (x *LookupRequestRequest) Reset() {
 	*x = LookupRequestRequest{}
-	mi := &file_tine_control_v1_lease_proto_msgTypes[23]
+	mi := &file_tine_control_v1_lease_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1982,7 +2108,7 @@ func (x *LookupRequestRequest) String() string {
 func (*LookupRequestRequest) ProtoMessage() {}
 
 func (x *LookupRequestRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tine_control_v1_lease_proto_msgTypes[23]
+	mi := &file_tine_control_v1_lease_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1995,7 +2121,7 @@ func (x *LookupRequestRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LookupRequestRequest.ProtoReflect.Descriptor instead.
 func (*LookupRequestRequest) Descriptor() ([]byte, []int) {
-	return file_tine_control_v1_lease_proto_rawDescGZIP(), []int{23}
+	return file_tine_control_v1_lease_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *LookupRequestRequest) GetRequestId() string {
@@ -2019,14 +2145,16 @@ type LookupRequestResponse struct {
 	Attempt       uint64      `protobuf:"varint,6,opt,name=attempt,proto3" json:"attempt,omitempty"`
 	UploadedBytes uint64      `protobuf:"varint,7,opt,name=uploaded_bytes,json=uploadedBytes,proto3" json:"uploaded_bytes,omitempty"`
 	// For a publish, that of the PublishRequest.
-	Fingerprint   uint64 `protobuf:"fixed64,20,opt,name=fingerprint,proto3" json:"fingerprint,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Fingerprint uint64 `protobuf:"fixed64,20,opt,name=fingerprint,proto3" json:"fingerprint,omitempty"`
+	// For a fork, that of the ForkRequest.
+	SourceFingerprint uint64 `protobuf:"fixed64,21,opt,name=source_fingerprint,json=sourceFingerprint,proto3" json:"source_fingerprint,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *LookupRequestResponse) Reset() {
 	*x = LookupRequestResponse{}
-	mi := &file_tine_control_v1_lease_proto_msgTypes[24]
+	mi := &file_tine_control_v1_lease_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2038,7 +2166,7 @@ func (x *LookupRequestResponse) String() string {
 func (*LookupRequestResponse) ProtoMessage() {}
 
 func (x *LookupRequestResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tine_control_v1_lease_proto_msgTypes[24]
+	mi := &file_tine_control_v1_lease_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2051,7 +2179,7 @@ func (x *LookupRequestResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LookupRequestResponse.ProtoReflect.Descriptor instead.
 func (*LookupRequestResponse) Descriptor() ([]byte, []int) {
-	return file_tine_control_v1_lease_proto_rawDescGZIP(), []int{24}
+	return file_tine_control_v1_lease_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *LookupRequestResponse) GetKind() string {
@@ -2110,6 +2238,13 @@ func (x *LookupRequestResponse) GetFingerprint() uint64 {
 	return 0
 }
 
+func (x *LookupRequestResponse) GetSourceFingerprint() uint64 {
+	if x != nil {
+		return x.SourceFingerprint
+	}
+	return 0
+}
+
 var File_tine_control_v1_lease_proto protoreflect.FileDescriptor
 
 const file_tine_control_v1_lease_proto_rawDesc = "" +
@@ -2142,11 +2277,16 @@ const file_tine_control_v1_lease_proto_rawDesc = "" +
 	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"W\n" +
 	"\rSessionHolder\x12!\n" +
 	"\fpeer_address\x18\x01 \x01(\tR\vpeerAddress\x12#\n" +
-	"\rrenewal_count\x18\x02 \x01(\x04R\frenewalCount\"b\n" +
+	"\rrenewal_count\x18\x02 \x01(\x04R\frenewalCount\"\xa8\x01\n" +
 	"\x05Claim\x12\x19\n" +
 	"\bmount_id\x18\x01 \x01(\tR\amountId\x12%\n" +
 	"\x0esynced_attempt\x18\x02 \x01(\x04R\rsyncedAttempt\x12\x17\n" +
-	"\ais_lost\x18\x03 \x01(\bR\x06isLost\"\x8e\x02\n" +
+	"\ais_lost\x18\x03 \x01(\bR\x06isLost\x12D\n" +
+	"\vcheckpoints\x18\x04 \x03(\v2\".tine.control.v1.ClaimedCheckpointR\vcheckpoints\"w\n" +
+	"\x11ClaimedCheckpoint\x12-\n" +
+	"\x02id\x18\x01 \x01(\v2\x1d.tine.control.v1.CheckpointIDR\x02id\x12\x16\n" +
+	"\x06digest\x18\x02 \x01(\fR\x06digest\x12\x1b\n" +
+	"\troot_hash\x18\x03 \x01(\x06R\brootHash\"\xae\x02\n" +
 	"\x10ReconcileRequest\x12\x1d\n" +
 	"\n" +
 	"request_id\x18\x01 \x01(\tR\trequestId\x12\x17\n" +
@@ -2156,7 +2296,8 @@ const file_tine_control_v1_lease_proto_rawDesc = "" +
 	"\x06claims\x18\x05 \x03(\v2\x16.tine.control.v1.ClaimR\x06claims\x12\x1f\n" +
 	"\vinstance_id\x18\x06 \x01(\tR\n" +
 	"instanceId\x12#\n" +
-	"\rsession_token\x18\a \x01(\tR\fsessionToken\"\xa1\x03\n" +
+	"\rsession_token\x18\a \x01(\tR\fsessionToken\x12\x1e\n" +
+	"\vis_pin_only\x18\b \x01(\bR\tisPinOnly\"\xa1\x03\n" +
 	"\vClaimResult\x12\x19\n" +
 	"\bmount_id\x18\x01 \x01(\tR\amountId\x121\n" +
 	"\x05state\x18\x02 \x01(\x0e2\x1b.tine.control.v1.ClaimStateR\x05state\x128\n" +
@@ -2173,14 +2314,15 @@ const file_tine_control_v1_lease_proto_rawDesc = "" +
 	"\x11grace_nanoseconds\x18\x03 \x01(\x03R\x10graceNanoseconds\x12!\n" +
 	"\fattempt_base\x18\x04 \x01(\x04R\vattemptBase\x12\x1f\n" +
 	"\vflush_bases\x18\x05 \x03(\x04R\n" +
-	"flushBases\"\xc5\x01\n" +
+	"flushBases\"\xf4\x01\n" +
 	"\vForkRequest\x12\x1d\n" +
 	"\n" +
 	"request_id\x18\x01 \x01(\tR\trequestId\x12\x10\n" +
 	"\x03ref\x18\x02 \x01(\tR\x03ref\x12\x12\n" +
 	"\x04name\x18\x03 \x01(\tR\x04name\x12;\n" +
 	"\aoptions\x18\x04 \x01(\v2!.tine.control.v1.WorkspaceOptionsR\aoptions\x124\n" +
-	"\x05mount\x18\x05 \x01(\v2\x1e.tine.control.v1.MountIdentityR\x05mount\"\xa5\x01\n" +
+	"\x05mount\x18\x05 \x01(\v2\x1e.tine.control.v1.MountIdentityR\x05mount\x12-\n" +
+	"\x12source_fingerprint\x18\x06 \x01(\x06R\x11sourceFingerprint\"\xa5\x01\n" +
 	"\fForkResponse\x128\n" +
 	"\tworkspace\x18\x01 \x01(\v2\x1a.tine.control.v1.WorkspaceR\tworkspace\x12\x1a\n" +
 	"\breplayed\x18\x02 \x01(\bR\breplayed\x12?\n" +
@@ -2196,11 +2338,13 @@ const file_tine_control_v1_lease_proto_rawDesc = "" +
 	"\vmust_create\x18\a \x01(\bR\n" +
 	"mustCreate\x12;\n" +
 	"\aoptions\x18\b \x01(\v2!.tine.control.v1.WorkspaceOptionsR\aoptions\x12!\n" +
-	"\fworkspace_id\x18\x14 \x01(\x04R\vworkspaceId\"\xa8\x01\n" +
+	"\fworkspace_id\x18\x14 \x01(\x04R\vworkspaceId\"\xc7\x01\n" +
 	"\x0fAcquireResponse\x128\n" +
 	"\tworkspace\x18\x01 \x01(\v2\x1a.tine.control.v1.WorkspaceR\tworkspace\x12\x1a\n" +
 	"\breplayed\x18\x02 \x01(\bR\breplayed\x12?\n" +
-	"\frewrite_hint\x18\x03 \x01(\v2\x1c.tine.control.v1.RewriteHintR\vrewriteHint\"\xf4\x01\n" +
+	"\frewrite_hint\x18\x03 \x01(\v2\x1c.tine.control.v1.RewriteHintR\vrewriteHint\x12\x1d\n" +
+	"\n" +
+	"has_fenced\x18\x04 \x01(\bR\thasFenced\"\xf4\x01\n" +
 	"\n" +
 	"PinRequest\x12\x1d\n" +
 	"\n" +
@@ -2225,11 +2369,13 @@ const file_tine_control_v1_lease_proto_rawDesc = "" +
 	"\x18ConfirmCheckpointRequest\x12-\n" +
 	"\x02id\x18\x01 \x01(\v2\x1d.tine.control.v1.CheckpointIDR\x02id\"8\n" +
 	"\x19ConfirmCheckpointResponse\x12\x1b\n" +
-	"\tis_intact\x18\x01 \x01(\bR\bisIntact\"\xa4\x01\n" +
+	"\tis_intact\x18\x01 \x01(\bR\bisIntact\"\xee\x01\n" +
 	"\x11RetainHeadRequest\x124\n" +
 	"\x05mount\x18\x01 \x01(\v2\x1e.tine.control.v1.MountIdentityR\x05mount\x12\x1a\n" +
 	"\bsequence\x18\x02 \x01(\x04R\bsequence\x12=\n" +
-	"\frestore_time\x18\x03 \x01(\v2\x1a.google.protobuf.TimestampR\vrestoreTime\"\x14\n" +
+	"\frestore_time\x18\x03 \x01(\v2\x1a.google.protobuf.TimestampR\vrestoreTime\x12$\n" +
+	"\x0eis_rolled_back\x18\x04 \x01(\bR\fisRolledBack\x12\"\n" +
+	"\rmay_roll_back\x18\x05 \x01(\bR\vmayRollBack\"\x14\n" +
 	"\x12RetainHeadResponse\"\xa6\x05\n" +
 	"\x0ePublishRequest\x12\x1d\n" +
 	"\n" +
@@ -2266,11 +2412,12 @@ const file_tine_control_v1_lease_proto_rawDesc = "" +
 	"\frewrite_hint\x18\a \x01(\v2\x1c.tine.control.v1.RewriteHintR\vrewriteHint\x12.\n" +
 	"\x13are_packs_confirmed\x18\b \x01(\bR\x11arePacksConfirmed\x12\x1d\n" +
 	"\n" +
-	"has_waiter\x18\t \x01(\bR\thasWaiter\"j\n" +
+	"has_waiter\x18\t \x01(\bR\thasWaiter\"\x8d\x01\n" +
 	"\x13ConfirmLeaseRequest\x124\n" +
 	"\x05mount\x18\x01 \x01(\v2\x1e.tine.control.v1.MountIdentityR\x05mount\x12\x1d\n" +
 	"\n" +
-	"request_id\x18\x02 \x01(\tR\trequestId\"\xf5\x01\n" +
+	"request_id\x18\x02 \x01(\tR\trequestId\x12!\n" +
+	"\fworkspace_id\x18\x03 \x01(\x04R\vworkspaceId\"\xf5\x01\n" +
 	"\x14ConfirmLeaseResponse\x12;\n" +
 	"\n" +
 	"checkpoint\x18\x01 \x01(\v2\x1b.tine.control.v1.CheckpointR\n" +
@@ -2281,7 +2428,7 @@ const file_tine_control_v1_lease_proto_rawDesc = "" +
 	"\vfingerprint\x18\x14 \x01(\x06R\vfingerprint\"5\n" +
 	"\x14LookupRequestRequest\x12\x1d\n" +
 	"\n" +
-	"request_id\x18\x01 \x01(\tR\trequestId\"\xa7\x02\n" +
+	"request_id\x18\x01 \x01(\tR\trequestId\"\xd6\x02\n" +
 	"\x15LookupRequestResponse\x12\x12\n" +
 	"\x04kind\x18\x01 \x01(\tR\x04kind\x12!\n" +
 	"\fworkspace_id\x18\x02 \x01(\x04R\vworkspaceId\x12\x1c\n" +
@@ -2292,7 +2439,8 @@ const file_tine_control_v1_lease_proto_rawDesc = "" +
 	"\bmount_id\x18\x05 \x01(\tR\amountId\x12\x18\n" +
 	"\aattempt\x18\x06 \x01(\x04R\aattempt\x12%\n" +
 	"\x0euploaded_bytes\x18\a \x01(\x04R\ruploadedBytes\x12 \n" +
-	"\vfingerprint\x18\x14 \x01(\x06R\vfingerprint*\x86\x01\n" +
+	"\vfingerprint\x18\x14 \x01(\x06R\vfingerprint\x12-\n" +
+	"\x12source_fingerprint\x18\x15 \x01(\x06R\x11sourceFingerprint*\x86\x01\n" +
 	"\n" +
 	"ClaimState\x12\x1b\n" +
 	"\x17CLAIM_STATE_UNSPECIFIED\x10\x00\x12\x14\n" +
@@ -2318,7 +2466,7 @@ func file_tine_control_v1_lease_proto_rawDescGZIP() []byte {
 }
 
 var file_tine_control_v1_lease_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_tine_control_v1_lease_proto_msgTypes = make([]protoimpl.MessageInfo, 26)
+var file_tine_control_v1_lease_proto_msgTypes = make([]protoimpl.MessageInfo, 27)
 var file_tine_control_v1_lease_proto_goTypes = []any{
 	(ClaimState)(0),                   // 0: tine.control.v1.ClaimState
 	(RestoreStep)(0),                  // 1: tine.control.v1.RestoreStep
@@ -2326,88 +2474,91 @@ var file_tine_control_v1_lease_proto_goTypes = []any{
 	(*RenewResponse)(nil),             // 3: tine.control.v1.RenewResponse
 	(*SessionHolder)(nil),             // 4: tine.control.v1.SessionHolder
 	(*Claim)(nil),                     // 5: tine.control.v1.Claim
-	(*ReconcileRequest)(nil),          // 6: tine.control.v1.ReconcileRequest
-	(*ClaimResult)(nil),               // 7: tine.control.v1.ClaimResult
-	(*ReconcileResponse)(nil),         // 8: tine.control.v1.ReconcileResponse
-	(*ForkRequest)(nil),               // 9: tine.control.v1.ForkRequest
-	(*ForkResponse)(nil),              // 10: tine.control.v1.ForkResponse
-	(*AcquireRequest)(nil),            // 11: tine.control.v1.AcquireRequest
-	(*AcquireResponse)(nil),           // 12: tine.control.v1.AcquireResponse
-	(*PinRequest)(nil),                // 13: tine.control.v1.PinRequest
-	(*PinResponse)(nil),               // 14: tine.control.v1.PinResponse
-	(*ReleaseRequest)(nil),            // 15: tine.control.v1.ReleaseRequest
-	(*ReleaseResponse)(nil),           // 16: tine.control.v1.ReleaseResponse
-	(*ConfirmCheckpointRequest)(nil),  // 17: tine.control.v1.ConfirmCheckpointRequest
-	(*ConfirmCheckpointResponse)(nil), // 18: tine.control.v1.ConfirmCheckpointResponse
-	(*RetainHeadRequest)(nil),         // 19: tine.control.v1.RetainHeadRequest
-	(*RetainHeadResponse)(nil),        // 20: tine.control.v1.RetainHeadResponse
-	(*PublishRequest)(nil),            // 21: tine.control.v1.PublishRequest
-	(*PublishResponse)(nil),           // 22: tine.control.v1.PublishResponse
-	(*ConfirmLeaseRequest)(nil),       // 23: tine.control.v1.ConfirmLeaseRequest
-	(*ConfirmLeaseResponse)(nil),      // 24: tine.control.v1.ConfirmLeaseResponse
-	(*LookupRequestRequest)(nil),      // 25: tine.control.v1.LookupRequestRequest
-	(*LookupRequestResponse)(nil),     // 26: tine.control.v1.LookupRequestResponse
-	nil,                               // 27: tine.control.v1.RenewResponse.LostReasonsEntry
-	(*Peer)(nil),                      // 28: tine.control.v1.Peer
-	(*StagingServers)(nil),            // 29: tine.control.v1.StagingServers
-	(*Pack)(nil),                      // 30: tine.control.v1.Pack
-	(*Workspace)(nil),                 // 31: tine.control.v1.Workspace
-	(*Checkpoint)(nil),                // 32: tine.control.v1.Checkpoint
-	(*WorkspaceOptions)(nil),          // 33: tine.control.v1.WorkspaceOptions
-	(*MountIdentity)(nil),             // 34: tine.control.v1.MountIdentity
-	(*RewriteHint)(nil),               // 35: tine.control.v1.RewriteHint
-	(Purpose)(0),                      // 36: tine.control.v1.Purpose
-	(*CheckpointID)(nil),              // 37: tine.control.v1.CheckpointID
-	(*timestamppb.Timestamp)(nil),     // 38: google.protobuf.Timestamp
-	(*PackID)(nil),                    // 39: tine.control.v1.PackID
-	(*Staging)(nil),                   // 40: tine.control.v1.Staging
+	(*ClaimedCheckpoint)(nil),         // 6: tine.control.v1.ClaimedCheckpoint
+	(*ReconcileRequest)(nil),          // 7: tine.control.v1.ReconcileRequest
+	(*ClaimResult)(nil),               // 8: tine.control.v1.ClaimResult
+	(*ReconcileResponse)(nil),         // 9: tine.control.v1.ReconcileResponse
+	(*ForkRequest)(nil),               // 10: tine.control.v1.ForkRequest
+	(*ForkResponse)(nil),              // 11: tine.control.v1.ForkResponse
+	(*AcquireRequest)(nil),            // 12: tine.control.v1.AcquireRequest
+	(*AcquireResponse)(nil),           // 13: tine.control.v1.AcquireResponse
+	(*PinRequest)(nil),                // 14: tine.control.v1.PinRequest
+	(*PinResponse)(nil),               // 15: tine.control.v1.PinResponse
+	(*ReleaseRequest)(nil),            // 16: tine.control.v1.ReleaseRequest
+	(*ReleaseResponse)(nil),           // 17: tine.control.v1.ReleaseResponse
+	(*ConfirmCheckpointRequest)(nil),  // 18: tine.control.v1.ConfirmCheckpointRequest
+	(*ConfirmCheckpointResponse)(nil), // 19: tine.control.v1.ConfirmCheckpointResponse
+	(*RetainHeadRequest)(nil),         // 20: tine.control.v1.RetainHeadRequest
+	(*RetainHeadResponse)(nil),        // 21: tine.control.v1.RetainHeadResponse
+	(*PublishRequest)(nil),            // 22: tine.control.v1.PublishRequest
+	(*PublishResponse)(nil),           // 23: tine.control.v1.PublishResponse
+	(*ConfirmLeaseRequest)(nil),       // 24: tine.control.v1.ConfirmLeaseRequest
+	(*ConfirmLeaseResponse)(nil),      // 25: tine.control.v1.ConfirmLeaseResponse
+	(*LookupRequestRequest)(nil),      // 26: tine.control.v1.LookupRequestRequest
+	(*LookupRequestResponse)(nil),     // 27: tine.control.v1.LookupRequestResponse
+	nil,                               // 28: tine.control.v1.RenewResponse.LostReasonsEntry
+	(*Peer)(nil),                      // 29: tine.control.v1.Peer
+	(*StagingServers)(nil),            // 30: tine.control.v1.StagingServers
+	(*Pack)(nil),                      // 31: tine.control.v1.Pack
+	(*CheckpointID)(nil),              // 32: tine.control.v1.CheckpointID
+	(*Workspace)(nil),                 // 33: tine.control.v1.Workspace
+	(*Checkpoint)(nil),                // 34: tine.control.v1.Checkpoint
+	(*WorkspaceOptions)(nil),          // 35: tine.control.v1.WorkspaceOptions
+	(*MountIdentity)(nil),             // 36: tine.control.v1.MountIdentity
+	(*RewriteHint)(nil),               // 37: tine.control.v1.RewriteHint
+	(Purpose)(0),                      // 38: tine.control.v1.Purpose
+	(*timestamppb.Timestamp)(nil),     // 39: google.protobuf.Timestamp
+	(*PackID)(nil),                    // 40: tine.control.v1.PackID
+	(*Staging)(nil),                   // 41: tine.control.v1.Staging
 }
 var file_tine_control_v1_lease_proto_depIdxs = []int32{
-	27, // 0: tine.control.v1.RenewResponse.lost_reasons:type_name -> tine.control.v1.RenewResponse.LostReasonsEntry
-	28, // 1: tine.control.v1.RenewResponse.peers:type_name -> tine.control.v1.Peer
+	28, // 0: tine.control.v1.RenewResponse.lost_reasons:type_name -> tine.control.v1.RenewResponse.LostReasonsEntry
+	29, // 1: tine.control.v1.RenewResponse.peers:type_name -> tine.control.v1.Peer
 	4,  // 2: tine.control.v1.RenewResponse.other_instance:type_name -> tine.control.v1.SessionHolder
-	29, // 3: tine.control.v1.RenewResponse.staging_servers:type_name -> tine.control.v1.StagingServers
-	30, // 4: tine.control.v1.RenewResponse.missing_packs:type_name -> tine.control.v1.Pack
-	5,  // 5: tine.control.v1.ReconcileRequest.claims:type_name -> tine.control.v1.Claim
-	0,  // 6: tine.control.v1.ClaimResult.state:type_name -> tine.control.v1.ClaimState
-	31, // 7: tine.control.v1.ClaimResult.workspace:type_name -> tine.control.v1.Workspace
-	32, // 8: tine.control.v1.ClaimResult.published:type_name -> tine.control.v1.Checkpoint
-	32, // 9: tine.control.v1.ClaimResult.base:type_name -> tine.control.v1.Checkpoint
-	7,  // 10: tine.control.v1.ReconcileResponse.results:type_name -> tine.control.v1.ClaimResult
-	33, // 11: tine.control.v1.ForkRequest.options:type_name -> tine.control.v1.WorkspaceOptions
-	34, // 12: tine.control.v1.ForkRequest.mount:type_name -> tine.control.v1.MountIdentity
-	31, // 13: tine.control.v1.ForkResponse.workspace:type_name -> tine.control.v1.Workspace
-	35, // 14: tine.control.v1.ForkResponse.rewrite_hint:type_name -> tine.control.v1.RewriteHint
-	34, // 15: tine.control.v1.AcquireRequest.mount:type_name -> tine.control.v1.MountIdentity
-	36, // 16: tine.control.v1.AcquireRequest.purpose:type_name -> tine.control.v1.Purpose
-	33, // 17: tine.control.v1.AcquireRequest.options:type_name -> tine.control.v1.WorkspaceOptions
-	31, // 18: tine.control.v1.AcquireResponse.workspace:type_name -> tine.control.v1.Workspace
-	35, // 19: tine.control.v1.AcquireResponse.rewrite_hint:type_name -> tine.control.v1.RewriteHint
-	34, // 20: tine.control.v1.PinRequest.mount:type_name -> tine.control.v1.MountIdentity
-	1,  // 21: tine.control.v1.PinRequest.restore_step:type_name -> tine.control.v1.RestoreStep
-	32, // 22: tine.control.v1.PinResponse.checkpoint:type_name -> tine.control.v1.Checkpoint
-	33, // 23: tine.control.v1.PinResponse.options:type_name -> tine.control.v1.WorkspaceOptions
-	34, // 24: tine.control.v1.ReleaseRequest.mount:type_name -> tine.control.v1.MountIdentity
-	37, // 25: tine.control.v1.ConfirmCheckpointRequest.id:type_name -> tine.control.v1.CheckpointID
-	34, // 26: tine.control.v1.RetainHeadRequest.mount:type_name -> tine.control.v1.MountIdentity
-	38, // 27: tine.control.v1.RetainHeadRequest.restore_time:type_name -> google.protobuf.Timestamp
-	34, // 28: tine.control.v1.PublishRequest.mount:type_name -> tine.control.v1.MountIdentity
-	30, // 29: tine.control.v1.PublishRequest.packs:type_name -> tine.control.v1.Pack
-	37, // 30: tine.control.v1.PublishRequest.sources:type_name -> tine.control.v1.CheckpointID
-	39, // 31: tine.control.v1.PublishRequest.unconfirmed_packs:type_name -> tine.control.v1.PackID
-	40, // 32: tine.control.v1.PublishRequest.staging:type_name -> tine.control.v1.Staging
-	32, // 33: tine.control.v1.PublishResponse.checkpoint:type_name -> tine.control.v1.Checkpoint
-	33, // 34: tine.control.v1.PublishResponse.options:type_name -> tine.control.v1.WorkspaceOptions
-	35, // 35: tine.control.v1.PublishResponse.rewrite_hint:type_name -> tine.control.v1.RewriteHint
-	34, // 36: tine.control.v1.ConfirmLeaseRequest.mount:type_name -> tine.control.v1.MountIdentity
-	32, // 37: tine.control.v1.ConfirmLeaseResponse.checkpoint:type_name -> tine.control.v1.Checkpoint
-	33, // 38: tine.control.v1.ConfirmLeaseResponse.options:type_name -> tine.control.v1.WorkspaceOptions
-	32, // 39: tine.control.v1.LookupRequestResponse.checkpoint:type_name -> tine.control.v1.Checkpoint
-	40, // [40:40] is the sub-list for method output_type
-	40, // [40:40] is the sub-list for method input_type
-	40, // [40:40] is the sub-list for extension type_name
-	40, // [40:40] is the sub-list for extension extendee
-	0,  // [0:40] is the sub-list for field type_name
+	30, // 3: tine.control.v1.RenewResponse.staging_servers:type_name -> tine.control.v1.StagingServers
+	31, // 4: tine.control.v1.RenewResponse.missing_packs:type_name -> tine.control.v1.Pack
+	6,  // 5: tine.control.v1.Claim.checkpoints:type_name -> tine.control.v1.ClaimedCheckpoint
+	32, // 6: tine.control.v1.ClaimedCheckpoint.id:type_name -> tine.control.v1.CheckpointID
+	5,  // 7: tine.control.v1.ReconcileRequest.claims:type_name -> tine.control.v1.Claim
+	0,  // 8: tine.control.v1.ClaimResult.state:type_name -> tine.control.v1.ClaimState
+	33, // 9: tine.control.v1.ClaimResult.workspace:type_name -> tine.control.v1.Workspace
+	34, // 10: tine.control.v1.ClaimResult.published:type_name -> tine.control.v1.Checkpoint
+	34, // 11: tine.control.v1.ClaimResult.base:type_name -> tine.control.v1.Checkpoint
+	8,  // 12: tine.control.v1.ReconcileResponse.results:type_name -> tine.control.v1.ClaimResult
+	35, // 13: tine.control.v1.ForkRequest.options:type_name -> tine.control.v1.WorkspaceOptions
+	36, // 14: tine.control.v1.ForkRequest.mount:type_name -> tine.control.v1.MountIdentity
+	33, // 15: tine.control.v1.ForkResponse.workspace:type_name -> tine.control.v1.Workspace
+	37, // 16: tine.control.v1.ForkResponse.rewrite_hint:type_name -> tine.control.v1.RewriteHint
+	36, // 17: tine.control.v1.AcquireRequest.mount:type_name -> tine.control.v1.MountIdentity
+	38, // 18: tine.control.v1.AcquireRequest.purpose:type_name -> tine.control.v1.Purpose
+	35, // 19: tine.control.v1.AcquireRequest.options:type_name -> tine.control.v1.WorkspaceOptions
+	33, // 20: tine.control.v1.AcquireResponse.workspace:type_name -> tine.control.v1.Workspace
+	37, // 21: tine.control.v1.AcquireResponse.rewrite_hint:type_name -> tine.control.v1.RewriteHint
+	36, // 22: tine.control.v1.PinRequest.mount:type_name -> tine.control.v1.MountIdentity
+	1,  // 23: tine.control.v1.PinRequest.restore_step:type_name -> tine.control.v1.RestoreStep
+	34, // 24: tine.control.v1.PinResponse.checkpoint:type_name -> tine.control.v1.Checkpoint
+	35, // 25: tine.control.v1.PinResponse.options:type_name -> tine.control.v1.WorkspaceOptions
+	36, // 26: tine.control.v1.ReleaseRequest.mount:type_name -> tine.control.v1.MountIdentity
+	32, // 27: tine.control.v1.ConfirmCheckpointRequest.id:type_name -> tine.control.v1.CheckpointID
+	36, // 28: tine.control.v1.RetainHeadRequest.mount:type_name -> tine.control.v1.MountIdentity
+	39, // 29: tine.control.v1.RetainHeadRequest.restore_time:type_name -> google.protobuf.Timestamp
+	36, // 30: tine.control.v1.PublishRequest.mount:type_name -> tine.control.v1.MountIdentity
+	31, // 31: tine.control.v1.PublishRequest.packs:type_name -> tine.control.v1.Pack
+	32, // 32: tine.control.v1.PublishRequest.sources:type_name -> tine.control.v1.CheckpointID
+	40, // 33: tine.control.v1.PublishRequest.unconfirmed_packs:type_name -> tine.control.v1.PackID
+	41, // 34: tine.control.v1.PublishRequest.staging:type_name -> tine.control.v1.Staging
+	34, // 35: tine.control.v1.PublishResponse.checkpoint:type_name -> tine.control.v1.Checkpoint
+	35, // 36: tine.control.v1.PublishResponse.options:type_name -> tine.control.v1.WorkspaceOptions
+	37, // 37: tine.control.v1.PublishResponse.rewrite_hint:type_name -> tine.control.v1.RewriteHint
+	36, // 38: tine.control.v1.ConfirmLeaseRequest.mount:type_name -> tine.control.v1.MountIdentity
+	34, // 39: tine.control.v1.ConfirmLeaseResponse.checkpoint:type_name -> tine.control.v1.Checkpoint
+	35, // 40: tine.control.v1.ConfirmLeaseResponse.options:type_name -> tine.control.v1.WorkspaceOptions
+	34, // 41: tine.control.v1.LookupRequestResponse.checkpoint:type_name -> tine.control.v1.Checkpoint
+	42, // [42:42] is the sub-list for method output_type
+	42, // [42:42] is the sub-list for method input_type
+	42, // [42:42] is the sub-list for extension type_name
+	42, // [42:42] is the sub-list for extension extendee
+	0,  // [0:42] is the sub-list for field type_name
 }
 
 func init() { file_tine_control_v1_lease_proto_init() }
@@ -2423,7 +2574,7 @@ func file_tine_control_v1_lease_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_tine_control_v1_lease_proto_rawDesc), len(file_tine_control_v1_lease_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   26,
+			NumMessages:   27,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

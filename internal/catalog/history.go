@@ -126,24 +126,37 @@ func (t *transaction) retainHead(request *controlv1.RetainHeadRequest) (*control
 		return nil, errcode.FailedPrecondition.Errorf("workspace %q: sequence %d is not the head, %d",
 			workspace.GetName(), request.GetSequence(), head)
 	}
-	if workspace.GetOptions().GetKeepLast() > 0 && !slices.Contains(workspace.GetExemptSequences(), head) {
+	if request.GetIsRolledBack() {
+		workspace.ExemptSequences = removeSequence(workspace.GetExemptSequences(), head)
+		removeRestore(workspace, head)
+	} else if workspace.GetOptions().GetKeepLast() > 0 && !slices.Contains(workspace.GetExemptSequences(), head) {
 		workspace.ExemptSequences = append(workspace.ExemptSequences, head)
-		t.dropExemptions(workspace, MaxExemptCount)
 	}
 	if startTime := request.GetRestoreTime(); startTime != nil {
-		addRestore(workspace, &controlv1.Restore{Sequence: head, StartTime: startTime})
+		removeRestore(workspace, head) // That one has failed, or is being repeated.
+		workspace.Restores = append(workspace.Restores, &controlv1.Restore{Sequence: head, StartTime: startTime})
+	}
+	if !request.GetMayRollBack() {
+		t.dropOldRestores(workspace)
 	}
 	t.putWorkspace(workspace)
 	return &controlv1.RetainHeadResponse{}, nil
 }
 
-// addRestore replaces an earlier restore from the same checkpoint, which has failed or is being repeated.
-func addRestore(workspace *catalogv1.Workspace, added *controlv1.Restore) {
-	restores := slices.DeleteFunc(workspace.GetRestores(), func(earlier *controlv1.Restore) bool {
-		return earlier.GetSequence() == added.GetSequence()
+func removeSequence(sequences []uint64, removed uint64) []uint64 {
+	return slices.DeleteFunc(sequences, func(sequence uint64) bool { return sequence == removed })
+}
+
+func removeRestore(workspace *catalogv1.Workspace, sequence uint64) {
+	workspace.Restores = slices.DeleteFunc(workspace.GetRestores(), func(earlier *controlv1.Restore) bool {
+		return earlier.GetSequence() == sequence
 	})
-	restores = append(restores, added)
-	workspace.Restores = restores[max(len(restores)-MaxExemptCount, 0):]
+}
+
+// dropOldRestores applies MaxExemptCount to workspace, which the caller stores.
+func (t *transaction) dropOldRestores(workspace *catalogv1.Workspace) {
+	t.dropExemptions(workspace, MaxExemptCount)
+	workspace.Restores = workspace.Restores[max(len(workspace.Restores)-MaxExemptCount, 0):]
 }
 
 // dropExemptions keeps the newest keptCount exemptions of workspace, which the caller stores.
@@ -160,9 +173,7 @@ func (t *transaction) recordRestoreStep(
 	if step == controlv1.RestoreStep_RESTORE_STEP_UNSPECIFIED || workspace.GetId() != target.GetWorkspaceId() {
 		return
 	}
-	workspace.RestoreTargets = slices.DeleteFunc(workspace.RestoreTargets, func(sequence uint64) bool {
-		return sequence == target.GetSequence()
-	})
+	workspace.RestoreTargets = removeSequence(workspace.GetRestoreTargets(), target.GetSequence())
 	if step == controlv1.RestoreStep_RESTORE_STEP_BEGIN {
 		workspace.RestoreTargets = append(workspace.RestoreTargets, target.GetSequence())
 		t.dropRestoreTargets(workspace, MaxExemptCount)

@@ -43,11 +43,14 @@ func (t *transaction) removeNamedHost(
 	isMatch := func(host HostState) bool {
 		return host.GetId() == request.GetHost() || host.GetName() == request.GetHost()
 	}
+	matches := slices.DeleteFunc(slices.Clone(hosts), func(host HostState) bool { return !isMatch(host) })
+	if len(matches) > 1 && !request.GetAllIds() && !t.isBeforeVersion3() {
+		return nil, errcode.InvalidArgument.Errorf("%d host ids have the certificate name %q; give the id of one, "+
+			"from `tine cluster status`, or remove them all and reject the name with --all-ids",
+			len(matches), request.GetHost())
+	}
 	result := &catalogv1.Request{}
-	for _, host := range hosts {
-		if !isMatch(host) {
-			continue
-		}
+	for _, host := range matches {
 		t.releaseHost(host.Host, result)
 		if t.isVersion1() {
 			host.IsRemoved = true

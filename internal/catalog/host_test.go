@@ -133,3 +133,14 @@ func TestSampleIsEmptyOnlyIfNoWorkspaceNeedsTheStore(t *testing.T) {
 		require.Len(t, sample, step.expectedCount)
 	}
 }
+
+func TestNameOfSeveralHostsRemovesThemOnlyOnRequest(t *testing.T) {
+	f := newFixture(t)
+	for _, id := range []string{"lost", "rebuilt"} {
+		f.requireApplied("name", &controlv1.ReconcileRequest{HostId: id})
+	}
+	f.requireRejected("", &controlv1.RemoveHostRequest{Host: "name"}, errcode.InvalidArgument)
+	request := &controlv1.RemoveHostRequest{Host: "name", AllIds: true}
+	require.Len(t, requireResponse[*controlv1.RemoveHostResponse](f, "", request).GetHostIds(), 2)
+	require.ErrorIs(t, f.newReader().CheckCaller("name"), ErrHostRemoved)
+}

@@ -64,6 +64,7 @@ func (t *transaction) grantLease(
 ) {
 	workspace.Lease = &catalogv1.Lease{HostId: host.GetId(), MountId: mountID, Purpose: purpose}
 	workspace.DiscardedLease = nil
+	workspace.ReplacedLease = nil
 	t.markUpdated(workspace)
 	t.startEpoch(workspace)
 	mount := t.getOrCreateMount(host, mountID)
@@ -137,23 +138,52 @@ func (t *transaction) acquireLease(request *controlv1.AcquireRequest) (*controlv
 		if err != nil {
 			return nil, err
 		}
+		replaced := workspace.GetLease()
 		t.revokeLease(workspace, fmt.Sprintf("host %q took workspace %q", host.GetName(), workspace.GetName()))
 		t.grantLease(
 			workspace, host, request.GetMount().GetMountId(),
 			cmp.Or(request.GetPurpose(), controlv1.Purpose_PURPOSE_MOUNT),
 		)
+		hasFenced := !t.isBeforeVersion3() && replaced.GetPurpose() == controlv1.Purpose_PURPOSE_MOUNT
+		if hasFenced && request.GetPurpose() == controlv1.Purpose_PURPOSE_IMPORT {
+			workspace.ReplacedLease = replaced
+		}
 		hint = t.takeRewriteHint(workspace)
 		t.putWorkspace(workspace)
 		return &catalogv1.Request{
 			WorkspaceId: workspace.GetId(),
 			Workspace:   workspace.GetName(),
 			MountId:     request.GetMount().GetMountId(),
+			HasFenced:   hasFenced,
 		}, nil
 	})
 	if err != nil {
 		return nil, err
 	}
-	return &controlv1.AcquireResponse{Workspace: t.describeResult(result), Replayed: isReplayed, RewriteHint: hint}, nil
+	return &controlv1.AcquireResponse{
+		Workspace: t.describeResult(result), Replayed: isReplayed, RewriteHint: hint, HasFenced: result.GetHasFenced(),
+	}, nil
+}
+
+// returnReplacedLease precedes the release of importer, which may be nil. If that has published nothing, the mount
+// whose expired lease it took gets that back, still expired. A host that has returned knows its mount as fenced.
+func (t *transaction) returnReplacedLease(importer *catalogv1.Mount) {
+	workspace := t.getLeasedWorkspace(importer)
+	lease := workspace.GetReplacedLease()
+	if lease == nil || importer.GetPublished() != nil {
+		return
+	}
+	mount := t.getMount(lease.GetHostId(), lease.GetMountId())
+	if mount == nil || t.getHostState(t.getHost(lease.GetHostId())).IsLive {
+		return
+	}
+	workspace.Lease = lease
+	workspace.ReplacedLease = nil
+	t.markUpdated(workspace)
+	t.putWorkspace(workspace)
+	mount.LostReason = ""
+	t.putMount(mount)
+	t.deleteRow(newKey(lostMountTable).addStrings(mount.GetHostId(), mount.GetId()))
 }
 
 func (r *Reader) checkAvailable(workspace *catalogv1.Workspace, request *controlv1.AcquireRequest) error {
@@ -193,11 +223,11 @@ func (r *Reader) ConfirmLease(
 	request *controlv1.ConfirmLeaseRequest, caller string,
 ) (*controlv1.ConfirmLeaseResponse, error) {
 	mount := r.getMount(request.GetMount().GetHostId(), request.GetMount().GetMountId())
-	if request.GetRequestId() != "" && mount != nil {
+	if request.GetRequestId() != "" && (mount != nil || request.GetWorkspaceId() != 0) {
 		c := call{
 			requestID: request.GetRequestId(),
 			kind:      publishKind,
-			subject:   strconv.FormatUint(mount.GetWorkspaceId(), 10),
+			subject:   strconv.FormatUint(cmp.Or(mount.GetWorkspaceId(), request.GetWorkspaceId()), 10),
 		}
 		result, err := r.findResult(c, getRow[catalogv1.Request](r, newRequestKey(c.requestID)))
 		if err != nil {

@@ -229,3 +229,27 @@ func TestMountKeepsItsNewestExtraPins(t *testing.T) {
 	require.Len(t, pinned, maxExtraPinCount)
 	require.True(t, pinned[maxExtraPinCount+2] && !pinned[2])
 }
+
+func TestImportThatPublishesNothingReturnsAnExpiredLease(t *testing.T) {
+	for _, event := range []string{"none", "publication", "return"} {
+		f := newFixture(t)
+		a := f.newHost("a")
+		mount := a.mountExpiring()
+		a.lapse()
+		importer := f.newHost("b").startImport("job")
+		expected := controlv1.ClaimState_CLAIM_STATE_LOST
+		switch event {
+		case "publication":
+			importer.publish(importer.startAttempt())
+		case "return":
+			a.reconcile(mount)
+		default:
+			expected = controlv1.ClaimState_CLAIM_STATE_HELD
+		}
+		importer.release()
+		require.Equal(t, expected, a.reconcile(mount)[0].GetState(), event)
+		_, err := f.apply("a", mount.startAttempt())
+		require.Equal(t, event == "none", err == nil, event)
+		f.requireRejected("b", importer.startAttempt(), errcode.Fenced)
+	}
+}

@@ -190,7 +190,13 @@ func checkReconcile(r *controlv1.ReconcileRequest) error {
 		checkLimit("length of the session token", len(r.GetSessionToken()), maxIdentifierLength),
 		checkLimit("number of claims", len(r.GetClaims()), MaxClaimCount))
 	for _, claim := range r.GetClaims() {
-		err = cmp.Or(err, checkToken("mount id", claim.GetMountId(), maxIdentifierLength))
+		err = cmp.Or(err, checkToken("mount id", claim.GetMountId(), maxIdentifierLength),
+			checkLimit("number of a claim's checkpoints", len(claim.GetCheckpoints()), maxClaimedCheckpointCount))
+		for _, claimed := range claim.GetCheckpoints() {
+			if length := len(claimed.GetDigest()); length != sha256.Size {
+				return errcode.InvalidArgument.Errorf("a claimed digest has %d bytes; expected %d", length, sha256.Size)
+			}
+		}
 	}
 	return err
 }
@@ -199,7 +205,7 @@ func checkRemoveHost(r *controlv1.RemoveHostRequest) error {
 	if r.GetLapsedFor() == nil {
 		return cmp.Or(CheckRequestID(r.GetRequestId()), checkToken("host", r.GetHost(), maxIdentifierLength))
 	}
-	if r.GetHost() != "" || r.GetAllowUnregistered() {
+	if r.GetHost() != "" || r.GetAllowUnregistered() || r.GetAllIds() {
 		return errcode.InvalidArgument.Errorf("give either a host or lapsed_for, not both")
 	}
 	return cmp.Or(CheckRequestID(r.GetRequestId()), checkDuration("lapsed_for", r.GetLapsedFor()))

@@ -120,6 +120,7 @@ func (t *transaction) releaseMount(request *controlv1.ReleaseRequest) (*controlv
 		return nil, err
 	}
 	mount := t.getMount(host.GetId(), request.GetMount().GetMountId())
+	t.returnReplacedLease(mount)
 	if request.GetDiscardedWorkspaceId() != 0 {
 		t.recordDiscard(mount)
 	}

@@ -154,6 +154,7 @@ func (t *transaction) appendCheckpoint(
 	mount.ClosedAttempt = request.GetAttempt()
 	mount.PublishedNonce = request.GetNonce()
 	t.putMount(mount)
+	t.dropOldRestores(workspace)
 	t.trimHistory(workspace)
 	t.putWorkspace(workspace)
 	return result

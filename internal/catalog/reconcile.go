@@ -79,8 +79,17 @@ func (t *transaction) startSession(host *catalogv1.Host, request *controlv1.Reco
 		} else if workspace := t.getLeasedWorkspace(mount); workspace != nil {
 			t.resumeLease(host, workspace, mount, claim, hasWrapped)
 		}
+		delete(claims, mount.GetId())
+	}
+	for _, claim := range request.GetClaims() {
+		if claims[claim.GetMountId()] == claim {
+			t.pinClaimed(host, claim)
+		}
 	}
 	t.putHost(host)
+	if request.GetIsPinOnly() {
+		t.lapseHost(&catalogv1.Lapse{HostId: host.GetId(), Session: host.GetSession()})
+	}
 }
 
 // advanceAttemptPrefix puts the next session's attempts above those of all earlier sessions. Two copies of one disk
@@ -132,6 +141,9 @@ func (t *transaction) resumeLease(
 
 func (r *Reader) describeClaim(hostID, mountID string) *controlv1.ClaimResult {
 	mount := r.getMount(hostID, mountID)
+	if mount.GetIsFromClaim() {
+		mount = nil
+	}
 	result := &controlv1.ClaimResult{
 		MountId: mountID, ClosedAttempt: mount.GetClosedAttempt(), Reason: mount.GetLostReason(),
 		Base: r.getCheckpointByID(mount.GetBase()), Published: r.getCheckpointByID(mount.GetPublished()),

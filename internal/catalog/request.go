@@ -193,6 +193,8 @@ func (r *Reader) LookupRequest(request *controlv1.LookupRequestRequest) (*contro
 		Attempt:       stored.GetAttempt(),
 		UploadedBytes: stored.GetUploadedBytes(),
 		Fingerprint:   stored.GetFingerprint(),
+
+		SourceFingerprint: stored.GetSourceFingerprint(),
 	}
 	return response, r.err
 }

@@ -143,7 +143,7 @@ func (t *transaction) executeFork(request *controlv1.ForkRequest) (*catalogv1.Re
 		return nil, nil, err
 	}
 	options := proto.CloneOf(cmp.Or(request.GetOptions(), &controlv1.WorkspaceOptions{}))
-	options.ExcludePatterns = appendPatterns(source.GetOptions().GetExcludePatterns(), options.GetExcludePatterns())
+	options.ExcludePatterns = appendPatterns(t.getInheritedPatterns(source, origin), options.GetExcludePatterns())
 	if err := checkOptionCounts(options); err != nil {
 		return nil, nil, err
 	}
@@ -188,7 +188,36 @@ func (t *transaction) executeFork(request *controlv1.ForkRequest) (*catalogv1.Re
 		Workspace:   name,
 		Checkpoint:  checkpoint,
 		MountId:     request.GetMount().GetMountId(),
+
+		SourceFingerprint: request.GetSourceFingerprint(),
 	}, hint, nil
+}
+
+// DerivedFromLabel marks a workspace that a host has computed from another, which it names.
+const DerivedFromLabel = "tine/derived-from"
+
+// maxDerivationDepth covers an advance of a detached import, and ends a cycle of labels.
+const maxDerivationDepth = 4
+
+func getDerivedFrom(workspace *catalogv1.Workspace) string {
+	return workspace.GetOptions().GetLabels()[DerivedFromLabel]
+}
+
+// getInheritedPatterns returns the exclude patterns for a fork of origin, a checkpoint of source. A derived workspace
+// also passes on those of the workspace that it names or, if that is gone, of a user's workspace with origin's digest.
+func (t *transaction) getInheritedPatterns(source *catalogv1.Workspace, origin *controlv1.Checkpoint) []string {
+	patterns := source.GetOptions().GetExcludePatterns()
+	for depth := 0; getDerivedFrom(source) != "" && depth < maxDerivationDepth && !t.isBeforeVersion3(); depth++ {
+		source = t.findWorkspace(getDerivedFrom(source))
+		if source == nil {
+			source = t.getWorkspace(t.findByDigest(origin.GetDigest(), func(id *controlv1.CheckpointID) bool {
+				workspace := t.getWorkspace(id.GetWorkspaceId())
+				return getDerivedFrom(workspace) == "" && !workspace.GetIsDeleted()
+			}).GetWorkspaceId())
+		}
+		patterns = appendPatterns(source.GetOptions().GetExcludePatterns(), patterns)
+	}
+	return patterns
 }
 
 // appendPatterns keeps the last of equal patterns, since that one decides in gitignore syntax.

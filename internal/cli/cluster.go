@@ -61,6 +61,8 @@ Unsaved changes on that host can no longer be rescued. To retire a live host, ru
 	command.Flags().Var((*config.Duration)(&lapsedFor), "lapsed-for", "remove the hosts that lapsed this long ago")
 	command.Flags().BoolVar(&request.AllowUnregistered, "unregistered", false,
 		"reject the certificate NAME even if tine cluster status lists no such host")
+	command.Flags().BoolVar(&request.AllIds, "all-ids", false,
+		"remove every host with the certificate NAME, if there are several")
 	addRequestIDFlag(command, &call.requestID)
 	return bindControlAction(a, command, call, func(ctx context.Context) (*controlv1.RemoveHostResponse, error) {
 		request.RequestId = call.requestID

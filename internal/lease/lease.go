@@ -39,6 +39,8 @@ type State struct {
 	Options *controlv1.WorkspaceOptions
 	// Restores are those of the workspace before this lease began.
 	Restores []*controlv1.Restore
+	// HasFenced is true if taking the lease ended that of another mount.
+	HasFenced bool
 	// LastCapture is given to Adopt, and counts until the first reconciliation. It is zero if the disk records none.
 	LastCapture CaptureID
 }
@@ -108,7 +110,7 @@ func (l *Lease) markHeld(workspace *controlv1.Workspace) {
 	l.state = State{
 		Phase: Held, WorkspaceID: workspace.GetId(), Name: workspace.GetName(), Epoch: workspace.GetEpoch(),
 		Head: workspace.GetHead(), Base: l.state.Base, Options: workspace.GetOptions(),
-		Restores: workspace.GetRestores(),
+		Restores: workspace.GetRestores(), HasFenced: l.state.HasFenced,
 	}
 }
 

@@ -33,6 +33,7 @@ func (k *Keeper) Acquire(ctx context.Context, request *controlv1.AcquireRequest)
 			return err
 		}
 		l.hint = response.GetRewriteHint()
+		l.state.HasFenced = response.GetHasFenced()
 		isReplayed := response.GetWorkspace().GetHolder().GetMountId() != l.mountID && response.GetReplayed()
 		return k.holdOrAcquire(ctx, l, identity, response.GetWorkspace(), request.GetPurpose(), isReplayed)
 	})

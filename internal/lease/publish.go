@@ -91,8 +91,7 @@ func (l *Lease) Confirm(ctx context.Context, requestID string) (*controlv1.Confi
 	var response *controlv1.ConfirmLeaseResponse
 	err := l.call(ctx, func(ctx context.Context, identity *controlv1.MountIdentity) (err error) {
 		response, err = l.keeper.config.Service.ConfirmLease(ctx, &controlv1.ConfirmLeaseRequest{
-			Mount:     identity,
-			RequestId: requestID,
+			Mount: identity, RequestId: requestID, WorkspaceId: l.GetState().WorkspaceID,
 		})
 		if err != nil || response.GetReplayed() {
 			return err

@@ -5,9 +5,12 @@ import (
 	"context"
 	"crypto/rand"
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/nuvola-labs/tine/api/controlv1"
+	"github.com/nuvola-labs/tine/internal/catalog"
+	"github.com/nuvola-labs/tine/internal/errcode"
 )
 
 const (
@@ -41,6 +44,7 @@ func (k *Keeper) runReconciliations(ctx context.Context) {
 			}
 			if k.isClone() {
 				k.notifyChange()
+				k.keepPinsAfterReplacement(ctx)
 				return
 			}
 			k.config.Logger.Debug("reconciliation failed", "error", err)
@@ -120,9 +124,37 @@ func (k *Keeper) buildReconcileRequest(expectedSession uint64) (*controlv1.Recon
 	for _, l := range k.leases {
 		claimed = append(claimed, l)
 		claim := &controlv1.Claim{MountId: l.mountID, SyncedAttempt: l.attempt, IsLost: l.state.Phase == Lost}
+		for _, checkpoint := range slices.Compact([]*controlv1.Checkpoint{l.state.Head, l.state.Base}) {
+			if checkpoint.GetRoot() != nil {
+				claim.Checkpoints = append(claim.Checkpoints, catalog.NewClaimedCheckpoint(checkpoint))
+			}
+		}
 		request.Claims = append(request.Claims, claim)
 	}
 	return request, claimed
+}
+
+// keepPinsAfterReplacement pins the checkpoints of this process's mounts again, if a clone has replaced its session.
+// That released every mount which the clone's disk lacks. The pins belong to a new, expired host id, and so stay until
+// an operator removes that.
+func (k *Keeper) keepPinsAfterReplacement(ctx context.Context) {
+	request, claimed := k.buildReconcileRequest(0)
+	if k.session == 0 || len(claimed) == 0 { // Only this goroutine sets session.
+		return
+	}
+	request.HostId = "fenced-" + rand.Text()
+	request.IsPinOnly = true
+	for {
+		_, err := k.config.Service.Reconcile(ctx, request)
+		if code := errcode.Classify(err); code != errcode.Unavailable && code != errcode.OutcomeUnknown {
+			k.config.Logger.Warn("after rescuing the mounts, release their pins with `tine cluster remove-host`",
+				"host_id", request.GetHostId(), "error", err)
+			return
+		}
+		if !sleep(ctx, maxReconcileDelay) {
+			return
+		}
+	}
 }
 
 // applyClaimResult needs the Keeper's mutex.

@@ -1,6 +1,7 @@
 package requestlog
 
 import (
+	"hash/crc32"
 	"path/filepath"
 	"strings"
 
@@ -97,6 +98,14 @@ func (r *Request) GetFingerprint() uint64 {
 		return 0
 	}
 	return r.entry.binding.Fingerprint
+}
+
+// HashMessage returns Binding.MessageHash.
+func HashMessage(message string) uint32 { return crc32.ChecksumIEEE([]byte(message)) }
+
+// AcceptsMessage reports whether the request may repeat a call that published a checkpoint with message.
+func (r *Request) AcceptsMessage(message string) bool {
+	return r == nil || r.entry.binding.MessageHash == 0 || r.entry.binding.MessageHash == HashMessage(message)
 }
 
 // GetResponse returns the response of an earlier try that succeeded.

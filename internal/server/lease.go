@@ -106,8 +106,8 @@ func (s *server) Reconcile(
 	s.leases.recordHolderRenewal(request.Msg.GetHostId(), getHostName(ctx), time.Now())
 	command := &catalogv1.Command{Operation: &catalogv1.Command_Reconcile{Reconcile: request.Msg}}
 	response, err := executeCall[controlv1.ReconcileResponse](ctx, s, request.Header(), command)
-	if err != nil {
-		return nil, err
+	if err != nil || request.Msg.GetIsPinOnly() {
+		return response, err
 	}
 	response.Msg.GraceNanoseconds = int64(s.config.Grace)
 	response.Msg.Results, err = readLocal(ctx, s, func(reader *catalog.Reader) ([]*controlv1.ClaimResult, error) {

@@ -8,6 +8,7 @@ import (
 
 	"github.com/nuvola-labs/tine/api/tinev1"
 	"github.com/nuvola-labs/tine/client"
+	"github.com/nuvola-labs/tine/internal/catalog"
 	"github.com/nuvola-labs/tine/internal/devcluster"
 )
 
@@ -104,4 +105,21 @@ func TestMountWhoseHeadIsLostDuringItsReplayEndsFenced(t *testing.T) {
 	step.resume()
 	require.Equal(t, "outcome_unknown", waitForReply().Error.Code)
 	require.Equal(t, "fenced", h.runTine("mount", "job", "--request-id", "mount").State)
+}
+
+func TestRejectedRestoresTrimNothingThatARestoreOverwrote(t *testing.T) {
+	t.Parallel()
+	h, _ := startHosts(t, devcluster.Options{ServerCount: 1})
+	h.importScript("main", "touch log")
+	path := h.runTine("fork", "main", "--name", "job", "--keep-last", "1").Path
+	h.runScript(path, "echo overwritten > work; tine restore job main")
+	writer, err := os.Create(path + "/log")
+	require.NoError(t, err)
+	for range catalog.MaxExemptCount + 1 {
+		_, err := writer.WriteString("line\n")
+		require.NoError(t, err)
+		h.requireError("unsaved_changes", "", "restore", "job", "main")
+	}
+	require.NoError(t, writer.Close())
+	require.Equal(t, "overwritten\n", h.runScript("", "tine export job@1 - | tar -xO ./work"))
 }

@@ -547,8 +547,10 @@ type Mount struct {
 	PublishedNonce uint64                    `protobuf:"fixed64,9,opt,name=published_nonce,json=publishedNonce,proto3" json:"published_nonce,omitempty"`
 	// PinRequest.is_mount.
 	IsReadOnlyMount bool `protobuf:"varint,10,opt,name=is_read_only_mount,json=isReadOnlyMount,proto3" json:"is_read_only_mount,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// A claim created the row, for its pins alone.
+	IsFromClaim   bool `protobuf:"varint,11,opt,name=is_from_claim,json=isFromClaim,proto3" json:"is_from_claim,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Mount) Reset() {
@@ -647,6 +649,13 @@ func (x *Mount) GetPublishedNonce() uint64 {
 func (x *Mount) GetIsReadOnlyMount() bool {
 	if x != nil {
 		return x.IsReadOnlyMount
+	}
+	return false
+}
+
+func (x *Mount) GetIsFromClaim() bool {
+	if x != nil {
+		return x.IsFromClaim
 	}
 	return false
 }
@@ -756,6 +765,8 @@ type Workspace struct {
 	DiscardedLease *Lease `protobuf:"bytes,21,opt,name=discarded_lease,json=discardedLease,proto3" json:"discarded_lease,omitempty"`
 	// The targets of restores that have not succeeded, which keep_last does not trim. The newest is last.
 	RestoreTargets []uint64 `protobuf:"varint,22,rep,packed,name=restore_targets,json=restoreTargets,proto3" json:"restore_targets,omitempty"`
+	// The expired lease that the present import replaced. Its mount gets it back if the import publishes nothing.
+	ReplacedLease *Lease `protobuf:"bytes,23,opt,name=replaced_lease,json=replacedLease,proto3" json:"replaced_lease,omitempty"`
 	// The last checkpoint before the first one with a staged or lost pack; absent if there is no such pack.
 	CompleteSequence *uint64 `protobuf:"varint,30,opt,name=complete_sequence,json=completeSequence,proto3,oneof" json:"complete_sequence,omitempty"`
 	// Set from RecordLost until RollBack. complete_sequence does not advance meanwhile.
@@ -944,6 +955,13 @@ func (x *Workspace) GetDiscardedLease() *Lease {
 func (x *Workspace) GetRestoreTargets() []uint64 {
 	if x != nil {
 		return x.RestoreTargets
+	}
+	return nil
+}
+
+func (x *Workspace) GetReplacedLease() *Lease {
+	if x != nil {
+		return x.ReplacedLease
 	}
 	return nil
 }
@@ -1369,7 +1387,9 @@ type Request struct {
 	// Calls that were told of a rejection while an earlier try might still have been in flight.
 	RefusedCallIds []uint64 `protobuf:"fixed64,13,rep,packed,name=refused_call_ids,json=refusedCallIds,proto3" json:"refused_call_ids,omitempty"`
 	// The last rejection of a command that had a rejection_index.
-	RejectionIndex uint64 `protobuf:"varint,14,opt,name=rejection_index,json=rejectionIndex,proto3" json:"rejection_index,omitempty"`
+	RejectionIndex    uint64 `protobuf:"varint,14,opt,name=rejection_index,json=rejectionIndex,proto3" json:"rejection_index,omitempty"`
+	SourceFingerprint uint64 `protobuf:"fixed64,15,opt,name=source_fingerprint,json=sourceFingerprint,proto3" json:"source_fingerprint,omitempty"`
+	HasFenced         bool   `protobuf:"varint,16,opt,name=has_fenced,json=hasFenced,proto3" json:"has_fenced,omitempty"`
 	// A hash of the arguments that `subject_hash` leaves out. It is 0 in a row of release 0.1.0, and then matches any.
 	Fingerprint   uint64 `protobuf:"fixed64,20,opt,name=fingerprint,proto3" json:"fingerprint,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -1502,6 +1522,20 @@ func (x *Request) GetRejectionIndex() uint64 {
 		return x.RejectionIndex
 	}
 	return 0
+}
+
+func (x *Request) GetSourceFingerprint() uint64 {
+	if x != nil {
+		return x.SourceFingerprint
+	}
+	return 0
+}
+
+func (x *Request) GetHasFenced() bool {
+	if x != nil {
+		return x.HasFenced
+	}
+	return false
 }
 
 func (x *Request) GetFingerprint() uint64 {
@@ -1836,7 +1870,7 @@ const file_tine_catalog_v1_rows_proto_rawDesc = "" +
 	"\vaudit_index\x18\x01 \x01(\x04R\n" +
 	"auditIndex\x12\x1d\n" +
 	"\n" +
-	"is_corrupt\x18\x02 \x01(\bR\tisCorrupt\"\x9f\x03\n" +
+	"is_corrupt\x18\x02 \x01(\bR\tisCorrupt\"\xc3\x03\n" +
 	"\x05Mount\x12\x17\n" +
 	"\ahost_id\x18\x01 \x01(\tR\x06hostId\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\tR\x02id\x12!\n" +
@@ -1850,12 +1884,13 @@ const file_tine_catalog_v1_rows_proto_rawDesc = "" +
 	"lostReason\x12'\n" +
 	"\x0fpublished_nonce\x18\t \x01(\x06R\x0epublishedNonce\x12+\n" +
 	"\x12is_read_only_mount\x18\n" +
-	" \x01(\bR\x0fisReadOnlyMount\"\x85\x01\n" +
+	" \x01(\bR\x0fisReadOnlyMount\x12\"\n" +
+	"\ris_from_claim\x18\v \x01(\bR\visFromClaim\"\x85\x01\n" +
 	"\x05Lease\x12\x17\n" +
 	"\ahost_id\x18\x01 \x01(\tR\x06hostId\x12\x19\n" +
 	"\bmount_id\x18\x02 \x01(\tR\amountId\x122\n" +
 	"\apurpose\x18\x03 \x01(\x0e2\x18.tine.control.v1.PurposeR\apurpose\x12\x14\n" +
-	"\x05index\x18\x04 \x01(\x04R\x05index\"\xca\a\n" +
+	"\x05index\x18\x04 \x01(\x04R\x05index\"\x89\b\n" +
 	"\tWorkspace\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x14\n" +
@@ -1885,7 +1920,8 @@ const file_tine_catalog_v1_rows_proto_rawDesc = "" +
 	"\brestores\x18\x13 \x03(\v2\x18.tine.control.v1.RestoreR\brestores\x12\x1b\n" +
 	"\tage_start\x18\x14 \x01(\x03R\bageStart\x12?\n" +
 	"\x0fdiscarded_lease\x18\x15 \x01(\v2\x16.tine.catalog.v1.LeaseR\x0ediscardedLease\x12'\n" +
-	"\x0frestore_targets\x18\x16 \x03(\x04R\x0erestoreTargets\x120\n" +
+	"\x0frestore_targets\x18\x16 \x03(\x04R\x0erestoreTargets\x12=\n" +
+	"\x0ereplaced_lease\x18\x17 \x01(\v2\x16.tine.catalog.v1.LeaseR\rreplacedLease\x120\n" +
 	"\x11complete_sequence\x18\x1e \x01(\x04H\x01R\x10completeSequence\x88\x01\x01\x12\"\n" +
 	"\rhas_lost_pack\x18\x1f \x01(\bR\vhasLostPackB\x10\n" +
 	"\x0e_head_sequenceB\x14\n" +
@@ -1922,7 +1958,7 @@ const file_tine_catalog_v1_rows_proto_rawDesc = "" +
 	"serverName\x12 \n" +
 	"\vincarnation\x18\x02 \x01(\x04R\vincarnation\x12%\n" +
 	"\x0ecapacity_bytes\x18\x03 \x01(\x04R\rcapacityBytes\x12!\n" +
-	"\fretire_index\x18\x04 \x01(\x04R\vretireIndex\"\xaf\x04\n" +
+	"\fretire_index\x18\x04 \x01(\x04R\vretireIndex\"\xfd\x04\n" +
 	"\aRequest\x12\x12\n" +
 	"\x04kind\x18\x01 \x01(\tR\x04kind\x12!\n" +
 	"\fsubject_hash\x18\x02 \x01(\x06R\vsubjectHash\x12\x1f\n" +
@@ -1942,7 +1978,10 @@ const file_tine_catalog_v1_rows_proto_rawDesc = "" +
 	"\vmount_count\x18\f \x01(\x04R\n" +
 	"mountCount\x12(\n" +
 	"\x10refused_call_ids\x18\r \x03(\x06R\x0erefusedCallIds\x12'\n" +
-	"\x0frejection_index\x18\x0e \x01(\x04R\x0erejectionIndex\x12 \n" +
+	"\x0frejection_index\x18\x0e \x01(\x04R\x0erejectionIndex\x12-\n" +
+	"\x12source_fingerprint\x18\x0f \x01(\x06R\x11sourceFingerprint\x12\x1d\n" +
+	"\n" +
+	"has_fenced\x18\x10 \x01(\bR\thasFenced\x12 \n" +
 	"\vfingerprint\x18\x14 \x01(\x06R\vfingerprint\"!\n" +
 	"\tReference\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\"k\n" +
@@ -2014,17 +2053,18 @@ var file_tine_catalog_v1_rows_proto_depIdxs = []int32{
 	7,  // 7: tine.catalog.v1.Workspace.gaps:type_name -> tine.catalog.v1.SequenceGap
 	20, // 8: tine.catalog.v1.Workspace.restores:type_name -> tine.control.v1.Restore
 	5,  // 9: tine.catalog.v1.Workspace.discarded_lease:type_name -> tine.catalog.v1.Lease
-	21, // 10: tine.catalog.v1.StagedPack.id:type_name -> tine.control.v1.PackID
-	11, // 11: tine.catalog.v1.StagingRegistry.servers:type_name -> tine.catalog.v1.StagingRegistration
-	22, // 12: tine.catalog.v1.Request.checkpoint:type_name -> tine.control.v1.Checkpoint
-	23, // 13: tine.catalog.v1.Request.deleted:type_name -> tine.control.v1.DeleteMatchingResponse
-	15, // 14: tine.catalog.v1.Frontier.packs:type_name -> tine.catalog.v1.PackUse
-	21, // 15: tine.catalog.v1.PackUse.id:type_name -> tine.control.v1.PackID
-	16, // [16:16] is the sub-list for method output_type
-	16, // [16:16] is the sub-list for method input_type
-	16, // [16:16] is the sub-list for extension type_name
-	16, // [16:16] is the sub-list for extension extendee
-	0,  // [0:16] is the sub-list for field type_name
+	5,  // 10: tine.catalog.v1.Workspace.replaced_lease:type_name -> tine.catalog.v1.Lease
+	21, // 11: tine.catalog.v1.StagedPack.id:type_name -> tine.control.v1.PackID
+	11, // 12: tine.catalog.v1.StagingRegistry.servers:type_name -> tine.catalog.v1.StagingRegistration
+	22, // 13: tine.catalog.v1.Request.checkpoint:type_name -> tine.control.v1.Checkpoint
+	23, // 14: tine.catalog.v1.Request.deleted:type_name -> tine.control.v1.DeleteMatchingResponse
+	15, // 15: tine.catalog.v1.Frontier.packs:type_name -> tine.catalog.v1.PackUse
+	21, // 16: tine.catalog.v1.PackUse.id:type_name -> tine.control.v1.PackID
+	17, // [17:17] is the sub-list for method output_type
+	17, // [17:17] is the sub-list for method input_type
+	17, // [17:17] is the sub-list for extension type_name
+	17, // [17:17] is the sub-list for extension extendee
+	0,  // [0:17] is the sub-list for field type_name
 }
 
 func init() { file_tine_catalog_v1_rows_proto_init() }

@@ -3,7 +3,6 @@ package api
 import (
 	"crypto/sha256"
 	"encoding/binary"
-	"hash/crc32"
 	"strings"
 
 	"connectrpc.com/connect"
@@ -84,7 +83,7 @@ func newBinding(request proto.Message, identity caller.Identity) (requestlog.Bin
 		binding.Selector = bound.Get(field).String()
 	}
 	if field := fields.ByName(messageField); field != nil {
-		binding.MessageHash = crc32.ChecksumIEEE([]byte(bound.Get(field).String()))
+		binding.MessageHash = requestlog.HashMessage(bound.Get(field).String())
 	}
 	for _, name := range unboundFields {
 		if field := fields.ByName(name); field != nil {

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 
+	"github.com/nuvola-labs/tine/api/controlv1"
 	"github.com/nuvola-labs/tine/internal/catalog"
 	"github.com/nuvola-labs/tine/internal/errcode"
 	"github.com/nuvola-labs/tine/internal/host/call"
@@ -51,11 +52,18 @@ func IsSourceRejected(err error) bool {
 // ConfirmHead returns the head of a lease that is held, or the checkpoint that was published with requestID.
 func ConfirmHead(ctx context.Context, c *call.Call, held Lease, requestID string) (Outcome, error) {
 	response, err := call.Control(ctx, c, held.Confirm, requestID)
-	if requestID == c.RequestID && catalog.IsFingerprintReused(response.GetFingerprint(), c.Request.GetFingerprint()) {
+	if requestID == c.RequestID && response.GetReplayed() &&
+		isOtherCall(c.Request, response.GetFingerprint(), response.GetCheckpoint()) {
 		return Outcome{}, requestlog.NewReuseError(requestID)
 	}
 	return Outcome{
 		Checkpoint: response.GetCheckpoint(), UploadedBytes: response.GetUploadedBytes(),
 		IsReplayed: response.GetReplayed(),
 	}, err
+}
+
+// isOtherCall reports whether request differs from the call with fingerprint that has published under its id.
+func isOtherCall(request *requestlog.Request, fingerprint uint64, published *controlv1.Checkpoint) bool {
+	return catalog.IsFingerprintReused(fingerprint, request.GetFingerprint()) ||
+		!request.AcceptsMessage(published.GetMessage())
 }

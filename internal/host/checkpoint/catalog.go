@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"github.com/nuvola-labs/tine/api/controlv1"
-	"github.com/nuvola-labs/tine/internal/catalog"
 	"github.com/nuvola-labs/tine/internal/control"
 	"github.com/nuvola-labs/tine/internal/errcode"
 	"github.com/nuvola-labs/tine/internal/host/call"
@@ -105,7 +104,7 @@ func (t *Catalog) FindPublished(
 		return Outcome{}, false, errcode.InvalidArgument.Errorf(
 			"request id %q was used for a %s of workspace %q: choose a new one",
 			c.RequestID, response.GetKind(), response.GetWorkspace())
-	case catalog.IsFingerprintReused(response.GetFingerprint(), c.Request.GetFingerprint()):
+	case isOtherCall(c.Request, response.GetFingerprint(), response.GetCheckpoint()):
 		return Outcome{}, false, requestlog.NewReuseError(c.RequestID)
 	}
 	return Outcome{

@@ -15,6 +15,7 @@ import (
 	"github.com/nuvola-labs/tine/internal/gitrepo/gitmount"
 	"github.com/nuvola-labs/tine/internal/lease"
 	"github.com/nuvola-labs/tine/internal/pack"
+	"github.com/nuvola-labs/tine/internal/requestlog"
 	"github.com/nuvola-labs/tine/internal/snapshot"
 	"github.com/nuvola-labs/tine/internal/tree"
 )
@@ -64,6 +65,9 @@ func (l *leasePublisher) Publish(ctx context.Context, p *Publication) (Outcome, 
 	response, isPublished, err := sendRequest(ctx, p, request, result.Packs)
 	if err != nil {
 		return Outcome{}, err
+	}
+	if !isPublished && !p.getRequest().AcceptsMessage(response.GetCheckpoint().GetMessage()) {
+		return Outcome{}, requestlog.NewReuseError(p.RequestID)
 	}
 	failpoint.Reach("checkpoint-after-publish")
 	p.getRequest().MarkResolvable()

@@ -18,9 +18,6 @@ import (
 )
 
 const (
-	// sourceLabel marks a shared workspace, and names the workspace that it derives from.
-	sourceLabel = "tine/derived-from"
-
 	minSharedPollInterval = 20 * time.Millisecond
 	maxSharedPollInterval = 500 * time.Millisecond
 
@@ -47,7 +44,9 @@ func (w *sharedWorkspace) getName() string {
 func (w *sharedWorkspace) getRef() string { return w.getName() + "@git:" + w.commit }
 
 func (w *sharedWorkspace) getOptions() *controlv1.WorkspaceOptions {
-	return &controlv1.WorkspaceOptions{Labels: map[string]string{sourceLabel: w.source}, Ttl: durationpb.New(w.ttl)}
+	return &controlv1.WorkspaceOptions{
+		Labels: map[string]string{catalog.DerivedFromLabel: w.source}, Ttl: durationpb.New(w.ttl),
+	}
 }
 
 // resolveShared returns the checkpoint of w. If that has lost packs in a restore of the catalog, resolveShared deletes
@@ -59,7 +58,7 @@ func (i *Importer) resolveShared(ctx context.Context, c *call.Call, w *sharedWor
 		return found, err
 	}
 	// A later checkpoint is a user's, and cannot be computed again.
-	isDerived := response.GetWorkspace().GetOptions().GetLabels()[sourceLabel] != ""
+	isDerived := response.GetWorkspace().GetOptions().GetLabels()[catalog.DerivedFromLabel] != ""
 	if !isDerived || !checkpoint.IsSame(found, response.GetWorkspace().GetHead()) {
 		return nil, errcode.Corrupt.Errorf("checkpoint %s has lost packs; delete its workspace",
 			checkpoint.FormatRef(found))

@@ -3,6 +3,7 @@ package mount
 import (
 	"context"
 	"crypto/sha256"
+	"encoding/binary"
 	"errors"
 	"fmt"
 	"slices"
@@ -34,7 +35,9 @@ func (g *Manager) selectSource(
 	if !mayBeShared && (!message.GetWait() || c.MayHaveCommitted) || g.findOpenedMount(c) != nil {
 		return fork, nil
 	}
-	source, err := g.findEarlierSource(ctx, c)
+	arguments := sha256.Sum256(fmt.Appendf(nil, "%q %q", message.GetRef(), message.GetAdvanceTo()))
+	fork.SourceFingerprint = binary.BigEndian.Uint64(arguments[:])
+	source, err := g.findEarlierSource(ctx, c, fork.GetSourceFingerprint())
 	if err == nil && source == "" {
 		source, err = g.findSource(ctx, c, message)
 	}
@@ -66,17 +69,17 @@ func generateForkName(sourceName, requestID string) string {
 }
 
 // findEarlierSource returns what an earlier call with c's request id has forked, or "". A new search could find a newer
-// checkpoint, and the control service would then reject the request id.
-func (g *Manager) findEarlierSource(ctx context.Context, c *call.Call) (string, error) {
-	if !c.MayHaveCommitted {
-		return "", nil
-	}
-	if err := g.Catalog.WaitForSession(ctx, c); err != nil {
-		return "", err
+// checkpoint, and the control service would then reject the request id. A call on another host must match fingerprint.
+func (g *Manager) findEarlierSource(ctx context.Context, c *call.Call, fingerprint uint64) (string, error) {
+	if c.MayHaveCommitted {
+		if err := g.Catalog.WaitForSession(ctx, c); err != nil {
+			return "", err
+		}
 	}
 	request := &controlv1.LookupRequestRequest{RequestId: c.RequestID}
 	earlier, err := call.Control(ctx, c, g.Catalog.Control.LookupRequest, request)
-	if errors.Is(err, errcode.NotFound) {
+	isOtherCall := err == nil && !c.MayHaveCommitted && earlier.GetSourceFingerprint() != fingerprint
+	if errors.Is(err, errcode.NotFound) || isOtherCall {
 		return "", nil
 	}
 	return earlier.GetCheckpoint().GetForkedFrom(), err

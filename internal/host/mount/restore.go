@@ -86,7 +86,7 @@ func (m *Mount) restore(ctx context.Context, c *call.Call, plan planRestoreFunc)
 		return checkpoint.ConfirmHead(ctx, c, m.lease, c.RequestID)
 	}
 	// Otherwise keep_last could trim what the restore overwrites as soon as the restore publishes.
-	retention := &controlv1.RetainHeadRequest{Sequence: intent.From.GetSequence()}
+	retention := &controlv1.RetainHeadRequest{Sequence: intent.From.GetSequence(), MayRollBack: true}
 	if intent.HasOldTimes {
 		retention.RestoreTime = timestamppb.New(startTime)
 	}
@@ -131,10 +131,16 @@ func (m *Mount) finishRestore(ctx context.Context, c *call.Call) (checkpoint.Out
 	if isTransient && !isRolledBack || code == errcode.Fenced && m.record.Restore.HasReplays() {
 		return checkpoint.Outcome{}, err
 	}
-	if err == nil && !m.record.Restore.HasReplays() {
-		m.releaseRestoreTarget(ctx, c, m.record.Restore.To.Checkpoint)
+	intent := m.record.Restore
+	saveErr := m.saveRestoreIntent(nil)
+	switch {
+	case saveErr != nil || intent.HasReplays():
+	case err == nil:
+		m.releaseRestoreTarget(ctx, c, intent.To.Checkpoint)
+	case isRolledBack:
+		m.releaseRetainedHead(c, intent.From.Checkpoint)
 	}
-	return result, errors.Join(err, m.saveRestoreIntent(nil))
+	return result, errors.Join(err, saveErr)
 }
 
 // jobErrors are what a job can cause for good, by changing its files or filling its layer.

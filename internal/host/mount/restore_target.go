@@ -33,3 +33,12 @@ func (m *Mount) releaseRestoreTarget(ctx context.Context, c *call.Call, target *
 		m.manager.Logger.Info("the target of a restore may outlast keep_last", "ref", request.GetRef(), "error", err)
 	}
 }
+
+// releaseRetainedHead follows a restore that has overwritten nothing, and so must not count among the last restores,
+// whose checkpoints keep_last retains.
+func (m *Mount) releaseRetainedHead(c *call.Call, head *controlv1.Checkpoint) {
+	request := &controlv1.RetainHeadRequest{Sequence: head.GetSequence(), IsRolledBack: true}
+	if _, err := call.Control(m.lifetime, c, m.lease.RetainHead, request); err != nil {
+		m.manager.Logger.Info("a restore that was rolled back still counts", "workspace", m.getName(), "error", err)
+	}
+}

@@ -1,0 +1,12 @@
+# Sixteen rejected restores trimmed the checkpoint that an earlier restore had overwritten
+
+**Found** by a model tester, who retried a restore while a job appended to a file, under `--keep-last`.
+
+**Cause.** Each try exempted its head before it changed a file, and so evicted the oldest of 16 exemptions.
+
+**Fix.** The eviction waits for the next checkpoint, and a restore that is rolled back withdraws its exemption before that. The list of restores that a new mount replays had the same fault, and has the same fix.
+Exempting the head only after the exchange would leave it unprotected if the rollback fails.
+
+**Cost.** One more commit for a rejected restore. If an outage or a crash prevents that, the try still counts.
+
+**Test.** `TestRejectedRestoresTrimNothingThatARestoreOverwrote`. The tester's reproduction passes.

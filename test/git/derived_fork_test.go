@@ -1,0 +1,37 @@
+package git_test
+
+import (
+	"testing"
+
+	"github.com/nuvola-labs/tine/internal/gitrepo/gittest"
+)
+
+func TestForkOfADerivedWorkspaceInheritsExcludePatterns(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t, gittest.Shell{})
+	f.run(setupScript)
+	f.runCommits(`
+		check_fork() {
+			tine fork $1 --name job --label job=1 --no-mount
+			expect '[".env"]' "$(tine list --selector job --json | jq -c '.workspaces[].exclude')"; tine delete job
+		}
+		tine set main --exclude .env; tine fork main --name built --no-mount
+		git -C author commit -q --allow-empty -m proposal
+		check_fork $(tine import --git author --detached main --json | jq -r .workspace)
+		commit=$(push 'echo 1 >d1/f1')
+		digest=$(tine fork built --advance main@git:$commit --wait --no-mount --json | jq -r .digest)
+		check_fork $digest; tine delete built; check_fork $digest`)
+}
+
+func TestAdvancingForkIsRepeatedOnAnotherHost(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t, gittest.Shell{})
+	f.run(setupScript)
+	f.runCommits(`
+		add_commit() { git -C author commit -q --allow-empty -m $1; tine import --git author main; }
+		fork() { tine fork main@1 --advance main --no-mount --request-id fork --json; }
+		add_commit first; first=$(fork); add_commit second
+		(TINE_SOCKET=$SOCKET1
+		expect_error invalid_argument 'another call' fork main@1 --advance main@3 --no-mount --request-id fork
+		expect "$first" "$(fork)")`)
+}
