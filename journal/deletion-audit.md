@@ -38,7 +38,7 @@ Several bugs had one cause: publication was fenced, and deletion acted on what a
 |---|---|
 | Checkpoint, restore, advance, unmount, discard | The request log binds the id to the mount and the ref of the first try |
 | Fork and mount | The catalog returns the first result, and the lease is taken again by workspace id |
-| Rescue and import | They look up the request id first. A rescue must create its workspace |
+| Rescue and import | They look up the request id first. A rescue must create its workspace. A repeated import set its `--keep-last` and `--ttl` on whatever had the name by then, and now gives the id |
 | The sources of a shared workspace | They were pinned by name, and only an advance compared the result. Now every one does |
 
 ## The fault suite

@@ -3,6 +3,7 @@ package e2e
 import (
 	"os"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -58,7 +59,8 @@ func TestLastCopyOfALostCheckpointGoesOnlyByDiscard(t *testing.T) {
 	h.runScript("", `until tine status mounted | grep 'last copy'; do ((SECONDS < 60)); done
 		tine host drain --unmount; tine host resume`)
 	h.waitForNames(names, "--local")
-	require.Equal(t, "acknowledged\n", h.runScript(h.runTine("status", "mounted").Path, "cat work"))
+	h.runTine("rescue", "mounted", "--name", "rescued")
+	require.Equal(t, "acknowledged\n", h.runScript("", "tine export rescued - | tar -xO ./work"))
 	h.runTine("rescue", "unmounted", "--name", "rescued")
 	require.Equal(t, "acknowledged\n", h.runScript(h.runTine("mount", "rescued").Path, "cat work"))
 }
@@ -122,4 +124,44 @@ func TestRejectedRestoresTrimNothingThatARestoreOverwrote(t *testing.T) {
 	}
 	require.NoError(t, writer.Close())
 	require.Equal(t, "overwritten\n", h.runScript("", "tine export job@1 - | tar -xO ./work"))
+}
+
+func TestDiscardDeletesItsWorkspaceAfterANewEpochAndARestartInAnOutage(t *testing.T) {
+	t.Parallel()
+	h, observer := startHosts(t, devcluster.Options{ServerCount: 1, Grace: 4 * time.Second})
+	h.importScript("main", "true")
+	h.runScript(h.runTine("fork", "main", "--name", "job").Path, "touch saved")
+	require.NoError(t, h.cluster.Kill(t.Context(), h.node.Name))
+	observer.runScript("", "while tine list | grep "+h.node.Name+"; do ((SECONDS < 60)); sleep 0.1; done")
+	require.NoError(t, h.cluster.Start(t.Context(), h.node.Name))
+	h.waitForState("job", "writable")
+	epoch := h.runTine("checkpoint", "job").Epoch
+
+	server := h.cluster.ListNodes(devcluster.RoleServer)[0].Name
+	require.NoError(t, h.cluster.Kill(t.Context(), server))
+	require.NoError(t, h.startAfter("true"))
+	require.GreaterOrEqual(t, h.runTine("status", "job").Epoch, epoch)
+	request := &tinev1.DiscardRequest{RequestId: "id", Mount: "job", DeleteWorkspace: true}
+	_, err := client.New(client.Config{Socket: h.node.Socket, Timeout: 2 * time.Second}).Discard(t.Context(), request)
+	require.ErrorIs(t, err, client.OutcomeUnknown)
+	h.waitForNames(nil, "--local")
+	require.NoError(t, h.startAfter("true"))
+	require.NoError(t, h.cluster.Start(t.Context(), server))
+	h.waitForNames([]string{"main"})
+}
+
+func TestRepeatedImportSetsNoOptionOfALaterWorkspace(t *testing.T) {
+	t.Parallel()
+	h, other := startHosts(t, devcluster.Options{ServerCount: 1})
+	h.importScript("main", "true")
+	arguments := []string{"import", h.newDirectory(), "job", "--label", "expendable=1", "--request-id", "import"}
+	step := h.pauseAt("checkpoint-after-publish")
+	waitForReply := h.startTine(append(arguments, "--timeout", "10s")...)
+	step.waitUntilReached()
+	require.NoError(t, h.cluster.Kill(t.Context(), h.node.Name))
+	other.runTine("cluster", "remove-host", h.node.Name)
+	other.runScript("", "tine delete job; tine fork main --name job --no-mount")
+	other.requireError("not_found", "the import is saved", arguments...)
+	require.Empty(t, other.runTine("list", "--selector", "expendable").Workspaces)
+	require.Equal(t, "outcome_unknown", waitForReply().Error.Code)
 }

@@ -86,21 +86,23 @@ func (i *Importer) Import(
 	}
 	result, err := i.Catalog.RunWithNewLease(ctx, c, message.GetName(), runImport)
 	if err == nil {
-		err = i.applyImportOptions(ctx, c, message.GetName(), options)
+		err = i.applyImportOptions(ctx, c, result.Checkpoint, options)
 	}
 	return result, err
 }
 
 // applyImportOptions does what `tine set` does. It follows the checkpoint, so a failed import trims no history.
 func (i *Importer) applyImportOptions(
-	ctx context.Context, c *call.Call, name string, options *controlv1.WorkspaceOptions,
+	ctx context.Context, c *call.Call, imported *controlv1.Checkpoint, options *controlv1.WorkspaceOptions,
 ) error {
 	if len(options.GetLabels()) == 0 && options.GetKeepLast() == 0 && options.GetTtl().AsDuration() == 0 {
 		return nil
 	}
 	c.MayHaveCommitted = true
+	name := imported.GetWorkspace()
 	request := &controlv1.SetOptionsRequest{
-		RequestId: c.RequestID + "/options", Name: name, SetLabels: options.GetLabels(),
+		RequestId: c.RequestID + "/options", Name: name, WorkspaceId: imported.GetWorkspaceId(),
+		SetLabels: options.GetLabels(),
 	}
 	if options.GetKeepLast() != 0 {
 		request.KeepLast = new(options.GetKeepLast())

@@ -253,11 +253,11 @@ func (m *Mount) saveHeadWith(isLayerDurable bool) {
 	state := m.lease.GetState()
 	saved := m.savedHead
 	head := record.Head{
-		Checkpoint: record.Checkpoint{Checkpoint: state.Head}, LostReason: state.Reason,
+		Checkpoint: record.Checkpoint{Checkpoint: state.Head}, LostReason: state.Reason, Epoch: state.Epoch,
 		IsLayerDurable: isLayerDurable || saved.IsLayerDurable,
 	}
 	isCurrent := checkpoint.IsSame(state.Head, saved.Checkpoint.Checkpoint) && head.LostReason == saved.LostReason &&
-		head.IsLayerDurable == saved.IsLayerDurable
+		head.IsLayerDurable == saved.IsLayerDurable && head.Epoch == max(saved.Epoch, m.record.Epoch)
 	if isCurrent || m.getLifecycle().Phase == lifecycle.Removed {
 		return
 	}

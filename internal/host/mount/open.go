@@ -213,7 +213,7 @@ func (g *Manager) runOpening(ctx context.Context, c *call.Call, o *opening, requ
 	failpoint.Reach("mount-after-lease")
 	// The lease is committed, so finishing is cheaper than undoing, whether or not the caller still waits.
 	ctx = context.WithoutCancel(ctx)
-	if request.takeover != "" {
+	if request.takeover != "" || held.GetState().HasFenced {
 		c.MayHaveCommitted = true // No undo gives the lease back to a holder that it has fenced.
 	}
 	state := held.GetState()

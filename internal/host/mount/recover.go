@@ -190,7 +190,7 @@ func (m *Mount) reopenLayer(ctx context.Context, found recovered) (Layer, error)
 
 func getSavedState(saved *record.Mount, head record.Head) lease.State {
 	state := lease.State{
-		WorkspaceID: saved.Base.GetWorkspaceId(), Name: saved.Base.GetWorkspace(), Epoch: saved.Epoch,
+		WorkspaceID: saved.Base.GetWorkspaceId(), Name: saved.Base.GetWorkspace(), Epoch: max(saved.Epoch, head.Epoch),
 		Head: head.Checkpoint.Checkpoint, Base: saved.Base.Checkpoint, Reason: head.LostReason,
 	}
 	if saved.IsReadOnly {

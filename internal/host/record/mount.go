@@ -114,6 +114,8 @@ type Replay struct {
 // Head is the last that is known of a mount's lease. It is a hint: a reconciliation corrects it.
 type Head struct {
 	Checkpoint Checkpoint `json:"checkpoint"`
+	// Epoch is later than Mount.Epoch if the lease has expired and resumed.
+	Epoch uint64 `json:"epoch,omitempty"`
 	// LostReason is set once the lease is lost.
 	LostReason string `json:"lost_reason"`
 	// IsLayerDurable is set once no power loss can take the layer. It exposes an older copy of the shared volume.
