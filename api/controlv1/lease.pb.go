@@ -425,9 +425,11 @@ type Claim struct {
 	// The host has fenced the mount, which keeps only its pins.
 	IsLost bool `protobuf:"varint,3,opt,name=is_lost,json=isLost,proto3" json:"is_lost,omitempty"`
 	// The mount's head and base. If the catalog has no row for the mount, it pins those of them that it still holds.
-	Checkpoints   []*ClaimedCheckpoint `protobuf:"bytes,4,rep,name=checkpoints,proto3" json:"checkpoints,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Checkpoints []*ClaimedCheckpoint `protobuf:"bytes,4,rep,name=checkpoints,proto3" json:"checkpoints,omitempty"`
+	// The host cannot open the mount's layer, and publishes nothing under this claim. synced_attempt is not checked.
+	IsAttemptUnknown bool `protobuf:"varint,5,opt,name=is_attempt_unknown,json=isAttemptUnknown,proto3" json:"is_attempt_unknown,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *Claim) Reset() {
@@ -486,6 +488,13 @@ func (x *Claim) GetCheckpoints() []*ClaimedCheckpoint {
 		return x.Checkpoints
 	}
 	return nil
+}
+
+func (x *Claim) GetIsAttemptUnknown() bool {
+	if x != nil {
+		return x.IsAttemptUnknown
+	}
+	return false
 }
 
 // ClaimedCheckpoint matches the checkpoint id, or else any checkpoint with the same root, such as a fork's origin.
@@ -2277,12 +2286,13 @@ const file_tine_control_v1_lease_proto_rawDesc = "" +
 	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"W\n" +
 	"\rSessionHolder\x12!\n" +
 	"\fpeer_address\x18\x01 \x01(\tR\vpeerAddress\x12#\n" +
-	"\rrenewal_count\x18\x02 \x01(\x04R\frenewalCount\"\xa8\x01\n" +
+	"\rrenewal_count\x18\x02 \x01(\x04R\frenewalCount\"\xd6\x01\n" +
 	"\x05Claim\x12\x19\n" +
 	"\bmount_id\x18\x01 \x01(\tR\amountId\x12%\n" +
 	"\x0esynced_attempt\x18\x02 \x01(\x04R\rsyncedAttempt\x12\x17\n" +
 	"\ais_lost\x18\x03 \x01(\bR\x06isLost\x12D\n" +
-	"\vcheckpoints\x18\x04 \x03(\v2\".tine.control.v1.ClaimedCheckpointR\vcheckpoints\"w\n" +
+	"\vcheckpoints\x18\x04 \x03(\v2\".tine.control.v1.ClaimedCheckpointR\vcheckpoints\x12,\n" +
+	"\x12is_attempt_unknown\x18\x05 \x01(\bR\x10isAttemptUnknown\"w\n" +
 	"\x11ClaimedCheckpoint\x12-\n" +
 	"\x02id\x18\x01 \x01(\v2\x1d.tine.control.v1.CheckpointIDR\x02id\x12\x16\n" +
 	"\x06digest\x18\x02 \x01(\fR\x06digest\x12\x1b\n" +

@@ -117,7 +117,7 @@ func (t *transaction) resumeLease(
 	switch lease := workspace.GetLease(); {
 	case lease.GetIndex() < t.cluster.GetFenceIndex():
 		reason = "the catalog was restored or recovered, which fences every mount"
-	case mount.GetClosedAttempt() > claim.GetSyncedAttempt():
+	case !claim.GetIsAttemptUnknown() && mount.GetClosedAttempt() > claim.GetSyncedAttempt():
 		reason = fmt.Sprintf(
 			"the host's disk is older than checkpoint %s@%d, which this mount saved",
 			workspace.GetName(), workspace.GetHeadSequence(),

@@ -5,6 +5,7 @@ import (
 	"context"
 	"crypto/rand"
 	"errors"
+	"math"
 
 	"github.com/nuvola-labs/tine/api/controlv1"
 	"github.com/nuvola-labs/tine/internal/errcode"
@@ -81,11 +82,18 @@ type Lease struct {
 	hasWaiter  bool
 }
 
+// UnknownAttempt is the syncedAttempt of a lease whose local state cannot be read. Such a lease must not publish.
+const UnknownAttempt = math.MaxUint64
+
 // Adopt resumes a lease of an earlier process. syncedAttempt is the highest attempt that its local state accounts for.
+// If it replaces a lease with the same mountID, calls wait for a reconciliation that has the new claim.
 func (k *Keeper) Adopt(mountID string, state State, syncedAttempt uint64) *Lease {
 	l := &Lease{keeper: k, mountID: mountID, state: state, attempt: syncedAttempt}
 	k.mutex.Lock()
 	defer k.mutex.Unlock()
+	if k.leases[mountID] != nil {
+		k.requestReconciliationLocked()
+	}
 	k.leases[mountID] = l
 	return l
 }

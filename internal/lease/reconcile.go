@@ -23,6 +23,11 @@ const (
 func (k *Keeper) requestReconciliation() {
 	k.mutex.Lock()
 	defer k.mutex.Unlock()
+	k.requestReconciliationLocked()
+}
+
+// requestReconciliationLocked needs k.mutex.
+func (k *Keeper) requestReconciliationLocked() {
 	k.isReconciled = false
 	select {
 	case k.reconcileSignal <- struct{}{}:
@@ -98,7 +103,7 @@ func (k *Keeper) reconcile(ctx context.Context) error {
 	k.session = response.GetSession()
 	k.attemptBase = response.GetAttemptBase()
 	k.sessionToken = ""
-	k.isReconciled = true
+	k.isReconciled = len(k.reconcileSignal) == 0 // Otherwise the claims have changed since the request.
 	k.extendDeadline(sentAt, response.GetGraceNanoseconds())
 	k.setRenewalError(nil)
 	k.wakeCalls()
@@ -124,6 +129,10 @@ func (k *Keeper) buildReconcileRequest(expectedSession uint64) (*controlv1.Recon
 	for _, l := range k.leases {
 		claimed = append(claimed, l)
 		claim := &controlv1.Claim{MountId: l.mountID, SyncedAttempt: l.attempt, IsLost: l.state.Phase == Lost}
+		if l.attempt == UnknownAttempt {
+			claim.SyncedAttempt = 0
+			claim.IsAttemptUnknown = true
+		}
 		for _, checkpoint := range slices.Compact([]*controlv1.Checkpoint{l.state.Head, l.state.Base}) {
 			if checkpoint.GetRoot() != nil {
 				claim.Checkpoints = append(claim.Checkpoints, catalog.NewClaimedCheckpoint(checkpoint))

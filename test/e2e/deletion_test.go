@@ -59,8 +59,8 @@ func TestLastCopyOfALostCheckpointGoesOnlyByDiscard(t *testing.T) {
 	h.runScript("", `until tine status mounted | grep 'last copy'; do ((SECONDS < 60)); done
 		tine host drain --unmount; tine host resume`)
 	h.waitForNames(names, "--local")
-	h.runTine("rescue", "mounted", "--name", "rescued")
-	require.Equal(t, "acknowledged\n", h.runScript("", "tine export rescued - | tar -xO ./work"))
+	h.runTine("rescue", "mounted", "--name", "copy")
+	require.Equal(t, "acknowledged\n", h.runScript("", "tine export copy - | tar -xO ./work"))
 	h.runTine("rescue", "unmounted", "--name", "rescued")
 	require.Equal(t, "acknowledged\n", h.runScript(h.runTine("mount", "rescued").Path, "cat work"))
 }

@@ -8,6 +8,7 @@ import (
 	"google.golang.org/protobuf/types/known/durationpb"
 
 	"github.com/nuvola-labs/tine/api/controlv1"
+	"github.com/nuvola-labs/tine/internal/errcode"
 	"github.com/nuvola-labs/tine/internal/lease"
 	"github.com/nuvola-labs/tine/internal/server/servertest"
 )
@@ -51,4 +52,20 @@ func TestHostThatACloneReplacesPinsItsMountsAgain(t *testing.T) {
 	_, err := operator.RemoveHost(t.Context(), &controlv1.RemoveHostRequest{LapsedFor: durationpb.New(time.Nanosecond)})
 	require.NoError(t, err)
 	require.Equal(t, []string{"main"}, deleteAll())
+}
+
+func TestUnknownAttemptKeepsALeaseUntilTheRealOneIsClaimed(t *testing.T) {
+	t.Parallel()
+	cluster := servertest.Start(t, servertest.Options{Size: 1})
+	h := startHost(t, cluster, "a", nil)
+	held, attempt := h.createMain(t)
+	h.stop()
+	h = startHost(t, cluster, "a", func(keeper *lease.Keeper) {
+		held = keeper.Adopt(held.GetMountID(), lease.State{}, lease.UnknownAttempt)
+	})
+	require.Equal(t, lease.Held, held.GetState().Phase)
+	_, err := h.Adopt(held.GetMountID(), lease.State{}, attempt).Confirm(t.Context(), "")
+	require.NoError(t, err)
+	_, err = h.Adopt(held.GetMountID(), lease.State{}, attempt-1).Confirm(t.Context(), "")
+	require.ErrorIs(t, err, errcode.Fenced)
 }
