@@ -23,6 +23,10 @@ A placeholder from the start of every mount would double the mount table and slo
 unmount opens. Counting every copy at another path as busy would reject all unmounts on a host whose mount directory is
 shared with a container; `TestUnmountTakesItsPropagatedCopiesWithIt` guards that.
 
+The placeholder first broke `run`: in a stress test, 16 of about 300 jobs failed with `ENOTCONN`, because they started
+at the path of a parent that was being unmounted. `run` now hides placeholders as it hides overlays; see
+`TestJobStartsAtThePathOfAMountThatIsBeingUnmounted`.
+
 ## The same mistake elsewhere
 
 Drain uses the same code. Shutdown and recovery already installed the placeholder first.

@@ -15,6 +15,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/nuvola-labs/tine/internal/fd"
+	"github.com/nuvola-labs/tine/internal/host/mount/placeholder"
 	"github.com/nuvola-labs/tine/internal/layer"
 )
 
@@ -100,6 +101,7 @@ func (p *helperPlan) showFork() (err error) {
 func hideWorkspaces(keptPath string) error {
 	mounts, err := mountinfo.GetMounts(func(mount *mountinfo.Info) (skip, stop bool) {
 		_, isWorkspace := layer.ParseSource(mount.FSType, mount.Source)
+		isWorkspace = isWorkspace || mount.FSType == placeholder.FilesystemType
 		return !isWorkspace || mount.Mountpoint == keptPath, false
 	})
 	if err != nil {
@@ -122,8 +124,10 @@ func hideWorkspaces(keptPath string) error {
 func ensureDirectory(path string) error {
 	ancestor := path
 	for {
-		_, err := os.Stat(ancestor)
+		// Unlike stat, this accepts a placeholder that has just propagated here.
+		descriptor, err := unix.Open(ancestor, unix.O_PATH|unix.O_CLOEXEC, 0)
 		if err == nil {
+			fd.Close(descriptor)
 			break
 		} else if !errors.Is(err, fs.ErrNotExist) && !errors.Is(err, fs.ErrPermission) {
 			return err

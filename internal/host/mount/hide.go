@@ -94,7 +94,10 @@ func coverOverlay(path string, device uint64) error {
 		return nil
 	}
 	// In a job that is only starting, the copy is still a peer of the original, which would get the cover too.
-	if err := unix.MountSetattr(root, "", unix.AT_EMPTY_PATH, &unix.MountAttr{Propagation: unix.MS_SLAVE}); err != nil {
+	err = unix.MountSetattr(root, "", unix.AT_EMPTY_PATH, &unix.MountAttr{Propagation: unix.MS_SLAVE})
+	if errors.Is(err, unix.EINVAL) {
+		return nil // The starting job has just unmounted the copy itself.
+	} else if err != nil {
 		return os.NewSyscallError("mount_setattr", err)
 	}
 	cover, err := fd.CreateMount("tmpfs", unix.MOUNT_ATTR_RDONLY, "source=tine-hidden", "mode=555")
