@@ -1,4 +1,4 @@
-// Package mounttable answers questions about a mount namespace from its mountinfo, with no call to any filesystem.
+// Package mounttable answers questions about a mount namespace from its mountinfo.
 package mounttable
 
 import (
@@ -31,14 +31,8 @@ func IsWithin(path, directory string) bool {
 // FindVisible returns the mount in which a lookup of path ends. It returns nil if that is the mount of a chroot's
 // root directory, which mountinfo omits.
 func (t Table) FindVisible(path string) (visible *mountinfo.Info) {
-	var enclosing Table
-	for _, mount := range t {
-		if IsWithin(path, mount.Mountpoint) {
-			enclosing = append(enclosing, mount)
-		}
-	}
 	// Of the children of one mount, a lookup enters the first on its way, which hides the others.
-	slices.SortStableFunc(enclosing, func(a, b *mountinfo.Info) int { return len(a.Mountpoint) - len(b.Mountpoint) })
+	enclosing := t.listEnclosing(path)
 	for range enclosing {
 		index := slices.IndexFunc(enclosing, func(mount *mountinfo.Info) bool {
 			return enclosing.findParent(mount) == visible
@@ -49,6 +43,17 @@ func (t Table) FindVisible(path string) (visible *mountinfo.Info) {
 		visible = enclosing[index]
 	}
 	return visible
+}
+
+// listEnclosing returns the mounts whose mount points contain path, shortest first.
+func (t Table) listEnclosing(path string) (enclosing Table) {
+	for _, mount := range t {
+		if IsWithin(path, mount.Mountpoint) {
+			enclosing = append(enclosing, mount)
+		}
+	}
+	slices.SortStableFunc(enclosing, func(a, b *mountinfo.Info) int { return len(a.Mountpoint) - len(b.Mountpoint) })
+	return enclosing
 }
 
 // FindByID returns nil if the table lacks that mount.

@@ -130,7 +130,7 @@ func (v callerView) isInWorkspace(path string) bool {
 // findWorkspace returns the id of the mount whose overlay or placeholder the caller sees at path, or "".
 // daemonPath is empty unless that mount still has its path.
 func (v callerView) findWorkspace(path string) (id, daemonPath string) {
-	visible := v.mounts.FindVisible(path)
+	visible := v.mounts.LookUpVisible(v.rootLink, path)
 	if visible == nil {
 		return "", ""
 	}
@@ -162,7 +162,7 @@ func (v callerView) findDaemonPath(resolution localdir.Resolution, use PathUse) 
 	}
 	_, workspacePath := v.findWorkspace(resolution.Directory)
 	candidates := []string{workspacePath, resolution.Directory, filepath.Join(v.root, resolution.Directory)}
-	if visible := v.mounts.FindVisible(resolution.Directory); visible != nil {
+	if visible := v.mounts.LookUpVisible(v.rootLink, resolution.Directory); visible != nil {
 		candidates = append(candidates, ownMounts.ListPaths(mounttable.GetLocation(visible, resolution.Directory))...)
 	}
 	for _, candidate := range candidates {
@@ -188,7 +188,7 @@ func (v callerView) isSameDirectory(resolution localdir.Resolution, daemonPath s
 		return true
 	}
 	// A caller to which mount events do not propagate sees the directory beneath a mount of the daemon.
-	visible := v.mounts.FindVisible(resolution.Directory)
+	visible := v.mounts.LookUpVisible(v.rootLink, resolution.Directory)
 	isMountPoint := visible != nil && visible.Mountpoint == resolution.Directory
 	if (use != SelectMount && use != CreateMount) || isMountPoint || !v.manager.mounts.isReserved(daemonPath) ||
 		filepath.Base(daemonPath) != filepath.Base(resolution.Directory) {

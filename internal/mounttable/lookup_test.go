@@ -1,0 +1,24 @@
+package mounttable
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+	"golang.org/x/sys/unix"
+)
+
+func TestLookUpVisibleIgnoresOutdatedParents(t *testing.T) {
+	t.Parallel()
+	path := t.TempDir()
+	for _, source := range []string{"parent", "fork"} {
+		require.NoError(t, unix.Mount(source, path, "tmpfs", 0, ""))
+		defer func() { require.NoError(t, unix.Unmount(path, unix.MNT_DETACH)) }()
+	}
+	table, err := Read("self")
+	require.NoError(t, err)
+	// The line of the fork was read before its parent was mounted beneath it.
+	fork := table.FindVisible(path)
+	fork.Parent = -1
+	require.Equal(t, "parent", table.FindVisible(path).Source)
+	require.Same(t, fork, table.LookUpVisible("/", path+"/missing"))
+}
