@@ -9,8 +9,11 @@ The write copied the directory up, so the capture listed it as excluded, which m
 ## Fix
 
 Such a change now names the base's entry as a fallback, if that was excluded in the base too. Emitting no change was rejected: after a restart the parent starts from the base, and an entry that
-the job had deleted and created anew would come back. So the fallback needs evidence that no deletion was saved. Either the committed capture had no upper entry of that name, or the entry has overlayfs's origin attribute.
+the job had deleted and created anew would come back. So the fallback needs evidence that no deletion was saved. Normally the committed capture gives that, or the entry's path in the head.
+After a restart, a directory must be a copy-up with no redirect. A file must be a copy-up, and is taken from the head at its old path.
 
-An excluded file that the job replaces, between the last checkpoint and a worker's restart, and whose parent it renames in that interval too, counts as deleted. It costs one `fgetxattr` for such an entry.
+The first version trusted overlayfs's origin attribute alone. The tester's random test broke that within 20 seeds: another file of the base, moved to the name of a deleted one, has the attribute too.
 
-`TestSavedAndExcludedEntriesMoveWithTheirParent` shows it, with and without a restart. The tester's reproduction passes.
+If the first checkpoint after the rename is that of a new worker, an excluded file counts as deleted if the job has replaced it, or has edited it and renamed its parent for the second time.
+
+`TestSavedAndExcludedEntriesMoveWithTheirParent` shows it, with and without a restart, and `TestDeletedExcludedEntryStaysDeletedWhenAnotherIsMovedToItsName` the first version's fault. The tester's reproduction passes.

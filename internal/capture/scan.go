@@ -21,6 +21,7 @@ import (
 )
 
 const (
+	redirectAttribute = "trusted.overlay.redirect"
 	// helperCount bounds the extra goroutines of one scan.
 	helperCount = 7
 	// batchSize is the number of names that is worth a goroutine.
@@ -262,7 +263,7 @@ func (p *Policy) readDirectoryAttributes(directory int, name string) (attributes
 	var stat unix.Stat_t
 	version, statErr := readSignature(directory, &stat)
 	opaque, opaqueErr := readAttribute(directory, "trusted.overlay.opaque")
-	redirect, redirectErr := readAttribute(directory, "trusted.overlay.redirect")
+	redirect, redirectErr := readAttribute(directory, redirectAttribute)
 	found := attributes{
 		signature: version,
 		name:      name,

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"path/filepath"
 	"sync"
 	"testing"
 
@@ -54,4 +55,40 @@ func TestIndependentCaptureFindsWhatTheTrackerHasLost(t *testing.T) {
 	require.Nil(t, f.takeCapture(CaptureOptions{FullScan: true}).Change)
 	require.NoError(t, f.publishCapture(f.takeCapture(CaptureOptions{IsIndependent: true})))
 	f.requireHeadEqualsMount()
+}
+
+// Each round starts with a manager that has no directory in its cache, and creates directories while others are
+// deleted, so that ext4 reuses their inode numbers.
+func TestHintedScansEqualFullScansUnderLoadAndRestarts(t *testing.T) {
+	runSeeds(t, func(t *testing.T, seed uint64) {
+		f, mutator := startModel(t, seed*6)
+		for range 3 {
+			f.reopenLayer()
+			f.saveCheckpoint()
+			done := make(chan struct{})
+			go func() {
+				defer close(done)
+				for range 200 {
+					mutator.mutate()
+					mutator.replaceDirectory()
+				}
+			}()
+			var err error
+			for !isClosed(done) {
+				err = errors.Join(err, f.layer.tracker.VerifyHints(t.Context()))
+			}
+			require.NoError(t, err)
+			f.verifyCheckpoint()
+		}
+	})
+}
+
+// replaceDirectory sometimes deletes a tree, and moves a directory that has one of its inode numbers to its name.
+func (m *mutator) replaceDirectory() {
+	path := m.choosePath()
+	if path = filepath.Dir(path); path != m.root && m.random.IntN(8) == 0 {
+		temporary := m.root + "/temporary"
+		_ = errors.Join(os.Mkdir(temporary, 0o755), os.RemoveAll(path), os.Mkdir(temporary+"/new", 0o755),
+			os.Rename(temporary+"/new", path), os.Remove(temporary))
+	}
 }

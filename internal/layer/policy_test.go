@@ -171,3 +171,14 @@ func TestModeAndModTimeOfExcludedDirectoryAreReported(t *testing.T) {
 	f.runShell("chmod 710 out/keys; touch -d 2001-01-01 out/stamp")
 	require.Equal(t, []string{"modified out/keys/", "modified out/stamp/"}, f.listExcludedChanges())
 }
+
+func TestDeletedExcludedEntryStaysDeletedWhenAnotherIsMovedToItsName(t *testing.T) {
+	f := startMemoryFixture(t, map[string]string{"app/a.o": "1", "app/d.o/file": "2", "file": "3", "other/file": "4"})
+	f.setPatterns("*.o")
+	f.runShell("rm -r app/a.o app/d.o")
+	f.saveCheckpoint()
+	f.runShell("mv file app/a.o; mv other app/d.o; mv app web")
+	f.layer.Reset()
+	f.saveCheckpoint()
+	require.ElementsMatch(t, []string{"", "web"}, slices.Collect(maps.Keys(f.readHead())))
+}

@@ -225,7 +225,7 @@ func (b *builder) keepSavedEntry(ctx context.Context, result *edit, path string,
 		origin.Kind = FromBase
 	}
 	entry, err := b.resolveOrigin(ctx, origin)
-	if err == nil && entry == nil && fallback.Kind == FromBase {
+	if err == nil && entry == nil && fallback.Kind != FromParent {
 		entry, err = b.resolveOrigin(ctx, fallback)
 	}
 	result.isDeleted = entry == nil || (entry.Type == tree.Directory) != (result.entry.Type == tree.Directory)

@@ -21,7 +21,7 @@ type Change struct {
 	// Deleted removes the name, if the parent's origin has it. The other fields are then ignored.
 	Deleted bool
 	// IsExcluded gives the name what the head, or with no head the base, has at the same path, whatever the parent's
-	// origin is. If that is nothing, a FromBase Origin gives the entry. It removes the name if only one of that entry
+	// origin is. If that is nothing, Origin, if set, gives the entry. It removes the name if only one of that entry
 	// and Type is a directory. The other fields are ignored.
 	IsExcluded bool
 	Type       tree.Type

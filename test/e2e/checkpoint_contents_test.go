@@ -13,6 +13,7 @@ import (
 func TestCheckpointContents(t *testing.T) {
 	t.Parallel()
 	first, _ := startHosts(t, devcluster.Options{ServerCount: 1})
+	first.runScript(first.node.Directory, "touch verify-hints")
 	first.importScript("main", "mkdir -p v1/src; echo 1 | tee settings.py v1/src/{main,parser,lexer}.c")
 
 	t.Run("a copy-up takes the inode number of a deleted directory with the same lower one", func(t *testing.T) {

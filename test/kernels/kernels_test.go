@@ -35,6 +35,7 @@ var slowLayerTests = []string{
 	"TestEmptyFilesOnSmallDiskSurviveStalledAllocator",
 	"TestEmptyFilesSurviveFullDiskWithNoManager",
 	"TestFragmentedFilesSurviveAtTheLimit",
+	"TestHintedScansEqualFullScansUnderLoadAndRestarts",
 	"TestLargeGrowingFileIsSavedWithoutCopy",
 	"TestLargeLayerStopsWritesBeforeItsFilesAreFlagged",
 	"TestLargeWriteSurvivesDiskFilledByAnotherProgram",
