@@ -252,9 +252,10 @@ func (s *scanner) enterDirectory(at position, directory int, found *attributes) 
 		found.link = policy.Views.ResolveRedirect(redirect)
 		at.isInGraft = found.link != redirect
 	}
-	found.isInGraft = at.isInGraft
 	at.scope = at.scope.Enter(at.name)
 	at.lower = at.lower.resolveChild(&node{attributes: *found})
+	at.isInGraft = at.isInGraft && at.lower.exists // Otherwise it would depend on where an ancestor has been moved.
+	found.isInGraft = at.isInGraft
 	found.isReclassified = found.link != "" && policy.isReclassified(at.lower, at.scope)
 	return at
 }
