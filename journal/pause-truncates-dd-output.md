@@ -28,7 +28,7 @@ The two scans are still the proof.
 - The volume is synced first, with the writers running.
 - A read-only switch that needs flags ends a freeze. A change of flags holds a lock that scans need, so it runs only between freezes.
 
-ptrace remains in one place: a read-only switch stops the writers of a mapped file while it makes their writes fail.
+A model tester then found two ways in which a freeze did not start: [a splice](freeze-deadlocks-with-splice.md) and [a stalled write](freeze-waits-for-store.md).
 
 ## Cost
 

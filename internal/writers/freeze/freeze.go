@@ -21,7 +21,7 @@ import (
 )
 
 const (
-	suspensionPollInterval = 5 * time.Millisecond
+	pollInterval = 5 * time.Millisecond
 	// runtimeFailureStatus is the exit status of a Go program that crashes. Any other of a helper is an error number.
 	runtimeFailureStatus = 2
 )
@@ -155,7 +155,8 @@ func (f *Freezer) runInterval(ctx context.Context, root *os.File, previous, curr
 		// The freeze then has less to write while it holds the writers. The volume's own sync reports a failure.
 		_ = unix.Syncfs(int(root.Fd()))
 	}
-	for ; ctx.Err() == nil; sleep(ctx, suspensionPollInterval) {
+	current.err = waitForBlockedWrites(ctx, int(root.Fd()))
+	for ; ctx.Err() == nil && current.err == nil; sleep(ctx, pollInterval) {
 		f.thawed.Lock()
 		if f.tryActivate(current) {
 			startTime := time.Now()

@@ -39,9 +39,12 @@ func runHelper() error {
 		_, _ = io.Copy(io.Discard, os.Stdin) // An error ends the freeze too.
 		close(inputClosed)
 	}()
+	isFrozen := make(chan struct{})
+	go restartSplices(helperRoot, isFrozen)
 	if err := unix.IoctlSetInt(helperRoot, freezeRequest, 0); err != nil {
 		return err
 	}
+	close(isFrozen)
 	_, _ = os.Stdout.Write([]byte{0}) // If the daemon has died, the input is closed.
 	select {
 	case <-inputClosed:

@@ -1,0 +1,9 @@
+# In a store outage, a checkpoint's freeze held every writer of its host for 25 s.
+
+A model tester found this in the new [freeze](pause-truncates-dd-output.md), before any release had it. Another job was in a `write` whose buffer mapped an uncached file, and `FIFREEZE` waited for that write as it did [for a splice](freeze-deadlocks-with-splice.md).
+
+An interrupt would shorten such a write. So the worker first looks in `/proc` for blocked writes to the volume, and waits for them with nothing held. After 10 s the checkpoint gives `unavailable` and names the process.
+
+It costs one read of `/proc` for each thread of the machine before a freeze. A write that stalls between that search and the freeze still delays the host until it ends, and so does a copy-up that waits for the store before Linux 6.7.
+
+`TestFreezeDoesNotStartBehindStalledWrite` shows it. The tester's reproduction passes.
