@@ -544,7 +544,7 @@ type MountOptions struct {
 	// If it has none, the path of the parent's writable mount on this host counts.
 	InheritJobPath bool `protobuf:"varint,6,opt,name=inherit_job_path,json=inheritJobPath,proto3" json:"inherit_job_path,omitempty"`
 	// For a job that shares the host's directories: creates job_path, if it is missing and the caller may, and keeps the
-	// daemon from removing it until the mount ends.
+	// host from removing it until the mount ends. While the calling process lives, no other can unmount.
 	HoldJobPath bool `protobuf:"varint,7,opt,name=hold_job_path,json=holdJobPath,proto3" json:"hold_job_path,omitempty"`
 	// Files and directories, relative to the mount's root, that the host loads into the page cache in the background.
 	// At most 1,024 paths. Those that the snapshot lacks are ignored.
