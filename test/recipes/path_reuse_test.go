@@ -29,3 +29,13 @@ func TestGeneratedPathOfAnInterruptedRunIsNotReused(t *testing.T) {
 			next_path=$(tine run main --rm --name $name -- pwd); test $next_path != $path
 		done`)
 }
+
+func TestRepeatedCallKeepsItsResultAfterItsSymlinkChanges(t *testing.T) {
+	t.Parallel()
+	f := newSmallFixture(t)
+	require.Equal(t, "first\nfirst", f.runScript(`for name in first second; do
+			tine fork main $name --name $name >&2; ln -sfn $name current
+			tine unmount ./current --checkpoint --request-id id --json | jq -r .workspace
+		done; expect_status 1 tine discard current/missing`))
+	require.Equal(t, "second", f.listWorkspaces("--local"))
+}

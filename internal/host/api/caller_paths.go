@@ -8,6 +8,7 @@ import (
 	"github.com/nuvola-labs/tine/api/tinev1"
 	"github.com/nuvola-labs/tine/internal/caller"
 	"github.com/nuvola-labs/tine/internal/host/mount"
+	"github.com/nuvola-labs/tine/internal/localdir"
 )
 
 // localPathFields hold paths that the daemon uses, as the caller sees them.
@@ -30,7 +31,10 @@ func (s *Service) translatePaths(ctx context.Context, message protoreflect.Messa
 			if use, isPath := localPathFields[field.Name()]; isPath {
 				var translation mount.Translation
 				translation, err = s.translatePath(ctx, typed, use)
-				message.Set(field, protoreflect.ValueOfString(translation.DaemonPath))
+				// A request id is bound to the result, which must not change with the target of a symlink.
+				if !translation.IsSameView || localdir.HasDotDot(typed) {
+					message.Set(field, protoreflect.ValueOfString(translation.DaemonPath))
+				}
 			}
 		}
 		return err == nil

@@ -47,6 +47,8 @@ type callerView struct {
 type Translation struct {
 	// DaemonPath leads to the same directory for the daemon. CallerPath is the caller's path without symlinks.
 	DaemonPath, CallerPath string
+	// IsSameView is true if the daemon would resolve the original path in the same way.
+	IsSameView bool
 }
 
 // TranslatePath resolves path for peer. It fails if the daemon has no path to the same directory.
@@ -75,7 +77,23 @@ func (g *Manager) translateForInvisiblePeer(peer caller.Peer, path string, use P
 			"path %q may mean another directory for the daemon, and %s: give a workspace name, or a shared path",
 			path, errcode.InvisibleCallerText)
 	}
-	return callerView{manager: g, identity: peer.Identity, rootLink: "/", root: "/"}.translatePath(path, use)
+	return g.getOwnView(peer.Identity).translatePath(path, use)
+}
+
+func (g *Manager) getOwnView(identity caller.Identity) callerView {
+	return callerView{manager: g, identity: identity, rootLink: "/", root: "/"}
+}
+
+// resolveSelector removes the symlinks from a selector that is a path of the daemon. If that fails, it selects nothing.
+func (g *Manager) resolveSelector(identity caller.Identity, selector string) string {
+	if !filepath.IsAbs(selector) || g.mounts.findByPath(selector) != nil {
+		return selector
+	}
+	translation, err := g.getOwnView(identity).translatePath(selector, SelectMount)
+	if err != nil {
+		return selector
+	}
+	return translation.DaemonPath
 }
 
 func (g *Manager) readCallerView(peer caller.Peer) (view callerView, err error) {
@@ -105,7 +123,7 @@ func (v callerView) translatePath(path string, use PathUse) (Translation, error)
 		return Translation{}, err
 	}
 	resolved := resolution.GetPath()
-	translation := Translation{DaemonPath: resolved, CallerPath: resolved}
+	translation := Translation{DaemonPath: resolved, CallerPath: resolved, IsSameView: v.mounts == nil}
 	switch {
 	case v.mounts == nil:
 	case use == SelectMount && v.isInWorkspace(resolved):

@@ -28,7 +28,7 @@ func (g *Manager) findMountToRemove(
 	c *call.Call, selector string, preferredPhase lease.Phase,
 ) (*Mount, requestlog.Removal, error) {
 	m, selectErr := g.selectMount(c, selector, preferredPhase)
-	if selectErr == nil && m.lacksPath(c, selector) {
+	if selectErr == nil && m.lacksPath(c, g.resolveSelector(c.Identity, selector)) {
 		m = nil
 		selectErr = errcode.NotFound.Errorf("path %q does not exist: see `tine list --local`", selector)
 	}

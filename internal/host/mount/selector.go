@@ -43,6 +43,7 @@ func (m *Mount) getTarget() requestlog.Target {
 // selectMount returns the mount that a workspace name, a mount id or a translated path selects, if the caller may use
 // it. Of several mounts of one workspace it returns the one in preferredPhase.
 func (g *Manager) selectMount(c *call.Call, selector string, preferredPhase lease.Phase) (*Mount, error) {
+	selector = g.resolveSelector(c.Identity, selector)
 	matches := g.listMatches(selector, preferredPhase)
 	switch {
 	case len(matches) == 0 && g.mounts.isReserved(selector):
