@@ -1683,7 +1683,9 @@ type PublishRequest struct {
 	// first, and rejects the call if one is missing. It does not log this field.
 	UnconfirmedPacks []*PackID `protobuf:"bytes,23,rep,name=unconfirmed_packs,json=unconfirmedPacks,proto3" json:"unconfirmed_packs,omitempty"`
 	// Only for a lease with PURPOSE_MOUNT. The call fails with stale_receipt unless enough of the receipts are current.
-	Staging       *Staging `protobuf:"bytes,24,opt,name=staging,proto3" json:"staging,omitempty"`
+	Staging *Staging `protobuf:"bytes,24,opt,name=staging,proto3" json:"staging,omitempty"`
+	// With staging, the call fails with busy if the workspace is forked often. The leader does not log this field.
+	KeepsForkable bool `protobuf:"varint,25,opt,name=keeps_forkable,json=keepsForkable,proto3" json:"keeps_forkable,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1842,6 +1844,13 @@ func (x *PublishRequest) GetStaging() *Staging {
 		return x.Staging
 	}
 	return nil
+}
+
+func (x *PublishRequest) GetKeepsForkable() bool {
+	if x != nil {
+		return x.KeepsForkable
+	}
+	return false
 }
 
 type PublishResponse struct {
@@ -2386,7 +2395,7 @@ const file_tine_control_v1_lease_proto_rawDesc = "" +
 	"\frestore_time\x18\x03 \x01(\v2\x1a.google.protobuf.TimestampR\vrestoreTime\x12$\n" +
 	"\x0eis_rolled_back\x18\x04 \x01(\bR\fisRolledBack\x12\"\n" +
 	"\rmay_roll_back\x18\x05 \x01(\bR\vmayRollBack\"\x14\n" +
-	"\x12RetainHeadResponse\"\xa6\x05\n" +
+	"\x12RetainHeadResponse\"\xcd\x05\n" +
 	"\x0ePublishRequest\x12\x1d\n" +
 	"\n" +
 	"request_id\x18\x01 \x01(\tR\trequestId\x124\n" +
@@ -2409,7 +2418,8 @@ const file_tine_control_v1_lease_proto_rawDesc = "" +
 	"\vfingerprint\x18\x14 \x01(\x06R\vfingerprint\x12\x14\n" +
 	"\x05nonce\x18\x16 \x01(\x06R\x05nonce\x12D\n" +
 	"\x11unconfirmed_packs\x18\x17 \x03(\v2\x17.tine.control.v1.PackIDR\x10unconfirmedPacks\x122\n" +
-	"\astaging\x18\x18 \x01(\v2\x18.tine.control.v1.StagingR\astaging\"\x93\x03\n" +
+	"\astaging\x18\x18 \x01(\v2\x18.tine.control.v1.StagingR\astaging\x12%\n" +
+	"\x0ekeeps_forkable\x18\x19 \x01(\bR\rkeepsForkable\"\x93\x03\n" +
 	"\x0fPublishResponse\x12;\n" +
 	"\n" +
 	"checkpoint\x18\x01 \x01(\v2\x1b.tine.control.v1.CheckpointR\n" +

@@ -169,9 +169,7 @@ func (d *daemon) openRequestLogs() error {
 // newPublisher assembles the checkpoint pipeline, from the store upward.
 func (d *daemon) newPublisher(builds *checkpoint.Budget) checkpoint.Publisher {
 	uploader := checkpoint.NewStoreUploader(d.data.Store, d.credentials.Identity().ClusterID)
-	if d.config.Store.Bucket != "" { // A directory store tests for the marker around each write.
-		uploader = checkpoint.NewConfirmingUploader(uploader, d.unconfirmed)
-	}
+	uploader = checkpoint.NewConfirmingUploader(uploader, d.unconfirmed)
 	uploader = checkpoint.NewQueueingUploader(uploader, d.data.Limiter.GetProgressCount)
 	uploader = checkpoint.NewStagingUploader(uploader, d.hedger, d.data.Peers.IsResident)
 	uploader = checkpoint.NewFailpointUploader(uploader)

@@ -6,6 +6,7 @@ import (
 	"crypto/rand"
 	"errors"
 	"math"
+	"time"
 
 	"github.com/nuvola-labs/tine/api/controlv1"
 	"github.com/nuvola-labs/tine/internal/errcode"
@@ -77,9 +78,10 @@ type Lease struct {
 	// attempt is the highest attempt that has begun.
 	attempt uint64
 	// sentDigest is that of the last Publish, which may have committed without a reply.
-	sentDigest string
-	hint       *controlv1.RewriteHint
-	hasWaiter  bool
+	sentDigest        string
+	hint              *controlv1.RewriteHint
+	hasWaiter         bool
+	stagingRejectedAt time.Time
 }
 
 // UnknownAttempt is the syncedAttempt of a lease whose local state cannot be read. Such a lease must not publish.

@@ -3,13 +3,17 @@ package lease
 import (
 	"context"
 	"errors"
+	"time"
 
 	"github.com/nuvola-labs/tine/api/controlv1"
 	"github.com/nuvola-labs/tine/internal/errcode"
 )
 
-// ErrAttemptOutdated reports that the epoch or the head changed after BeginAttempt. Nothing was published, and a new
-// attempt may succeed.
+// stagingRetryDelay is long because each rejected pack takes the servers' space until the next publication.
+const stagingRetryDelay = 10 * time.Minute
+
+// ErrAttemptOutdated reports that the epoch, the head or IsForkedOften changed after BeginAttempt. Nothing was
+// published, and a new attempt may succeed.
 var ErrAttemptOutdated = errcode.Unavailable.Errorf(
 	"the lease was renewed under a new epoch during the checkpoint; retry",
 )
@@ -23,6 +27,8 @@ type Attempt struct {
 	Hint   *controlv1.RewriteHint
 	// HasWaiter says that a call has recently waited for a checkpoint of the workspace to reach the store.
 	HasWaiter bool
+	// IsForkedOften says that the leader has recently rejected a staged pack of the workspace.
+	IsForkedOften bool
 	// SkipsRewrites is set by the caller after an attempt that failed because of its optional rewrites.
 	SkipsRewrites bool
 	// Nonce is set by IdentifyCapture.
@@ -40,6 +46,7 @@ func (l *Lease) BeginAttempt(ctx context.Context) (Attempt, error) {
 			// The base keeps two copies of one disk from using the same number for different layers.
 			l.attempt = max(l.attempt, l.keeper.attemptBase) + 1
 			attempt = Attempt{State: l.state, Number: l.attempt, Hint: l.hint, HasWaiter: l.hasWaiter}
+			attempt.IsForkedOften = time.Since(l.stagingRejectedAt) < stagingRetryDelay
 		})
 		return attempt.CheckHeld()
 	})
@@ -65,6 +72,10 @@ func (l *Lease) Publish(
 		request.Mount = identity
 		l.update(func() { l.sentDigest = string(request.GetDigest()) })
 		response, err = l.keeper.config.Service.Publish(ctx, request)
+		if errors.Is(err, errcode.Busy) && request.GetKeepsForkable() {
+			l.update(func() { l.stagingRejectedAt = time.Now() })
+			return ErrAttemptOutdated
+		}
 		if errors.Is(err, errcode.FailedPrecondition) {
 			l.keeper.requestReconciliation()
 		}

@@ -20,9 +20,9 @@ import (
 )
 
 const (
-	// ForkCount forks within forkWindow make a workspace one that is forked often.
+	// ForkCount forks within ForkWindow make a workspace one that is forked often.
 	ForkCount  = 8
-	forkWindow = time.Hour
+	ForkWindow = time.Hour
 	// renewalInterval is how often forks renew the residency of a snapshot that has not changed.
 	renewalInterval = 10 * time.Minute
 	// failureDelay is the pause after a listing that failed. The next fork repeats it.
@@ -125,7 +125,7 @@ func (c *Coordinator) AddReport(report []byte) {
 	if countsAsFork {
 		w.forkTimes = append(slices.Delete(w.forkTimes, 0, len(w.forkTimes)/ForkCount), time.Now())
 	}
-	if len(w.forkTimes) < ForkCount || time.Since(w.forkTimes[0]) > forkWindow {
+	if len(w.forkTimes) < ForkCount || time.Since(w.forkTimes[0]) > ForkWindow {
 		return
 	}
 	for index, queue := range c.queues {

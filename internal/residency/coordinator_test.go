@@ -77,7 +77,7 @@ func (f *fixture) recordForks(workspace, attempt uint64, count int) []uint64 {
 func TestOnlyFrequentForksMakeASnapshotResident(t *testing.T) {
 	runFixture(t, func(t *testing.T, f *fixture) {
 		for range 3 * ForkCount {
-			time.Sleep(2 * forkWindow / ForkCount)
+			time.Sleep(2 * ForkWindow / ForkCount)
 			require.Empty(t, f.recordForks(1, 5, 1))
 		}
 		require.Empty(t, f.recordForks(2, 5, ForkCount-1))

@@ -22,7 +22,7 @@ const (
 	// All hosts of a storm fetch those from the same few owners, so each takes a directoryRateDivisor-th of its rate.
 	directoryRateDivisor = 4
 	// A host follows a workspace once it has mounted it ForkCount times over at least minFollowSpan, with no pause of
-	// forkWindow. One storm is shorter, and so shares no link with following.
+	// ForkWindow. One storm is shorter, and so shares no link with following.
 	minFollowSpan = time.Minute
 	// followPause is the least time between two passes over followed snapshots.
 	followPause = time.Second
@@ -88,7 +88,7 @@ func (f *Follower) RecordMount(root tree.Entry, isFork bool) {
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
 	w, exists := f.workspaces.Get(GetWorkspace(root))
-	if !exists || time.Since(w.lastMountAt) >= forkWindow {
+	if !exists || time.Since(w.lastMountAt) >= ForkWindow {
 		w = &mountedWorkspace{headTracker: headTracker{head: root}, firstMountAt: time.Now()}
 		f.workspaces.Add(GetWorkspace(root), w)
 	}
@@ -168,11 +168,11 @@ func (f *Follower) admitSnapshot(w *mountedWorkspace, byteCount int64) bool {
 	defer f.mutex.Unlock()
 	w.followedBytes = 0
 	for _, other := range f.workspaces.Values() {
-		if time.Since(other.lastMountAt) < forkWindow {
+		if time.Since(other.lastMountAt) < ForkWindow {
 			remainingBytes -= other.followedBytes
 		}
 	}
-	if byteCount > remainingBytes || time.Since(w.lastMountAt) >= forkWindow {
+	if byteCount > remainingBytes || time.Since(w.lastMountAt) >= ForkWindow {
 		return false
 	}
 	w.followedBytes = byteCount

@@ -84,7 +84,7 @@ func (h *followingHost) getCachedBytes() int64 { return h.fetchedBytes.Load() + 
 func TestOneStormFetchesOnlyTheLargeDirectories(t *testing.T) {
 	runFollower(t, func(t *testing.T, h *followingHost) {
 		h.mountRepeatedly(1, 1, 100, 300*time.Millisecond)
-		time.Sleep(forkWindow)
+		time.Sleep(ForkWindow)
 		h.mountRepeatedly(1, 1, ForkCount-1, time.Minute)
 		require.EqualValues(t, followedDirectoryBytes, h.fetchedBytes.Load())
 		require.Zero(t, h.copiedBytes.Load())
@@ -109,7 +109,7 @@ func TestSnapshotThatDoesNotFitWaitsForAnotherToExpire(t *testing.T) {
 		h.mountRepeatedly(1, 2, ForkCount, 2*time.Minute)
 		h.mountRepeatedly(2, 2, ForkCount, 2*time.Minute)
 		require.EqualValues(t, 2*followedPackBytes+followedDirectoryBytes, h.getCachedBytes())
-		h.mountRepeatedly(2, 2, 3, forkWindow/2)
+		h.mountRepeatedly(2, 2, 3, ForkWindow/2)
 		require.EqualValues(t, 4*followedPackBytes, h.getCachedBytes())
 	})
 }

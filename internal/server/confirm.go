@@ -9,6 +9,7 @@ import (
 	"github.com/nuvola-labs/tine/api/controlv1"
 	"github.com/nuvola-labs/tine/internal/catalog"
 	"github.com/nuvola-labs/tine/internal/catalog/catalogv1"
+	"github.com/nuvola-labs/tine/internal/control"
 	"github.com/nuvola-labs/tine/internal/errcode"
 	"github.com/nuvola-labs/tine/internal/pack"
 	"github.com/nuvola-labs/tine/internal/storeid"
@@ -22,6 +23,12 @@ func (s *server) Publish(
 	if err != nil {
 		return nil, newEarlyRejection(request.Header(), err)
 	}
+	// Only the catalog can reject a call of which an earlier try may still commit.
+	if request.Msg.GetKeepsForkable() && request.Header().Get(control.InDoubtHeader) == "" &&
+		s.forkCounts.isResident(request.Msg.GetWorkspaceId()) {
+		return nil, errcode.Busy.Errorf("the workspace is forked often, so its checkpoints must wait for the store")
+	}
+	request.Msg.KeepsForkable = false
 	command := &catalogv1.Command{Operation: &catalogv1.Command_Publish{Publish: request.Msg}}
 	if request.Msg.GetStaging() != nil {
 		command.ServerNames = s.staging.ListVoterNames()

@@ -16,7 +16,11 @@ func (s *server) Fork(
 	ctx context.Context, request *connect.Request[controlv1.ForkRequest],
 ) (*connect.Response[controlv1.ForkResponse], error) {
 	command := &catalogv1.Command{Operation: &catalogv1.Command_Fork{Fork: request.Msg}}
-	return executeCall[controlv1.ForkResponse](ctx, s, request.Header(), command)
+	response, err := executeCall[controlv1.ForkResponse](ctx, s, request.Header(), command)
+	if err == nil && !response.Msg.GetReplayed() && request.Msg.GetMount() != nil {
+		s.countFork(ctx, response.Msg.GetWorkspace().GetForkedFrom())
+	}
+	return response, err
 }
 
 func (s *server) Acquire(

@@ -43,6 +43,7 @@ type server struct {
 	staging     *manager.Manager
 	confirmer   *storeid.Confirmer
 	admission   *admission
+	forkCounts  *forkCounts
 	exclusivity *exclusivity
 	leases      leaseClocks
 	peerLists   peerListCache
@@ -78,6 +79,7 @@ func Run(ctx context.Context, config Config) (err error) {
 	}
 	s.removalSlot = make(chan struct{}, 1)
 	s.store = newVerifiedStore(config, s.guardDeletion)
+	s.forkCounts = newForkCounts()
 	s.confirmer = storeid.NewConfirmer(s.store.Verifier, confirmedCatalog{s})
 	s.node, err = consensus.Open(config.buildConsensusConfig())
 	if err != nil {

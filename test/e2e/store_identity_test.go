@@ -131,3 +131,17 @@ func TestStoreThatIsReplacedUnderARunningHostGetsNoCheckpoint(t *testing.T) {
 	second.runTine("verify", "job")
 	require.Equal(t, "edited\n", second.runScript(second.runTine("mount", "job").Path, "cat file"))
 }
+
+func TestHostThatIsLeftOnAMovedStoreSavesNothing(t *testing.T) {
+	t.Parallel()
+	h, _ := startHosts(t, devcluster.Options{ServerCount: 1})
+	h.importScript("main", "echo base > file")
+	h.runScript(h.runTine("fork", "main", "--name", "job").Path, "echo edited > file")
+	server := h.cluster.ListNodes(devcluster.RoleServer)[0]
+	moved := h.newDirectory()
+	h.runScript(h.getStoreDirectory(), "cp -a --parents */identity */packs "+moved)
+	h.restartWithStore(server, moved)
+	h.waitForHealth(server, "200", "")
+	h.runTine("log", "job") // The host has found the leader again.
+	h.requireError("failed_precondition", "is not in the store", "unmount", "job", "--checkpoint")
+}

@@ -86,6 +86,7 @@ func sendRequest(
 	}
 	err = hedged.Publish(ctx, func(staged *controlv1.Staging) (err error) {
 		request.Staging = staged
+		request.KeepsForkable = staged != nil
 		response, isPublished, err = p.Lease.Publish(ctx, p.Attempt, request)
 		return err
 	})

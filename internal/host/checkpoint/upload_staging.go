@@ -32,7 +32,7 @@ func NewStagingUploader(base Uploader, hedger *staging.Hedger, isResident func(w
 }
 
 func (u *stagingUploader) Upload(ctx context.Context, p *Publication, id pack.ID, data []byte) error {
-	if !p.MayStage || u.isResident(id.Workspace) {
+	if !p.MayStage || p.Attempt.IsForkedOften || u.isResident(id.Workspace) {
 		return u.base.Upload(ctx, p, id, data)
 	}
 	// If another pack failed, a staged one would take the servers' space until the mount's next publication.
