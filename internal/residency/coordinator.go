@@ -21,7 +21,8 @@ import (
 
 const (
 	// ForkCount forks within ForkWindow make a workspace one that is forked often.
-	ForkCount  = 8
+	ForkCount = 8
+	// ForkWindow is how long a fork counts.
 	ForkWindow = time.Hour
 	// renewalInterval is how often forks renew the residency of a snapshot that has not changed.
 	renewalInterval = 10 * time.Minute

@@ -24,6 +24,7 @@ func WithMetrics(inner Store, registerer prometheus.Registerer) Store {
 		OperationDelete: newCounter("tine_store_delete_requests_total", "Batches of deletions in the object store."),
 		OperationList:   newCounter("tine_store_list_requests_total", "Listings of the object store."),
 	}
+	readBacks := newCounter("tine_store_read_back_requests_total", "Reads that check a write to the object store.")
 	failures := factory.NewCounterVec(prometheus.CounterOpts{
 		Name: "tine_store_errors_total",
 		Help: "Failed calls to the object store, without those that the caller cancelled.",
@@ -35,9 +36,13 @@ func WithMetrics(inner Store, registerer prometheus.Registerer) Store {
 
 	return &meteredStore{
 		Store: WithInterceptor(inner, func(
-			_ context.Context, operation Operation, _ string, proceed func() error,
+			ctx context.Context, operation Operation, _ string, proceed func() error,
 		) error {
-			requests[operation].Inc()
+			if operation == OperationGet && isReadBack(ctx) {
+				readBacks.Inc()
+			} else {
+				requests[operation].Inc()
+			}
 			start := time.Now()
 			err := proceed()
 			durations.WithLabelValues(string(operation)).Observe(time.Since(start).Seconds())
@@ -46,19 +51,27 @@ func WithMetrics(inner Store, registerer prometheus.Registerer) Store {
 			}
 			return err
 		}),
-		readBytes:    newCounter("tine_store_read_bytes_total", "Bytes read from the object store."),
-		writtenBytes: newCounter("tine_store_write_bytes_total", "Bytes written to the object store."),
+		readBytes:     newCounter("tine_store_read_bytes_total", "Bytes read from the object store."),
+		readBackBytes: newCounter("tine_store_read_back_bytes_total", "Bytes read to check writes."),
+		writtenBytes:  newCounter("tine_store_write_bytes_total", "Bytes written to the object store."),
 	}
 }
 
+// isReadBack reports whether a Get checks a write. No other read needs the marker.
+func isReadBack(ctx context.Context) bool { return GetMarker(ctx) != "" }
+
 type meteredStore struct {
 	Store
-	readBytes, writtenBytes prometheus.Counter
+	readBytes, readBackBytes, writtenBytes prometheus.Counter
 }
 
 func (s *meteredStore) Get(ctx context.Context, key string, offset, length int64) ([]byte, error) {
 	data, err := s.Store.Get(ctx, key, offset, length)
-	s.readBytes.Add(float64(len(data)))
+	counter := s.readBytes
+	if isReadBack(ctx) {
+		counter = s.readBackBytes
+	}
+	counter.Add(float64(len(data)))
 	return data, err
 }
 
