@@ -22,8 +22,8 @@ target of an export is usually missing.
 ## The same mistake elsewhere
 
 An import also descends into mounts below its directory, so a job that imported an ancestor of its path read its parent.
-That is now `failed_precondition` whenever the mounts below the source differ between the two views. Paths inside a
-repository, such as `gitdir:` files and alternates, are still read by git in the daemon's namespace.
+That is now `failed_precondition` whenever the mounts below the source differ between the two views.
+A `gitdir:` file had the same fault: see [job-worktree-import-reads-parent](job-worktree-import-reads-parent.md).
 
 ## Cost
 

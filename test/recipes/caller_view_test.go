@@ -67,3 +67,14 @@ func TestPathFromAConnectionOfAnExitedProcessIsRejected(t *testing.T) {
 		tine run parent --rm -- python3 $PWD/client.py`))
 	f.requireUnchangedParent()
 }
+
+func TestJobImportsItsOwnLinkedWorktree(t *testing.T) {
+	t.Parallel()
+	f := newParentFixture(t)
+	f.runScript(`git -C parent worktree add -q feature; mkdir parent/linked
+		ln -s $PWD/parent/feature/.git parent/linked
+		tine run $(tine checkpoint parent --quiet) --rm -- sh -ec 'echo job >feature/src/file
+			git -C feature commit -qam Job; tine import --git feature feature; tine import --git linked linked'`)
+	require.Equal(t, "job", f.readSavedFile("feature", "src/file"))
+	require.Equal(t, "job", f.readSavedFile("linked", "src/file"))
+}

@@ -122,6 +122,12 @@ func (s *Service) Import(
 		}
 	}
 	request.Msg.Path = source.DaemonPath
+	if request.Msg.GetGit() {
+		request.Msg.Path, err = s.translateRepository(ctx, source)
+		if err != nil {
+			return nil, err
+		}
+	}
 	result, err := s.Importer.Import(ctx, getCall(ctx), request.Msg, options, callerPaths...)
 	return connect.NewResponse(&tinev1.ImportResponse{
 		Checkpoint: convertCheckpoint(result.Checkpoint), UploadedBytes: result.UploadedBytes,
