@@ -10,8 +10,11 @@ import (
 	"fmt"
 )
 
-// inspection is what one pass over a file finds.
+// inspection is what reading a file finds.
 type inspection struct {
+	blob
+	// size is that of git's blob.
+	size uint64
 	// objectID is git's name for the content, which `git apply` checks around a binary patch. It is zero for no file.
 	objectID [sha1.Size]byte
 	isBinary bool
@@ -23,10 +26,21 @@ func (w *writer) inspectBlob(side blob) (inspection, error) {
 	if !side.exists() {
 		return inspection{}, nil
 	}
-	result := inspection{isBinary: side.content.Size > MaxTextSize}
+	result := inspection{blob: side, size: side.content.Size}
+	if side.isConverted() {
+		result.size = 0
+		err := w.readBlob(side, func(data []byte) error {
+			result.size += uint64(len(data))
+			return w.ctx.Err()
+		})
+		if err != nil {
+			return result, err
+		}
+	}
+	result.isBinary = result.size > MaxTextSize
 	hash := sha1.New()
-	fmt.Fprintf(hash, "blob %d\x00", side.content.Size)
-	err := w.reader.ReadChunks(w.ctx, side.content, func(data []byte, _ bool) error {
+	fmt.Fprintf(hash, "blob %d\x00", result.size)
+	err := w.readBlob(side, func(data []byte) error {
 		hash.Write(data)
 		result.isBinary = result.isBinary || bytes.IndexByte(data, 0) >= 0
 		if !result.isBinary {
@@ -39,13 +53,13 @@ func (w *writer) inspectBlob(side blob) (inspection, error) {
 }
 
 // writeBinaryHunks writes the new content whole, and then the old, for `git apply --reverse`.
-func (w *writer) writeBinaryHunks(before, after blob) error {
+func (w *writer) writeBinaryHunks(before, after inspection) error {
 	fmt.Fprintln(w.output, "GIT binary patch")
-	for _, side := range []blob{after, before} {
-		fmt.Fprintf(w.output, "literal %d\n", side.content.Size)
+	for _, side := range []inspection{after, before} {
+		fmt.Fprintf(w.output, "literal %d\n", side.size)
 		lines := &base85Writer{output: w.output}
 		compressor, _ := zlib.NewWriterLevel(lines, zlib.BestSpeed) // Only an invalid level fails.
-		err := w.reader.ReadChunks(w.ctx, side.content, func(data []byte, _ bool) error {
+		err := w.readBlob(side.blob, func(data []byte) error {
 			_, err := compressor.Write(data)
 			return errors.Join(err, w.ctx.Err())
 		})

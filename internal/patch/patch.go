@@ -5,12 +5,14 @@ import (
 	"bufio"
 	"bytes"
 	"context"
+	"errors"
 	"fmt"
 	"io"
 	"io/fs"
 	"path"
 	"strings"
 
+	"github.com/nuvola-labs/tine/internal/gitrepo/gitattr"
 	"github.com/nuvola-labs/tine/internal/snapshot"
 	"github.com/nuvola-labs/tine/internal/tree"
 )
@@ -23,7 +25,10 @@ const MaxTextSize = 4 << 20
 // anything named .git, empty directories, mtimes, and permissions other than the owner's execute bit.
 // After an error, output may hold part of the patch.
 func Write(ctx context.Context, output io.Writer, reader *snapshot.Reader, oldRoot, newRoot tree.Entry) error {
-	w := &writer{ctx: ctx, reader: reader, output: bufio.NewWriterSize(output, 64<<10)}
+	w := &writer{
+		ctx: ctx, reader: reader, output: bufio.NewWriterSize(output, 64<<10),
+		oldAttributes: gitattr.NewMatcher(reader, oldRoot), newAttributes: gitattr.NewMatcher(reader, newRoot),
+	}
 	err := reader.Diff(ctx, oldRoot, newRoot, func(difference snapshot.Difference) error {
 		if strings.EqualFold(path.Base(difference.Path), ".git") {
 			return fs.SkipDir
@@ -44,12 +49,17 @@ type writer struct {
 	ctx    context.Context
 	reader *snapshot.Reader
 	output *bufio.Writer
+
+	oldAttributes, newAttributes *gitattr.Matcher
 }
 
 // blob is one side of a file's patch. The zero value is an absent file.
 type blob struct {
 	mode    string
 	content tree.Ref
+	// conversion and normalizesLineEnds say how git's blob differs from content.
+	conversion         gitattr.Conversion
+	normalizesLineEnds bool
 }
 
 const symlinkMode = "120000"
@@ -59,11 +69,11 @@ func getBlob(entry *tree.Entry) blob {
 	case entry == nil || entry.Type == tree.Directory:
 		return blob{}
 	case entry.Type == tree.Symlink:
-		return blob{symlinkMode, entry.Ref}
+		return blob{mode: symlinkMode, content: entry.Ref}
 	case entry.Mode&0o100 != 0:
-		return blob{"100755", entry.Ref}
+		return blob{mode: "100755", content: entry.Ref}
 	default:
-		return blob{"100644", entry.Ref}
+		return blob{mode: "100644", content: entry.Ref}
 	}
 }
 
@@ -80,6 +90,14 @@ func (w *writer) writeDifference(path string, before, after blob) error {
 		}
 		return w.writeDifference(path, blob{}, after)
 	}
+	if isContentEqual && before.exists() && after.exists() {
+		w.writeHeader(path, before, after)
+		return nil
+	}
+	return w.writeContentChange(path, before, after)
+}
+
+func (w *writer) writeHeader(path string, before, after blob) {
 	fmt.Fprintf(w.output, "diff --git %s %s\n", quoteName("a/"+path), quoteName("b/"+path))
 	switch {
 	case !before.exists():
@@ -88,14 +106,13 @@ func (w *writer) writeDifference(path string, before, after blob) error {
 		fmt.Fprintf(w.output, "deleted file mode %s\n", before.mode)
 	case before.mode != after.mode:
 		fmt.Fprintf(w.output, "old mode %s\nnew mode %s\n", before.mode, after.mode)
-		if isContentEqual {
-			return nil
-		}
 	}
-	return w.writeContentChange(path, before, after)
 }
 
 func (w *writer) writeContentChange(path string, before, after blob) error {
+	if err := w.findConversions(path, &before, &after); err != nil {
+		return err
+	}
 	oldFile, err := w.inspectBlob(before)
 	if err != nil {
 		return err
@@ -104,13 +121,25 @@ func (w *writer) writeContentChange(path string, before, after blob) error {
 	if err != nil {
 		return err
 	}
+	isBinary := oldFile.isBinary || newFile.isBinary || countLines(oldFile.text, newFile.text) > MaxLineCount
+	if isBinary {
+		if err := errors.Join(w.normalizeLineEnds(&oldFile), w.normalizeLineEnds(&newFile)); err != nil {
+			return err
+		}
+	}
+	if oldFile.objectID != newFile.objectID || before.mode != after.mode {
+		w.writeHeader(path, before, after)
+	}
+	if oldFile.objectID == newFile.objectID { // The files differ only in what git converts.
+		return nil
+	}
 	unchangedMode := ""
 	if before.mode == after.mode {
 		unchangedMode = " " + before.mode
 	}
 	fmt.Fprintf(w.output, "index %x..%x%s\n", oldFile.objectID, newFile.objectID, unchangedMode)
-	if oldFile.isBinary || newFile.isBinary || countLines(oldFile.text, newFile.text) > MaxLineCount {
-		return w.writeBinaryHunks(before, after)
+	if isBinary {
+		return w.writeBinaryHunks(oldFile, newFile)
 	}
 	unified, err := compareLines(w.ctx, oldFile.text, newFile.text)
 	if unified != nil {
