@@ -11,6 +11,7 @@ import (
 	"golang.org/x/sync/errgroup"
 	"golang.org/x/sys/unix"
 
+	"github.com/nuvola-labs/tine/internal/errcode"
 	"github.com/nuvola-labs/tine/internal/failpoint"
 	"github.com/nuvola-labs/tine/internal/fd"
 	"github.com/nuvola-labs/tine/internal/snapshot"
@@ -46,6 +47,7 @@ func (s *staging) commit(ctx context.Context, planned *journal) error {
 	}
 	group, ctx := errgroup.WithContext(ctx)
 	group.SetLimit(runtime.GOMAXPROCS(0))
+	group.Go(func() error { return s.checkNewMountPoints(planned) })
 	for index, current := range planned.Moves {
 		if current.HasOld {
 			group.Go(func() error { return s.checkSlot(ctx, index, current) })
@@ -148,10 +150,16 @@ func (s *staging) rollBack(ctx context.Context) error {
 }
 
 func (s *staging) undoSteps(ctx context.Context, planned *journal) error {
+	var mountPointErr error
 	for index, current := range slices.Backward(planned.Moves) {
-		if err := s.undoMove(ctx, index, current); err != nil {
+		if err := s.undoMove(ctx, index, current); errors.Is(err, errcode.Busy) {
+			mountPointErr = err // It may stay for long, so the job gets its other files back now.
+		} else if err != nil {
 			return err
 		}
+	}
+	if mountPointErr != nil {
+		return mountPointErr
 	}
 	for _, current := range planned.Edits {
 		if err := s.setAttributes(current, current.After, current.Before); err != nil && !isConflict(err) {

@@ -207,6 +207,7 @@ func formatVerifiedName(status *unix.Stat_t) string {
 // deleteVerifiedFile moves a file to where no job can open or replace it, and deletes it if it has verifiedStatus.
 func (d slotDeleter) deleteVerifiedFile(at location, verifiedStatus *unix.Stat_t) error {
 	if at.directory == d.staging.directory {
+		failpoint.Reach("restore-before-deletion")
 		return unlinkAt(at.directory, at.name, 0)
 	}
 	name := formatVerifiedName(verifiedStatus) + rand.Text()

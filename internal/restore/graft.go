@@ -103,7 +103,11 @@ func (p *plan) checkSwappable(ctx context.Context, swapped *node, savedWeight ui
 	if len(swapped.Path) > maxMovedPathLength || users.isUsed(swapped.Path) {
 		return errNotSwappable
 	}
-	if err := p.checkExcluded(swapped.Path); err != nil {
+	isEditedLink := func(current *node) bool { return current.action == editFile && current.New.Link != nil }
+	if slices.ContainsFunc(swapped.listNodes(nil), isEditedLink) {
+		return errNotSwappable
+	}
+	if err := p.checkExcluded(ctx, swapped.Path, swapped.Old); err != nil {
 		return err
 	}
 	keptWeight := uint64(0)

@@ -3,6 +3,7 @@ package restore
 import (
 	"cmp"
 	"context"
+	"errors"
 	"io/fs"
 	"maps"
 	"math"
@@ -11,6 +12,7 @@ import (
 	"slices"
 	"strings"
 
+	"github.com/nuvola-labs/tine/internal/errcode"
 	"github.com/nuvola-labs/tine/internal/restore/view"
 	"github.com/nuvola-labs/tine/internal/snapshot"
 	"github.com/nuvola-labs/tine/internal/tree"
@@ -18,7 +20,8 @@ import (
 
 // A restored file may be an output that was stale in the target, because an input that the restore does not change is
 // newer. Its live mtime would hide that. So the files that are newer in the target get live mtimes too, in order.
-// No metadata tells an input from an output, so names narrow the search, and these limits bound its cost.
+// No metadata tells an input from an output, so the search covers the whole mount, within these limits.
+// In a larger one, build files select the parts to search, and the restore returns a warning.
 const (
 	// maxSearchCount bounds the entries that are as in the base, and maxEditedCount those that differ from it.
 	maxSearchCount = 5000
@@ -48,7 +51,7 @@ var intermediatePatterns = []string{
 type role uint8
 
 const (
-	// roleSource files may be generated, but not from each other.
+	// roleSource files may be generated too. Another file with the same mtime is taken as built from them.
 	roleSource role = 1 << iota
 	// roleAny files may be built from anything.
 	roleAny
@@ -69,25 +72,27 @@ func getRole(entryPath string) role {
 
 // keepOrder adds a node for each unchanged file that must stay newer than a restored one, and adds its mtime to roles.
 func (p *plan) keepOrder(ctx context.Context, roles map[tree.Timestamp]role) error {
-	search := newOrderSearch(p)
-	projects, err := search.findProjects(ctx, p.root)
-	if err == nil {
-		err = search.run(ctx, projects)
-	}
+	search, projects, err := p.searchUnchangedFiles(ctx)
 	if err != nil {
 		return err
+	}
+	for entryPath, entry := range search.candidates {
+		if p.isReferent(entryPath) {
+			roles[entry.ModTime] |= getRole(entryPath)
+			p.addPossibleOutput(entryPath, entry)
+		}
 	}
 	restoredTimes := slices.SortedFunc(maps.Keys(roles), view.CompareTimes)
 	selected, err := search.selectNewest(restoredTimes)
 	if err != nil {
 		return err
 	}
-	if err := search.addWarnings(ctx, projects, selected); err != nil {
+	if err := search.addWarnings(ctx, selected); err != nil {
 		return err
 	}
 	p.view.KeptPatterns = intermediatePatterns
 	p.view.KeptBefore = selected.skipped
-	if !search.isComplete {
+	if !search.coversMount && p.config.restoresOldTimes() {
 		p.view.KeptBefore = tree.Timestamp{Seconds: math.MaxInt64}
 	}
 	firstIndex, _ := slices.BinarySearchFunc(restoredTimes, selected.cutoff, view.CompareTimes)
@@ -99,10 +104,10 @@ func (p *plan) keepOrder(ctx context.Context, roles map[tree.Timestamp]role) err
 			olderRoles |= roles[restoredTimes[0]]
 			restoredTimes = restoredTimes[1:]
 		}
-		candidateRole := getRole(candidate.Path)
 		// An equal mtime counts too, so that an output which was written in the tick of its input stays fresh.
-		inputOf := olderRoles | roles[candidate.New.ModTime]&roleSource
-		if inputOf&roleAny == 0 && (inputOf&roleSource == 0 || candidateRole == roleSource) {
+		isFreshOutput := roles[candidate.New.ModTime]&roleSource != 0 && getRole(candidate.Path) == roleAny &&
+			slices.ContainsFunc(projects, func(project *node) bool { return isAtOrBelow(candidate.Path, project.Path) })
+		if olderRoles&^roleGit == 0 && !isFreshOutput && !p.isReferent(candidate.Path) {
 			continue
 		}
 		if err := p.readLiveFile(candidate); err != nil {
@@ -110,7 +115,6 @@ func (p *plan) keepOrder(ctx context.Context, roles map[tree.Timestamp]role) err
 		}
 		if candidate.live != nil {
 			touched = append(touched, candidate)
-			olderRoles |= candidateRole
 		}
 	}
 	for _, current := range touched {
@@ -120,22 +124,47 @@ func (p *plan) keepOrder(ctx context.Context, roles map[tree.Timestamp]role) err
 	return nil
 }
 
-// readLiveFile sets candidate.live, unless the mount's file is no longer the target's.
+// searchUnchangedFiles searches the whole mount. If that is too large, the result has the files of projects, which the
+// restore changes, and those that differ from the base.
+func (p *plan) searchUnchangedFiles(ctx context.Context) (search *orderSearch, projects []*node, err error) {
+	search = newOrderSearch(p)
+	projects, err = search.findProjects(ctx, p.root)
+	if err != nil {
+		return nil, nil, err
+	}
+	if p.config.restoresOldTimes() {
+		whole := newOrderSearch(p)
+		err := whole.run(ctx, []*node{p.root})
+		whole.coversMount = whole.isComplete
+		if err != nil || whole.isComplete || slices.Contains(projects, p.root) {
+			return whole, projects, err
+		}
+		search.candidates = whole.candidates
+		maps.DeleteFunc(search.candidates, func(found string, _ *tree.Entry) bool { return !whole.editedPaths[found] })
+	}
+	return search, projects, search.run(ctx, projects)
+}
+
+// readLiveFile sets candidate.live, unless the mount's file is no longer the target's, or its mtime cannot be set.
 func (p *plan) readLiveFile(candidate *node) error {
-	err := useParent(p.config.Root, p.renames.getOldPath(candidate.Path), func(parent *os.File, name string) error {
+	oldPath := p.renames.getOldPath(candidate.Path)
+	return ignoreConflict(useParent(p.config.Root, oldPath, func(parent *os.File, name string) error {
+		check := verifier{config: p.config}
 		status, err := readStatus(parent, name)
-		if status != nil && (verifier{config: p.config}).hasMetadata(status, candidate.New) {
+		if status == nil || !check.hasMetadata(status, candidate.New) {
+			return err
+		}
+		err = check.checkFlags(location{parent, name, oldPath}, candidate.Path)
+		if errors.Is(err, errcode.FailedPrecondition) {
+			p.immutablePath = candidate.Path
+		} else if err == nil {
 			candidate.live = newLiveEntry(status)
 		}
 		return err
-	})
-	if isConflict(err) {
-		return nil
-	}
-	return err
+	}))
 }
 
-// orderSearch finds unchanged files of the projects that a restore changes.
+// orderSearch finds the files that a restore does not change.
 type orderSearch struct {
 	plan       *plan
 	candidates map[string]*tree.Entry
@@ -143,6 +172,10 @@ type orderSearch struct {
 	editedPaths map[string]bool
 	// isComplete is true if there is a project, and candidates has all of its files.
 	isComplete bool
+	// coversMount is true if it has all files of the target.
+	coversMount bool
+	// excludedPaths has the entries of the target that the search left out because they are excluded.
+	excludedPaths []string
 }
 
 func newOrderSearch(p *plan) *orderSearch {
@@ -291,7 +324,9 @@ func (s *orderSearch) addNearestFiles(ctx context.Context, queue []*node) error 
 				visitedCount++
 			}
 			switch {
-			case parent.findChild(entryPath) != nil, s.isIgnored(entryPath, entry):
+			case parent.findChild(entryPath) != nil, getRole(entryPath) == roleGit:
+			case s.plan.isOmitted(entryPath, entry):
+				s.excludedPaths = append(s.excludedPaths, entryPath)
 			case isDirectory(entry):
 				queue = append(queue, &node{Difference: snapshot.Difference{Path: entryPath, New: entry}})
 			case entry.Type == tree.File:

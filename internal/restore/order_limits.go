@@ -32,7 +32,11 @@ type selection struct {
 // selectNewest chooses among the candidates that are at least as new as one of the sorted restoredTimes.
 func (s *orderSearch) selectNewest(restoredTimes []tree.Timestamp) (selection, error) {
 	var all []*node
+	replay := s.plan.config.Replay
 	for entryPath, entry := range s.candidates {
+		if replay != nil && entry.ModTime.Time().After(replay.StartTime) {
+			continue // It was written after the restore.
+		}
 		if len(restoredTimes) > 0 && view.CompareTimes(entry.ModTime, restoredTimes[0]) >= 0 {
 			unchanged := snapshot.Difference{Path: entryPath, Old: entry, New: entry}
 			all = append(all, &node{Difference: unchanged, action: editFile})

@@ -57,22 +57,17 @@ func TestLiveTimesKeepTheOrderOfTheTarget(t *testing.T) {
 	}
 }
 
-func TestUnchangedFilesKeepTheirTimesWhereNoBuildNeedsOtherwise(t *testing.T) {
-	for name, kept := range map[string]files{
-		"no build file": {"b.txt": newFileAt(2, "")},
-		"other sources": {"b.c": newFileAt(2, ""), "Makefile": newFileAt(3, "")},
-	} {
-		from := files{"a.c": newFileAt(9, "abandoned")}
-		to := files{"a.c": newFileAt(1, "target")}
-		for path, file := range kept {
-			from[path] = file
-			to[path] = file
-		}
-		f := newFixture(t, from, to)
-		require.NoError(t, f.restore())
-		for path, file := range kept {
-			require.Equal(t, file, f.readLive()[path], name)
-		}
+func TestUnchangedFilesThatAreNotNewerKeepTheirTimes(t *testing.T) {
+	kept := files{"older.txt": newFileAt(0, ""), "b.c": newFileAt(1, ""), "Makefile": newFileAt(1, "")}
+	from := maps.Clone(kept)
+	to := maps.Clone(kept)
+	from["a.c"] = newFileAt(9, "abandoned")
+	to["a.c"] = newFileAt(1, "target")
+	f := newFixture(t, from, to)
+	f.config.HasOldTimes = true
+	require.NoError(t, f.restore())
+	for path, file := range kept {
+		require.Equal(t, file, f.readLive()[path], path)
 	}
 }
 
@@ -127,29 +122,25 @@ func TestStaleOutputStaysStaleOrIsReported(t *testing.T) {
 	}
 }
 
-func TestPossibleOutputWithNoBuildFileIsReported(t *testing.T) {
-	for name, test := range map[string]struct {
-		restoredPath string
-		kept         files
-		isReported   bool
-	}{
-		"newer file":             {"out/data", files{"in/data": newFileAt(2, "")}, true},
-		"older file":             {"out/data", files{"in/data": newFileAt(0, "")}, false},
-		"source file":            {"out/a.go", files{"in/data": newFileAt(2, "")}, false},
-		"hashing build tool":     {"out/data", files{"go.mod": newFileAt(2, "")}, false},
-		"hashing tool elsewhere": {"out/data", files{"in/go.mod": newFileAt(2, "")}, true},
-		"deep build file":        {"out/data", files{"in/sub/Makefile": newFileAt(2, "")}, true},
-		"build file":             {"out/data", files{"Makefile": newFileAt(2, "")}, false},
+func TestStaleOutputStaysStaleWhateverTheNamesAre(t *testing.T) {
+	for name, test := range map[string]struct{ output, input, buildFile string }{
+		"no build file":      {"out/data", "in/data", "other"},
+		"generated source":   {"table.h", "generate.py", "Makefile"},
+		"hashing build tool": {"out/data", "in/data", "go.mod"},
+		"deep build file":    {"out/data", "in/data", "in/sub/Makefile"},
+		"sibling directory":  {"app/program", "lib/version.h", "app/Makefile"},
 	} {
-		from := maps.Clone(test.kept)
-		to := maps.Clone(test.kept)
-		from[test.restoredPath] = newFileAt(9, "abandoned")
-		to[test.restoredPath] = newFileAt(1, "target")
+		from := files{test.input: newFileAt(2, ""), test.buildFile: newFileAt(0, "")}
+		to := maps.Clone(from)
+		from[test.output] = newFileAt(9, "abandoned")
+		to[test.output] = newFileAt(1, "stale")
 		f := newFixture(t, from, to)
 		f.config.HasOldTimes = true
 		result, err := Apply(t.Context(), f.config, func() error { return nil })
 		require.NoError(t, err)
-		require.Equal(t, test.isReported, strings.Contains(fmt.Sprint(result.Warnings), test.restoredPath), name)
+		require.Empty(t, result.Warnings, name)
+		live := f.readLive()
+		require.Negative(t, view.CompareTimes(live[test.output].ModTime, live[test.input].ModTime), name)
 	}
 }
 

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"io/fs"
 	"os"
 	"slices"
 	"strings"
@@ -84,9 +85,14 @@ type plan struct {
 	nodes   []*node
 	renames renames
 	view    *view.View
-	// oldestOutput is the oldest restored file that may be a build's output and whose mtime is always replaced.
+	// oldestOutput is the oldest restored file that may be a build's output.
 	oldestOutput *snapshot.Difference
-	warnings     []string
+	// referents has the paths that the restored symlinks lead to. escapingSymlink is one that leads to no saved path.
+	referents       map[string]bool
+	escapingSymlink string
+	// immutablePath is an unchanged file that needs a live mtime, and has a flag that forbids it.
+	immutablePath string
+	warnings      []string
 	// listMountPoints reads the mount table on first use.
 	listMountPoints func() ([]string, error)
 	// listExcluded returns the sorted result of Config.ListExcluded, which it calls on first use.
@@ -120,6 +126,13 @@ func newPlan(ctx context.Context, config Config) (*plan, error) {
 	})
 	if err := p.planChildren(ctx, config.Root, p.root); err != nil || p.isEmpty() {
 		return p, err
+	}
+	// In an append-only root the staging directory could be created, but not removed.
+	if err := (verifier{config: &config}).checkFlags(location{config.Root, ".", ""}, "."); err != nil {
+		return nil, err
+	}
+	if config.Replay != nil {
+		p.keepLinksWhole()
 	}
 	if err := p.selectSwaps(ctx, status.Dev); err != nil {
 		return nil, err
@@ -200,7 +213,7 @@ func (p *plan) planEntry(ctx context.Context, at location, d snapshot.Difference
 	if err := check.check(ctx, at, d); err != nil {
 		return nil, err
 	}
-	return planned, nil
+	return planned, p.checkMountPoints(at.actualPath)
 }
 
 func isContentEqual(d snapshot.Difference) bool {
@@ -211,7 +224,7 @@ func isContentEqual(d snapshot.Difference) bool {
 // planDirectory plans a path at which the mount has a directory.
 func (p *plan) planDirectory(ctx context.Context, at location, planned *node) error {
 	if !isDirectory(planned.New) {
-		err := p.checkExcluded(at.actualPath)
+		err := p.checkExcluded(ctx, at.actualPath, planned.Old)
 		if err == nil {
 			err = verifier{config: p.config, visit: planned.freed.addEntry}.check(ctx, at, planned.Difference)
 		}
@@ -229,16 +242,42 @@ func (p *plan) planDirectory(ctx context.Context, at location, planned *node) er
 }
 
 // checkExcluded returns an excludedError if deleting directory would delete an excluded file.
-func (p *plan) checkExcluded(directory string) error {
+// saved is what From has there.
+func (p *plan) checkExcluded(ctx context.Context, directory string, saved *tree.Entry) error {
 	paths, err := p.listExcluded()
 	index, _ := slices.BinarySearch(paths, directory+"/")
 	if index < len(paths) && isAtOrBelow(paths[index], directory) {
 		return newExcludedError(paths[index])
 	}
-	return err
+	if err != nil || !p.config.HasExcludePatterns || !isDirectory(saved) {
+		return err
+	}
+	// An excluded file that is as in From is not listed, and need not be in the layer.
+	empty := tree.Entry{Type: tree.Directory, Ref: tree.EmptyDirectory}
+	return p.config.Reader.Diff(ctx, empty, *saved, func(d snapshot.Difference) error {
+		p.config.ReportProgress(1, 0)
+		entryPath := directory + "/" + d.Path
+		if d.Path == "" || p.config.Classify(entryPath, isDirectory(d.New)) != exclude.Excluded {
+			return nil
+		}
+		status, err := readPathStatus(p.config.Root, entryPath)
+		if status != nil {
+			return newExcludedError(entryPath)
+		}
+		return cmp.Or(err, fs.SkipDir)
+	})
 }
 
-// checkMountPoints rejects the removal of a directory that could be renamed, but then not deleted.
+// readPathStatus returns nil if the mount has nothing at path.
+func readPathStatus(root *os.File, path string) (status *unix.Stat_t, err error) {
+	err = useParent(root, path, func(parent *os.File, name string) (err error) {
+		status, err = readStatus(parent, name)
+		return err
+	})
+	return status, ignoreConflict(err)
+}
+
+// checkMountPoints rejects the removal of a mount point, or of a directory with one.
 func (p *plan) checkMountPoints(directory string) error {
 	mountPoints, err := p.listMountPoints()
 	for _, path := range mountPoints {

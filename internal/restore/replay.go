@@ -2,6 +2,7 @@ package restore
 
 import (
 	"context"
+	"slices"
 	"time"
 
 	"github.com/nuvola-labs/tine/internal/restore/view"
@@ -44,11 +45,36 @@ func (p *plan) planReplayedEntry(ctx context.Context, at location, planned *node
 		}
 		return planned, nil
 	}
-	if !isOlder || !isUnchanged && current.Link == nil {
+	if !isOlder { // A change since the restore, such as a chmod, need not have set the mtime.
 		return nil, nil
 	}
 	if current.Type == tree.File && current.Link == nil {
 		planned.action = editFile
 	}
 	return planned, verifier{config: p.config}.check(ctx, at, planned.Difference)
+}
+
+// keepLinksWhole edits a hard link in place unless the replay replaces all of its names. Those that a job has added or
+// renamed since the restore have no node, and would stay with the old file.
+func (p *plan) keepLinksWhole() {
+	nodes := p.root.listNodes(nil)
+	nameCounts := map[tree.LinkID]uint32{}
+	for _, current := range nodes {
+		if link := current.New.Link; link != nil {
+			nameCounts[link.ID]++
+		}
+	}
+	isPartial := func(current *node) bool {
+		link := current.New.Link
+		return link != nil && nameCounts[link.ID] < link.Count
+	}
+	for _, current := range nodes {
+		if isPartial(current) {
+			current.action = editFile
+		}
+		// An edit opens its file.
+		current.children = slices.DeleteFunc(current.children, func(child *node) bool {
+			return child.New.Type == tree.Symlink && isPartial(child)
+		})
+	}
 }

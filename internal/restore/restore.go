@@ -33,6 +33,9 @@ import (
 // ErrInterrupted marks a failure after which the mount may be partly restored. RollBack must be called again.
 var ErrInterrupted = errors.New("the restore could not be rolled back yet")
 
+// ErrLeftover accompanies ErrInterrupted if the mount's files are as they were, and only the staging directory remains.
+var ErrLeftover = errors.New("the old files are back")
+
 // Layer is the writable part of a mount. Paths are relative to the mount's root.
 type Layer interface {
 	// ListUpper returns the names that the layer itself has in a directory, whiteouts included.
@@ -73,6 +76,8 @@ type Config struct {
 	// ListExcluded returns the excluded paths at which the mount differs from From. They include files of the base in
 	// a renamed directory, of which the layer has no trace.
 	ListExcluded func(ctx context.Context) ([]string, error)
+	// HasExcludePatterns says that Classify may exclude entries of From.
+	HasExcludePatterns bool
 	// IsContentDerived selects files whose content the daemon adapts to the mount. Their metadata shows a job's write.
 	IsContentDerived func(path string) bool
 	// NotBefore is when the caller asked. Restored files look newer than anything that was written before then.
@@ -182,7 +187,10 @@ func (s *staging) abort(ctx context.Context) error {
 	if err := s.rollBack(ctx); err != nil {
 		return err
 	}
-	return s.remove(ctx)
+	if err := s.remove(ctx); err != nil {
+		return fmt.Errorf("%w: %w", ErrLeftover, err)
+	}
+	return nil
 }
 
 // cleanUp outlasts ctx, because no capture sees a job's write while that is in a slot.

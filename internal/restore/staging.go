@@ -282,10 +282,7 @@ func (s *staging) remove(ctx context.Context) error {
 		err = s.deleteSlots(ctx, planned)
 	}
 	if err == nil {
-		err = newRemover(s.config).removeChildren(s.directory)
-	}
-	if err == nil {
-		err = removeEmptyDirectory(s.config.Root, s.name)
+		err = s.removeDirectory(ctx, planned)
 	}
 	if err != nil {
 		return fmt.Errorf("delete the directory %s: %w", s.name, err)

@@ -33,14 +33,14 @@ var secondKeyedPatterns = []string{"*.py", "*.rb"}
 // that is, and keeps the order of the stored mtimes, so that outputs in the target are as stale or fresh as they were.
 func (p *plan) assignTimes(ctx context.Context) error {
 	roles := map[tree.Timestamp]role{}
+	var symlinks []snapshot.Difference
 	addEntry := func(entryPath string, entry *tree.Entry) {
 		p.mutex.Lock()
 		defer p.mutex.Unlock()
 		roles[entry.ModTime] |= getRole(entryPath)
-		mayBeOutput := entry.Type == tree.File && getRole(entryPath) != roleGit &&
-			(entry.Link != nil || !view.MatchName(intermediatePatterns, entry.Name))
-		if mayBeOutput && (p.oldestOutput == nil || view.CompareTimes(entry.ModTime, p.oldestOutput.New.ModTime) < 0) {
-			p.oldestOutput = &snapshot.Difference{Path: entryPath, New: entry}
+		p.addPossibleOutput(entryPath, entry)
+		if entry.Type == tree.Symlink && getRole(entryPath) != roleGit {
+			symlinks = append(symlinks, snapshot.Difference{Path: entryPath, New: entry})
 		}
 	}
 	var visit func(ctx context.Context, d snapshot.Difference) error
@@ -64,11 +64,27 @@ func (p *plan) assignTimes(ctx context.Context) error {
 			addEntry(current.Path, current.New)
 		}
 	}
+	if p.config.restoresOldTimes() {
+		if err := p.findReferents(ctx, symlinks); err != nil {
+			return err
+		}
+	}
 	if err := p.keepOrder(ctx, roles); err != nil {
 		return err
 	}
 	p.placeWindow(slices.SortedFunc(maps.Keys(roles), view.CompareTimes))
 	return nil
+}
+
+// restoresOldTimes is false for an advance, whose changed files are the newest of the target.
+func (c *Config) restoresOldTimes() bool { return c.HasOldTimes || c.Replay != nil }
+
+// addPossibleOutput updates p.oldestOutput for a restored entry.
+func (p *plan) addPossibleOutput(entryPath string, entry *tree.Entry) {
+	mayBeOutput := !isDirectory(entry) && getRole(entryPath) != roleGit
+	if mayBeOutput && (p.oldestOutput == nil || view.CompareTimes(entry.ModTime, p.oldestOutput.New.ModTime) < 0) {
+		p.oldestOutput = &snapshot.Difference{Path: entryPath, New: entry}
+	}
 }
 
 // hasNewTime reports whether an edited entry gets a live mtime. Otherwise it keeps the one that it has in the mount.

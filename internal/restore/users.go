@@ -1,15 +1,15 @@
 package restore
 
 import (
-	"fmt"
 	"os"
 	"path"
 	"slices"
-	"strconv"
 	"strings"
 
 	"github.com/moby/sys/mountinfo"
 	"golang.org/x/sys/unix"
+
+	"github.com/nuvola-labs/tine/internal/fd"
 )
 
 // users has the directories of one overlay that a process would notice to be replaced, as paths below its root.
@@ -53,38 +53,48 @@ func convertPath(mount *mountinfo.Info, absolutePath string) string {
 	return path.Join(mount.Root, strings.TrimPrefix(absolutePath, mount.Mountpoint))[1:]
 }
 
-// listMountPoints returns the mount points inside an overlay in the daemon's namespace. The kernel detaches those of
-// other namespaces when they are deleted.
-func listMountPoints(device uint64) ([]string, error) {
-	table, err := readMountTable("self", device)
-	if err != nil {
-		return nil, fmt.Errorf("read the mount table: %w", err)
+// visitMountTables calls visit with the directory in /proc and the table of each process. isFirst is true for the first
+// process of a mount namespace and root directory. Errors of single processes are ignored, because they come and go.
+func visitMountTables(device uint64, visit func(prefix string, table mountTable, isFirst bool)) error {
+	processes, err := fd.ListProcesses()
+	tables := map[[2]string]mountTable{}
+	for _, process := range processes {
+		prefix := "/proc/" + process + "/"
+		namespace, namespaceErr := os.Readlink(prefix + "ns/mnt")
+		root, _ := os.Readlink(prefix + "root")
+		table, isRead := tables[[2]string{namespace, root}]
+		if !isRead {
+			var tableErr error
+			table, tableErr = readMountTable(process, device)
+			if tableErr != nil {
+				continue
+			}
+		}
+		if namespaceErr == nil {
+			tables[[2]string{namespace, root}] = table
+		}
+		visit(prefix, table, !isRead)
 	}
-	return table.mountPoints, nil
+	return err
+}
+
+// listMountPoints returns the mount points inside an overlay in every namespace. The kernel protects only those of the
+// daemon's, and detaches the others when they are deleted.
+func listMountPoints(device uint64) (mountPoints []string, err error) {
+	err = visitMountTables(device, func(_ string, table mountTable, isFirst bool) {
+		if isFirst {
+			mountPoints = append(mountPoints, table.mountPoints...)
+		}
+	})
+	slices.Sort(mountPoints)
+	return slices.Compact(mountPoints), err
 }
 
 // findUsers returns the working directories, open directories, bind mounts and mount points of every process.
-// Errors of single processes are ignored, because they come and go.
 func findUsers(device uint64) (*users, error) {
-	processes, err := os.ReadDir("/proc")
-	if err != nil {
-		return nil, err
-	}
 	found := &users{}
-	tables := map[string]mountTable{}
-	for _, process := range processes {
-		if _, err := strconv.Atoi(process.Name()); err != nil {
-			continue
-		}
-		prefix := "/proc/" + process.Name() + "/"
-		namespace, _ := os.Readlink(prefix + "ns/mnt")
-		table, isRead := tables[namespace]
-		if !isRead {
-			table, err = readMountTable(process.Name(), device)
-			if err != nil {
-				continue
-			}
-			tables[namespace] = table
+	err := visitMountTables(device, func(prefix string, table mountTable, isFirst bool) {
+		if isFirst {
 			found.paths = append(found.paths, table.mountPoints...)
 			for _, mount := range table.mounts {
 				found.paths = append(found.paths, mount.Root[1:])
@@ -93,10 +103,24 @@ func findUsers(device uint64) (*users, error) {
 		if len(table.mounts) > 0 {
 			found.addProcess(prefix, table)
 		}
-	}
+	})
 	slices.Sort(found.paths)
 	found.paths = slices.Compact(found.paths)
-	return found, nil
+	return found, err
+}
+
+// checkNewMountPoints fails if a slot has a mount point, which a job has added since the plan.
+func (s *staging) checkNewMountPoints(planned *journal) error {
+	device, _ := fd.GetIdentity(getDescriptor(s.directory))
+	mountPoints, err := listMountPoints(device)
+	for _, mountPoint := range mountPoints {
+		for index, current := range planned.Moves {
+			if slotPath := s.getLocation(getSlotName(index)).actualPath; isAtOrBelow(mountPoint, slotPath) {
+				return newMountPointError(string(current.Path) + mountPoint[len(slotPath):])
+			}
+		}
+	}
+	return err
 }
 
 func (u *users) addProcess(prefix string, table mountTable) {

@@ -14,76 +14,76 @@ import (
 	"github.com/nuvola-labs/tine/internal/tree"
 )
 
-// hashingFileNames mark the top of a project whose tools compare contents, so the order of its mtimes does not matter.
-var hashingFileNames = []string{
-	"BUCK", "BUILD", "BUILD.bazel", "Gemfile", "MODULE.bazel", "WORKSPACE", "build.gradle", "build.gradle.kts",
-	"composer.json", "go.mod", "go.work", "package.json", "pants.toml", "pyproject.toml", "requirements.txt",
-	"settings.gradle", "settings.gradle.kts", "setup.py",
-}
-
 // buildProgramNames are the command names of tools that compare mtimes, and of the compilers that they start.
 // A compiler counts because its working directory can be in the mount when that of its parent is not.
 var buildProgramNames = []string{"cargo", "cc1", "cc1plus", "clang", "gmake", "javac", "make", "ninja", "rustc"}
 
-// addWarnings reports the restored files that may be stale outputs in the target, and look fresh in the mount.
-// s has searched projects, and selected are the files that keep their order.
-func (s *orderSearch) addWarnings(ctx context.Context, projects []*node, selected selection) error {
+// addWarnings reports where no choice of mtimes is known to be right. selected are the files that keep their order.
+func (s *orderSearch) addWarnings(ctx context.Context, selected selection) error {
 	p := s.plan
-	if !p.config.HasOldTimes || p.oldestOutput == nil {
+	if !p.config.HasOldTimes {
 		return nil
 	}
-	oldestTime := p.oldestOutput.New.ModTime
-	if len(projects) > 0 && (!s.isComplete || view.CompareTimes(selected.skipped, oldestTime) > 0) {
-		p.addOrderWarning("the project is too large to keep the order of all mtimes", p.oldestOutput.Path)
+	if len(p.renames) > 0 {
+		p.addWarning("the files in %q were renamed back with their old mtimes, so outputs that were built without "+
+			"them can look fresh: delete those outputs", p.renames[0].To)
+	}
+	if p.escapingSymlink != "" {
+		p.addWarning("the restored symlink %q leads to files that a restore leaves alone, so outputs that were built "+
+			"through it can look fresh: delete those outputs", p.escapingSymlink)
+	}
+	if p.immutablePath != "" {
+		p.addWarning("%q is immutable or append-only, so it now looks older than the restored files: if one of them "+
+			"is built from it, delete that output", p.immutablePath)
+	}
+	if p.oldestOutput == nil {
 		return nil
 	}
-	restored, err := p.findNodeOutsideProjects(ctx, p.root, projects)
-	if restored == nil {
-		return err
+	skippedOrder := view.CompareTimes(selected.skipped, p.oldestOutput.New.ModTime)
+	if !s.coversMount || skippedOrder > 0 || skippedOrder == 0 && len(p.referents) > 0 {
+		p.addWarning("the mount is too large to keep the order of all mtimes, so restored files such as %q can look "+
+			"newer than unchanged ones: if the checkpoint had edits that were not built yet, touch those files",
+			p.oldestOutput.Path)
 	}
-	whole := newOrderSearch(p)
-	if err := whole.run(ctx, []*node{p.root}); err != nil {
-		return err
-	}
-	hasNewerFile := !whole.isComplete
-	for _, entry := range whole.candidates {
-		hasNewerFile = hasNewerFile || view.CompareTimes(entry.ModTime, oldestTime) > 0
-	}
-	if hasNewerFile {
-		p.addOrderWarning("the order of mtimes is kept only below a build file", restored.Path)
-	}
-	return nil
+	return s.addExcludedWarning(ctx)
 }
 
-func (p *plan) addOrderWarning(cause, examplePath string) {
-	p.warnings = append(p.warnings, fmt.Sprintf("%s, so restored files such as %q now look newer than unchanged ones: "+
-		"if the checkpoint had edits that were not built yet, touch those files", cause, examplePath))
+func (p *plan) addWarning(format string, arguments ...any) {
+	p.warnings = append(p.warnings, fmt.Sprintf(format, arguments...))
 }
 
-// findNodeOutsideProjects returns a restored entry at or below current that is no source file, and that is in none of
-// projects and in no project with one of hashingFileNames. It returns nil if there is none.
-func (p *plan) findNodeOutsideProjects(ctx context.Context, current *node, projects []*node) (*node, error) {
-	if current.New == nil || getRole(current.Path) != roleAny || slices.Contains(projects, current) {
-		return nil, nil
-	}
-	if !isDirectory(current.New) {
-		if current.New.Type != tree.File || view.MatchName(intermediatePatterns, current.New.Name) {
-			return nil, nil
-		}
-		return current, nil
-	}
-	if isProject, err := p.hasAnyName(ctx, current.New.Ref, hashingFileNames); isProject || err != nil {
-		return nil, err
-	}
-	if current.action != editDirectory {
-		return current, nil
-	}
-	for _, child := range current.children {
-		if found, err := p.findNodeOutsideProjects(ctx, child, projects); found != nil || err != nil {
-			return found, err
+// addExcludedWarning reports an excluded path that may be newer than p.oldestOutput was. As an output it must be older
+// than the restored files, and as an input newer. The mount shows the first order, and a fork the second.
+func (s *orderSearch) addExcludedWarning(ctx context.Context) error {
+	p := s.plan
+	for _, skippedPath := range slices.Sorted(slices.Values(p.skippedPaths)) {
+		saved, err := p.config.Reader.ResolvePath(ctx, p.config.From, skippedPath)
+		if err != nil {
+			return err
+		} else if saved != nil && getRole(skippedPath) != roleGit {
+			p.addWarning("%q is excluded, so it was not restored, and stays in checkpoints: if it is a build's "+
+				"output, it can look fresh in a fork, so delete it there; if it is an input, touch it", skippedPath)
+			return nil
 		}
 	}
-	return nil, nil
+	changedPaths, err := p.listExcluded()
+	for _, excludedPath := range slices.Concat(changedPaths, s.excludedPaths) {
+		if getRole(excludedPath) != roleGit && p.mayBeNewer(excludedPath, p.oldestOutput.New.ModTime) {
+			p.addWarning("restored files such as %q now look newer than the excluded %q: if that is a build's input "+
+				"and has changed since the checkpoint, touch it", p.oldestOutput.Path, excludedPath)
+			break
+		}
+	}
+	return err
+}
+
+// mayBeNewer reports whether the mount may have a file at or below entryPath that is newer than modTime.
+func (p *plan) mayBeNewer(entryPath string, modTime tree.Timestamp) bool {
+	status, err := readPathStatus(p.config.Root, strings.TrimSuffix(entryPath, "/"))
+	if status == nil {
+		return err != nil
+	}
+	return getType(status) != tree.File || view.CompareTimes(getModTime(status), modTime) > 0
 }
 
 // CheckRunningBuild returns a warning if a build program has its working directory in the mount with that root.

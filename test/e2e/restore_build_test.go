@@ -50,6 +50,9 @@ func listBuildCases() map[string]buildCase {
 	const staleOutput = `build; edit a.c 'int a = 2;'; save; build; roll_back; build`
 	const staleProgram = `build; edit a.c 'int a = 2;'; make -s OUT=build build/a.o; edit marker 1
 		mkdir logs; (cd logs; seq 600 | xargs touch); `
+	const symlinkProject = `echo '$(OUT): a.h; cp $< $@' > Makefile; ln -s release current; ln -s current/a.h a.h
+		for name in release debug; do mkdir $name; echo $name > $name/a.h; done; touch -d yesterday */a.h`
+	const abandonSymlink = "make -s OUT=$OUT; cat $OUT; roll_back; make -s OUT=$OUT; cat $OUT"
 	excludeBuild := []string{"--exclude", "build/"}
 	return map[string]buildCase{
 		"excluded outputs": {"build", makeProject, abandonEdit, "1 1 1\n2 1 1\n1 1 1\n", excludeBuild},
@@ -100,6 +103,15 @@ func listBuildCases() map[string]buildCase {
 			save; (cd src; build); roll_back; (cd src; build)`, "1 1 1\n2 1 1\n2 1 1\n", nil},
 		"stale outputs that were deleted": {"build", makeProject + `build; edit a.c 'int a = 2;'`,
 			"save; rm -r build; roll_back; build", "2 1 1\n", nil},
+		"stale output of a sibling directory": {"app/out",
+			`mkdir app lib; echo 'out: ../lib/a.h; cp $< $@' > app/Makefile; echo 1 > lib/a.h; make -sC app`,
+			"edit lib/a.h 2; save; make -sC app; roll_back; make -sC app; cat app/out", "2\n", nil},
+		"stale output of a generator": {"a.h", `echo 'a.h: a.py; cp $< $@' > Makefile; echo 1 > a.py; make -s`,
+			"edit a.py 2; save; make -s; roll_back; make -s; cat a.h", "2\n", nil},
+		"outside output of a symlink": {"$SCRATCH/out", symlinkProject,
+			"save; edit debug/a.h debug; ln -sf debug/a.h a.h; " + abandonSymlink, "debug\nrelease\n", nil},
+		"outside output of a symlinked directory": {"$SCRATCH/out", symlinkProject,
+			"save; ln -sfn debug current; " + abandonSymlink, "debug\nrelease\n", nil},
 		"bytecode of the same second": {"build", "echo 'print(1)' > module.py; touch -d yesterday module.py",
 			`run() { env -u PYTHONDONTWRITEBYTECODE python3 -c 'import module'; }
 			save; second=$(date +%s); until [ $(date +%s) != $second ]; do sleep 0.01; done

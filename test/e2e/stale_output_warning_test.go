@@ -55,7 +55,35 @@ func TestOutputThatCanLookFreshIsReported(t *testing.T) {
 		h.importScript("script", "echo stale > output; touch -d yesterday output; echo edit > input")
 		mount := h.runTine("fork", "script")
 		h.runScript(mount.Path, "cp input output")
-		h.requireWarning(`"output"`, "restore", mount.Workspace, "script")
+		h.requireWarning("", "restore", mount.Workspace, "script")
+		h.runScript(mount.Path, "test input -nt output")
+	})
+
+	t.Run("an excluded input", func(t *testing.T) {
+		h := first.withTest(t)
+		mount := h.runTine("fork", "main", "--exclude", "settings")
+		h.runScript(mount.Path, "touch -d yesterday settings; echo 2 > a.c")
+		h.requireWarning("", "restore", mount.Workspace, "main")
+		h.runScript(mount.Path, "echo 2 > settings; cp settings a.c")
+		h.requireWarning(`the excluded "settings"`, "restore", mount.Workspace, "main")
+		h.runScript(mount.Path, "rm settings; mkdir settings; echo 3 | tee settings/a a.c")
+		h.requireWarning(`the excluded "settings/"`, "restore", mount.Workspace, "main")
+	})
+
+	t.Run("an excluded output that checkpoints keep", func(t *testing.T) {
+		h := first.withTest(t)
+		h.importScript("built", "mkdir out; echo 1 | tee a.c out/a")
+		h.importScript("built", "mkdir out; echo 2 | tee a.c out/a")
+		mount := h.runTine("fork", "built", "--exclude", "out/")
+		h.requireWarning("can look fresh in a fork", "restore", mount.Workspace, "built@1")
+	})
+
+	t.Run("a symlink that leaves the mount", func(t *testing.T) {
+		h := first.withTest(t)
+		h.importScript("linked", "ln -s /usr/bin/gcc compiler")
+		mount := h.runTine("fork", "linked")
+		h.runScript(mount.Path, "ln -sf /usr/bin/clang compiler")
+		h.requireWarning(`symlink "compiler"`, "restore", mount.Workspace, "linked")
 	})
 
 	t.Run("a path that had other files", func(t *testing.T) {

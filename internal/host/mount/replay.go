@@ -24,7 +24,7 @@ func (g *Manager) planReplays(ctx context.Context, c *call.Call, state lease.Sta
 	var replays []record.Replay
 	for _, earlier := range state.Restores {
 		abandoned, abandonedErr := g.findIntactCheckpoint(ctx, c, state.Name, earlier.GetSequence())
-		restored, restoredErr := g.findIntactCheckpoint(ctx, c, state.Name, earlier.GetSequence()+1)
+		restored, restoredErr := g.findNextCheckpoint(ctx, c, state.Name, earlier.GetSequence())
 		if err := cmp.Or(abandonedErr, restoredErr); err != nil {
 			return nil, err
 		}
@@ -43,6 +43,31 @@ func (g *Manager) planReplays(ctx context.Context, c *call.Call, state lease.Sta
 	}
 	head := record.Checkpoint{Checkpoint: state.Head}
 	return &record.Restore{From: head, To: head, Replays: replays}, nil
+}
+
+// findNextCheckpoint returns the oldest intact checkpoint after sequence, or nil. keep_last and a restore of the
+// catalog both leave gaps.
+func (g *Manager) findNextCheckpoint(
+	ctx context.Context, c *call.Call, name string, sequence uint64,
+) (*controlv1.Checkpoint, error) {
+	next, err := g.findIntactCheckpoint(ctx, c, name, sequence+1)
+	if next != nil || err != nil {
+		return next, err
+	}
+	for request := (&controlv1.ListCheckpointsRequest{Name: name}); ; {
+		page, err := call.Control(ctx, c, g.Catalog.Control.ListCheckpoints, request)
+		for _, listed := range page.GetCheckpoints() {
+			if listed.GetSequence() <= sequence {
+				return next, nil
+			} else if !listed.GetCorrupt() {
+				next = listed
+			}
+		}
+		if err != nil || page.GetNextPageToken() == "" {
+			return next, err
+		}
+		request.PageToken = page.GetNextPageToken()
+	}
 }
 
 // findIntactCheckpoint returns nil if the checkpoint is not retained, or is corrupt.

@@ -120,15 +120,17 @@ func (m *Mount) saveRestoreIntent(intent *record.Restore) error {
 	return nil
 }
 
-// finishRestore carries out the mount's intent. After a failure the intent stays only if the mount's files may have
-// changed and time may remove the cause. Otherwise it would block every later checkpoint. A fenced mount has no later
-// checkpoint, and keeps the intent of a replay as the proof that it never was ready.
+// finishRestore carries out the mount's intent. After a failure the intent stays, and blocks every checkpoint, if the
+// mount may be half restored, or if its files may have changed and time may remove the cause. A fenced mount has no
+// later checkpoint, and keeps the intent of a replay as the proof that it never was ready.
 func (m *Mount) finishRestore(ctx context.Context, c *call.Call) (checkpoint.Outcome, error) {
 	result, isRolledBack, err := m.runRestore(ctx, c)
 	code := errcode.Classify(err)
 	isTransient := code == errcode.Unavailable || code == errcode.OutcomeUnknown || isHostError(err) ||
 		code == errcode.NoSpace && !m.layer.IsLimitedByQuota()
-	if isTransient && !isRolledBack || code == errcode.Fenced && m.record.Restore.HasReplays() {
+	mayBeMixed := err != nil && code != errcode.Fenced && !m.record.Restore.IsApplied &&
+		!errors.Is(err, restore.ErrLeftover)
+	if (isTransient || mayBeMixed) && !isRolledBack || code == errcode.Fenced && m.record.Restore.HasReplays() {
 		return checkpoint.Outcome{}, err
 	}
 	intent := m.record.Restore

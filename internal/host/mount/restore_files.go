@@ -34,6 +34,8 @@ func (m *Mount) openRestore(c *call.Call, intent *record.Restore) (restore.Confi
 		Owner: m.record.Owner, Classify: m.classifyForRestore, IsContentDerived: gitmount.IsContentDerived,
 		NotBefore: intent.StartTime, HasOldTimes: intent.HasOldTimes, ReportProgress: c.ReportProgress,
 		ListExcluded: func(ctx context.Context) ([]string, error) { return m.listExcludedPaths(ctx, *from) },
+
+		HasExcludePatterns: m.excluded != nil,
 	}, err
 }
 

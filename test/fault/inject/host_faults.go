@@ -18,7 +18,7 @@ var HostSteps = []string{
 	"mount-after-overlay",
 	"checkpoint-after-capture", "checkpoint-before-upload", "checkpoint-before-publish", "checkpoint-after-publish",
 	"restore-after-intent", "restore-before-swap", "restore-after-swap", "restore-before-commit",
-	"restore-before-checkpoint",
+	"restore-before-deletion", "restore-before-checkpoint",
 	"rescue-after-lease",
 	"unmount-before-detach", "unmount-after-detach", "unmount-before-removal", "unmount-after-commit",
 	"discard-before-removal",

@@ -1,0 +1,19 @@
+# After a restore, a stale output looked fresh if its input was in a sibling directory or was a generator
+
+Found by a model tester, with make and cargo. A restored output gets a new mtime, so each newer input needs one too. Three guesses
+from names narrowed that search: inputs lie below the output's build file, sources are not generated from sources, and nothing
+compares mtimes below `go.mod` or `package.json`. Ordinary projects break each of them.
+
+The search now covers the whole mount, and every newer file gets a new mtime, whatever its name. Build files only choose where to
+spend the limits in a mount that is too large for that. Such a restore always warns, and leaves object files old, so that they are
+rebuilt. Exactness there would need a walk of the whole tree and a copy-up of every newer file, since a directory's summary has no
+newest mtime and the kernel caches the base's attributes for all forks.
+
+The costs: a restore lists up to 5,000 entries of the base and copies up to 64 MiB, also with no build file. Restoring an old
+source now renews all newer sources, so excluded outputs of those are rebuilt without need. The files of one git import share an
+mtime, and are spared.
+
+Two unit tests and one case of `TestOutputThatCanLookFreshIsReported` asserted the guesses. They now assert the order itself.
+
+Test: `TestStaleOutputStaysStaleWhateverTheNamesAre`, and two cases of `TestNoBuildIsStaleAfterARestore`. The tester's
+reproduction passes.

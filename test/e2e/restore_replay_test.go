@@ -1,0 +1,39 @@
+package e2e
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/nuvola-labs/tine/internal/devcluster"
+)
+
+func TestMountKeepsTheLinksAndTimeOfAChangedRestoredFile(t *testing.T) {
+	t.Parallel()
+	h, _ := startHosts(t, devcluster.Options{ServerCount: 1})
+	h.importScript("main", `mkdir src; echo 1 | tee src/a pair tool; ln pair other; ln -s a src/symlink
+		find . -exec touch -h -d @1000 {} +`)
+	path := h.runTine("fork", "main", "--name", "job").Path
+	h.runScript(path, "echo abandoned | tee src/a pair tool; rm src/symlink")
+	h.runTine("restore", "job", "main")
+	h.runScript(path, "cp -al src dist; mv other renamed; chmod +x tool")
+	h.runTine("checkpoint", "job")
+	path = h.remountOn(h, "job")
+	require.Empty(t, h.runTine("status", "job").Changes)
+	require.Empty(t, h.runScript(path, "find -type f ! -newermt @2000"))
+	require.Equal(t, "2\n2\n", h.runScript(path, "echo 2 | tee src/a > pair; cat dist/a renamed"))
+}
+
+func TestMountFindsARestoreAfterAGapOfSequences(t *testing.T) {
+	t.Parallel()
+	h, _ := startHosts(t, devcluster.Options{ServerCount: 1})
+	h.importScript("main", "touch base")
+	h.runScript(h.runTine("fork", "main", "--name", "job").Path, "touch abandoned")
+	h.runTine("unmount", "job", "--checkpoint")
+	h.saveCatalog("recover")()
+	path := h.runTine("mount", "job").Path
+	h.runTine("restore", "job", "job@0")
+	h.runScript(path, "touch -d @1000 extracted")
+	h.runTine("checkpoint", "job")
+	require.Equal(t, "1000\n", h.runScript(h.remountOn(h, "job"), "stat -c %Y extracted"))
+}
