@@ -281,7 +281,8 @@ func TestChangedSinceReportsExactPaths(t *testing.T) {
 	f.saveCheckpoint()
 	token = f.requireChangedSince(token)
 	f.runShell(`mv a/moved renamed; rm -r deleted; mkdir -p new/sub; touch new/sub/file; chmod 700 a/b`)
-	f.requireChangedSince(token, "a/moved", "a/moved/", "renamed", "renamed/", "deleted", "deleted/", "new", "new/")
+	f.requireChangedSince(token,
+		"a/b/", "a/moved", "a/moved/", "renamed", "renamed/", "deleted", "deleted/", "new", "new/")
 
 	_, _, isKnown, err := f.layer.ChangedSince(context.Background(), "foreign:1")
 	require.NoError(t, err)

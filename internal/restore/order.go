@@ -87,9 +87,6 @@ func (p *plan) keepOrder(ctx context.Context, roles map[tree.Timestamp]role) err
 	if err != nil {
 		return err
 	}
-	if err := search.addWarnings(ctx, selected); err != nil {
-		return err
-	}
 	p.view.KeptPatterns = intermediatePatterns
 	p.view.KeptBefore = selected.skipped
 	if !search.coversMount && p.config.restoresOldTimes() {
@@ -121,7 +118,7 @@ func (p *plan) keepOrder(ctx context.Context, roles map[tree.Timestamp]role) err
 		roles[current.New.ModTime] |= getRole(current.Path)
 	}
 	p.nodes = append(touched, p.nodes...)
-	return nil
+	return search.addWarnings(ctx, selected)
 }
 
 // searchUnchangedFiles searches the whole mount. If that is too large, the result has the files of projects, which the
