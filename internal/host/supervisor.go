@@ -10,6 +10,7 @@ import (
 	"os/user"
 	"path/filepath"
 	"strconv"
+	"sync"
 
 	"github.com/nuvola-labs/tine/internal/caller"
 	"github.com/nuvola-labs/tine/internal/errcode"
@@ -33,6 +34,8 @@ const (
 	sealedFileName = "sealed"
 	// stoppingFileName tells a worker that no other will follow it.
 	stoppingFileName = "stopping"
+	// watchdogFileName has the token of the watchdog process that is responsible for the mounts.
+	watchdogFileName = "watchdog"
 )
 
 func (c *Config) getRuntimePath(name string) string { return filepath.Join(c.RuntimeDirectory, name) }
@@ -72,11 +75,27 @@ func RunSupervisor(ctx context.Context, config Config) error {
 	})()
 	watchdog := &graceWatchdog{config: &config, sealer: layer.Sealer{Directory: config.getLayerDirectory()}}
 	defer watchdog.sealer.Close()
+	// The watchdog process must outlast the seal with which the supervisor stops.
+	watchdogCtx, stopWatchdog := context.WithCancel(context.WithoutCancel(ctx))
+	var background sync.WaitGroup
+	defer background.Wait()
+	defer stopWatchdog()
+	startWatchdog := sync.OnceFunc(func() {
+		if run, err := replaceWatchdog(&config); err != nil {
+			config.Logger.Error("no watchdog process; writes stop only while the daemon runs", "error", err)
+		} else {
+			background.Go(func() { run(watchdogCtx) })
+		}
+	})
+	listen := func() (map[string]net.Listener, error) {
+		startWatchdog()
+		return prepareRuntime(ctx, &config)
+	}
 	return supervisor.Run(runCtx, supervisor.Config{
 		DataDirectory: config.DataDirectory,
 		MountPoint:    config.getRuntimePath("lower"),
 		WorkerCommand: config.WorkerCommand,
-		Listen:        func() (map[string]net.Listener, error) { return prepareRuntime(ctx, &config) },
+		Listen:        listen,
 		Watchdog:      watchdog,
 		Logger:        config.Logger,
 	})

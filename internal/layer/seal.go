@@ -9,6 +9,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/nuvola-labs/tine/internal/layer/overlay"
 	"github.com/nuvola-labs/tine/internal/layer/volume"
 	"github.com/nuvola-labs/tine/internal/watch"
 	"github.com/nuvola-labs/tine/internal/writers/freeze"
@@ -58,6 +59,16 @@ func (s *Sealer) openImages(ctx context.Context) error {
 		}
 	}
 	return nil
+}
+
+// HasMounts reports whether this mount namespace may have an overlay of a layer in Directory. It opens no image.
+func (s *Sealer) HasMounts() bool {
+	identity, err := volume.ReadIdentity(filepath.Join(s.Directory, SharedImageName))
+	if errors.Is(err, fs.ErrNotExist) {
+		identity, err = volume.ReadIdentity(s.Directory)
+	}
+	table, tableErr := overlay.ReadTable()
+	return err == nil && (tableErr != nil || table.ContainsOwner(identity))
 }
 
 // Close releases the images.

@@ -31,7 +31,7 @@ func (m *Manager) openDeadlines() {
 	}
 	var err error
 	m.deadlines, err = deadline.Open(m.config.DeadlineDirectory)
-	const message = "no BPF deadline; writes stop at the grace deadline only while the daemon runs"
+	const message = "no BPF deadline; only the read-only switch stops writes at the grace deadline"
 	if errors.Is(err, deadline.ErrNoBTF) {
 		m.config.Logger.Info(message, "cause", err)
 	} else if err != nil {

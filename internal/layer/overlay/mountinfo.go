@@ -1,6 +1,7 @@
 package overlay
 
 import (
+	"errors"
 	"os"
 	"slices"
 	"strconv"
@@ -89,7 +90,9 @@ func findMounts(name Name) ([]mountRecord, error) {
 	}
 	var matches []mountRecord
 	for _, namespace := range namespaces {
-		for _, record := range readNamespaceMounts(namespace, members[namespace]) {
+		records, readErr := readNamespaceMounts(namespace, members[namespace])
+		err = errors.Join(err, readErr)
+		for _, record := range records {
 			if name.matches(record.name) {
 				matches = append(matches, record)
 			}
@@ -99,14 +102,16 @@ func findMounts(name Name) ([]mountRecord, error) {
 }
 
 // readNamespaceMounts uses the first of processes that has neither exited nor left namespace.
-func readNamespaceMounts(namespace string, processes []string) []mountRecord {
+func readNamespaceMounts(namespace string, processes []string) ([]mountRecord, error) {
 	for index, process := range processes {
 		text, err := os.ReadFile("/proc/" + process + "/mountinfo")
-		if err == nil && getNamespace(process) == namespace {
-			return parseMountinfo(processes[index:], string(text))
+		if fd.IsExhausted(err) {
+			return nil, err
+		} else if err == nil && getNamespace(process) == namespace {
+			return parseMountinfo(processes[index:], string(text)), nil
 		}
 	}
-	return nil
+	return nil, nil
 }
 
 // getNamespace returns an empty string for a process that has exited.
@@ -150,6 +155,11 @@ func unescape(field string) string {
 		decoded = append(decoded, character)
 	}
 	return string(decoded)
+}
+
+// ContainsOwner reports whether the table has a mount of any overlay whose Name.Owner is owner.
+func (t *Table) ContainsOwner(owner string) bool {
+	return slices.ContainsFunc(t.records, func(record mountRecord) bool { return record.name.Owner == owner })
 }
 
 // Contains reports whether the table has a mount of the overlay called name.

@@ -32,6 +32,8 @@ type Volume struct {
 	WasMounted bool
 	// Host is the volume that holds the image, if that is not the host's own filesystem. Set it before Configure.
 	Host *Volume
+	// SpareInodeCount, if set, raises the number of inodes that CreateSpareInodes sets aside.
+	SpareInodeCount int
 	// image and reservation are nil for a device. See space.go.
 	image, reservation *os.File
 
@@ -94,6 +96,16 @@ func formatIdentity(descriptor int) string {
 // GetIdentity returns a string that differs for a copy of the volume, and stays the same after a rename or a Remount.
 // The kernel reuses its numbers only once no overlay has the volume.
 func (v *Volume) GetIdentity() string { return v.identity }
+
+// ReadIdentity returns the result of GetIdentity for the image or the device's directory at path.
+func ReadIdentity(path string) (string, error) {
+	descriptor, err := unix.Open(path, unix.O_PATH|unix.O_CLOEXEC, 0)
+	if err != nil {
+		return "", os.NewSyscallError("open", err)
+	}
+	defer fd.Close(descriptor)
+	return formatIdentity(descriptor), nil
+}
 
 // IsCurrent is false once the image has been deleted or replaced, or any process has called Remount.
 func (v *Volume) IsCurrent() bool {

@@ -93,7 +93,7 @@ func (i *injection) recordDetails(details history.FaultDetails, nodes []*Node, d
 	return errors.Join(err, i.writer.End(operation, history.NewFileResult(err)))
 }
 
-// record records a fault under which hosts must still keep their grace deadline.
+// record records a fault under which hosts must still serve reads.
 func (i *injection) record(during func() error, nodes ...*Node) error {
 	return i.recordDetails(history.FaultDetails{}, nodes, during)
 }

@@ -8,18 +8,13 @@ import (
 	"github.com/nuvola-labs/tine/test/fault/history"
 )
 
-// resumeTolerance is how long a daemon that was stopped at its deadline has to stop the writes once it runs again.
-const resumeTolerance = 2 * time.Second
-
 // checkGraceDeadline compares writes with the daemon's own deadline, and with the recorded isolations of their host.
 // Faults are recorded only where they share a clock with the traffic.
 func (c *checker) checkGraceDeadline() {
-	var isolations, stops []*history.Operation
+	var isolations []*history.Operation
 	for _, o := range c.operations {
 		if o.Fault != nil && len(o.Fault.IsolatedShards) > 0 && o.Result != nil {
 			isolations = append(isolations, o)
-		} else if o.Fault != nil && len(o.Fault.StoppedShards) > 0 {
-			stops = append(stops, o)
 		}
 	}
 	for _, write := range c.operations {
@@ -30,9 +25,6 @@ func (c *checker) checkGraceDeadline() {
 		}
 		if !write.IsAcknowledged() ||
 			write.Kind != history.Probe && (write.Kind != history.Edit || !write.Files.HasContent()) {
-			continue
-		}
-		if wasStopped(stops, write.Shard, write.Time.SinceBoot-resumeTolerance, write.Time.SinceBoot) {
 			continue
 		}
 		if write.Result.IsPastDeadline {

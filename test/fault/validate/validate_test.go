@@ -326,9 +326,9 @@ func TestCheck(t *testing.T) {
 			s["probe"].Result.Code = ""
 			s["isolation"].Fault.IsolatedShards = nil
 		}, []Rule{GraceDeadline}},
-		"late write in a stop": {func(s script) { s.writeLateAfterStop(0) }, nil},
+		"late write in a stop": {func(s script) { s.writeLateAfterStop(0) }, []Rule{GraceDeadline}},
 		"late write after a stop": {
-			func(s script) { s.writeLateAfterStop(resumeTolerance + time.Second) }, []Rule{GraceDeadline},
+			func(s script) { s.writeLateAfterStop(time.Second) }, []Rule{GraceDeadline},
 		},
 		"write late in an isolation": {func(s script) { s.fail("probe", "") }, []Rule{GraceDeadline}},
 		"fenced with no takeover":    {func(s script) { s.fail("takeover", client.LeaseHeld) }, []Rule{Progress}},

@@ -1,0 +1,54 @@
+package e2e
+
+import (
+	"context"
+	"os"
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/nuvola-labs/tine/internal/devcluster"
+)
+
+func TestWatchdogStopsWritesWhileTheDaemonIsPausedOrDead(t *testing.T) {
+	t.Parallel()
+	const grace = 8 * time.Second
+	h, _ := startHosts(t, devcluster.Options{ServerCount: 1, Grace: grace})
+	h.importScript("main", "true")
+	path := h.runTine("fork", "main", "--name", "job").Path
+	log, err := os.Create(path + "/log")
+	require.NoError(t, err)
+	defer log.Close()
+	writeLine := func() error {
+		_, err := log.WriteString("line\n")
+		return err
+	}
+	requireWritesStop := func(stopDaemon func(context.Context, string) error) {
+		require.NoError(t, stopDaemon(t.Context(), h.node.Name))
+		// A write could wait for the paused daemon's lower filesystem, so none comes before the deadline.
+		time.Sleep(grace)
+		require.ErrorIs(t, writeLine(), syscall.EPERM)
+	}
+	require.NoError(t, writeLine())
+	requireWritesStop(h.cluster.Pause)
+	require.NoError(t, h.cluster.Resume(h.node.Name))
+	h.waitUntil("an accepted write", func() bool { return writeLine() == nil })
+	h.waitForState("job", "writable")
+	requireWritesStop(h.cluster.Kill)
+	h.waitUntil("the end of the watchdog", func() bool {
+		return h.runScript("", "pgrep -fc '^grace-watchdog "+h.node.DataDirectory+" ' || true") == "0\n"
+	})
+}
+
+func TestDatabaseReaderOutlastsTheGraceWindow(t *testing.T) {
+	t.Parallel()
+	h, _ := startHosts(t, devcluster.Options{ServerCount: 1, Grace: 4 * time.Second})
+	h.importScript("main", `sqlite3 db "pragma journal_mode = wal; create table rows as select 7"`)
+	run, _ := h.startShell(h.runTine("fork", "main", "--name", "job").Path)
+	require.Equal(t, "7", run("exec sqlite3 -cmd 'insert into rows values (1); select max(\"7\") from rows' db"))
+	require.NoError(t, h.cluster.Kill(t.Context(), "server0"))
+	h.waitForState("job", "read_only")
+	require.Equal(t, "2", run("select count(*) from rows;"))
+}
