@@ -16,12 +16,7 @@ func CreateMount(filesystem string, attributes int, options ...string) (int, err
 	}
 	defer Close(context)
 	for _, option := range options {
-		if key, value, hasValue := strings.Cut(option, "="); hasValue {
-			err = unix.FsconfigSetString(context, key, value)
-		} else {
-			err = unix.FsconfigSetFlag(context, key)
-		}
-		if err != nil {
+		if err := setOption(context, option); err != nil {
 			return -1, fmt.Errorf("set %s option %q: %w", filesystem, option, err)
 		}
 	}
@@ -35,18 +30,25 @@ func CreateMount(filesystem string, attributes int, options ...string) (int, err
 	return mount, nil
 }
 
-// Reconfigure sets a flag, such as "ro", on the superblock of the mount whose root is root.
-func Reconfigure(root int, flag string) error {
+func setOption(context int, option string) error {
+	if key, value, hasValue := strings.Cut(option, "="); hasValue {
+		return unix.FsconfigSetString(context, key, value)
+	}
+	return unix.FsconfigSetFlag(context, option)
+}
+
+// Reconfigure sets an option, such as "ro", on the superblock of the mount whose root is root.
+func Reconfigure(root int, option string) error {
 	context, err := unix.Fspick(root, "", unix.FSPICK_CLOEXEC|unix.FSPICK_EMPTY_PATH)
 	if err == nil {
 		defer Close(context)
-		err = unix.FsconfigSetFlag(context, flag)
+		err = setOption(context, option)
 	}
 	if err == nil {
 		err = unix.FsconfigReconfigure(context)
 	}
 	if err != nil {
-		return fmt.Errorf("reconfigure a superblock with %q: %w", flag, err)
+		return fmt.Errorf("reconfigure a superblock with %q: %w", option, err)
 	}
 	return nil
 }

@@ -36,6 +36,22 @@ func (l *Layer) SelectMount(path string, keepsOverlay bool) error {
 	})
 }
 
+// DetachOverlay removes the overlay at path of a layer that Open cannot open, if it has one. Unless a process has a
+// file open for writing, the overlay's remaining users can no longer write.
+func (m *Manager) DetachOverlay(id, path string, beforeDetach func()) error {
+	table, err := overlay.ReadTable()
+	mount := table.FindAt(m.getOverlayName(id), func(mountPoint string) bool { return mountPoint == path })
+	if mount == nil {
+		return err
+	}
+	defer mount.Close()
+	if !mount.IsFailed() {
+		err = mount.SetReadOnly(true)
+	}
+	beforeDetach()
+	return errors.Join(err, mount.Detach())
+}
+
 func (l *Layer) findMountAt(path string) (*overlay.Mount, error) {
 	table, err := overlay.ReadTable()
 	if err != nil {

@@ -2,6 +2,7 @@ package layer
 
 import (
 	"context"
+	"errors"
 	"os"
 	"time"
 
@@ -23,7 +24,15 @@ func (m *Manager) adoptDevice(ctx context.Context, device *volume.Volume) error 
 		// It fails if the journal has stopped, which then has committed nothing more.
 		_ = markLostData(ctx, device, device.IsFailedWriteVisible())
 	}
-	return m.checkTimestampResolution()
+	if err := m.checkTimestampResolution(); err != nil || m.shared.wasFailed {
+		return err
+	}
+	if hasNewErrors, wasLossVisible := device.FindNewErrors(); hasNewErrors {
+		if err := markLostData(ctx, device, wasLossVisible); err != nil {
+			return err
+		}
+	}
+	return errors.Join(device.AcknowledgeErrors(), device.EnableAbortOnDataError())
 }
 
 // checkTimestampResolution rejects a shared volume whose timestamps are whole seconds. One that has layers is accepted

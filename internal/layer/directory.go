@@ -93,6 +93,7 @@ func (m *Manager) openDirectory(ctx context.Context) error {
 			return err
 		}
 	}
+	m.shared.SpareInodeCount = sharedSpareInodeCount
 	m.shared.CreateSpareInodes()
 	space := m.shared.GetSpace()
 	m.config.InodeCount = cmp.Or(

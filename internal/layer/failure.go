@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"path/filepath"
 	"slices"
 	"strings"
 	"sync"
@@ -81,14 +82,16 @@ func (m *Manager) openImage(ctx context.Context, path string, host *volume.Volum
 	} else if m.isSealing {
 		return &image{Volume: opened}, nil
 	}
-	isLossVisible := false // After a crash in the recovery, the options of the failed mount are unknown.
+	isLossVisible := false
+	hasStoredAllData := false
 	if failure := opened.Check(); opened.GetFailure() != nil && opened.WasMounted {
 		m.config.Logger.Warn(
 			"a filesystem of layers has failed, and returns to its last commit", "path", path, "error", failure,
 		)
-		if opened.HasWarnings() {
+		hasStoredAllData = !opened.HasWarnings()
+		if !hasStoredAllData {
 			isLossVisible = opened.IsFailedWriteVisible()
-			err = os.WriteFile(path+uncheckedSuffix, nil, 0o600)
+			err = errors.Join(os.WriteFile(path+uncheckedSuffix, nil, 0o600), fd.SyncDirectory(filepath.Dir(path)))
 		}
 		if err != nil {
 			opened.Close()
@@ -100,11 +103,15 @@ func (m *Manager) openImage(ctx context.Context, path string, host *volume.Volum
 		}
 	}
 	err = opened.Check()
-	if err == nil && exists(path+uncheckedSuffix) {
-		err = markLostData(ctx, opened, isLossVisible)
+	hasNewErrors, wasLossVisible := opened.FindNewErrors()
+	if err == nil && (exists(path+uncheckedSuffix) || hasNewErrors && !hasStoredAllData) {
+		err = markLostData(ctx, opened, isLossVisible || wasLossVisible)
 		if err == nil {
-			err = os.Remove(path + uncheckedSuffix)
+			err = os.RemoveAll(path + uncheckedSuffix)
 		}
+	}
+	if err == nil {
+		err = opened.AcknowledgeErrors()
 	}
 	if err != nil {
 		opened.Close()

@@ -69,16 +69,22 @@ func (f *fixture) loseWrite(outer *hostDisk) {
 	runCommand(f, "sync", "-f", outer.path)
 }
 
-// A device that is mounted with ext4's defaults goes on after a failed write, as every volume does before Linux 6.15.
-func TestFailedWritebackIsPermanent(t *testing.T) {
-	outer := createHostDisk(t, "256M")
-	device := &hostDisk{t, filepath.Join(outer.path, "thin"), createDirectory(t)}
+func startThinDeviceFixture(t *testing.T) (f *fixture, outer, device *hostDisk) {
+	outer = createHostDisk(t, "256M")
+	device = &hostDisk{t, filepath.Join(outer.path, "thin"), createDirectory(t)}
 	runCommand(t, "mkfs.ext4", "-q", "-b", "4096", device.image, "1G")
 	device.mount()
 	t.Cleanup(func() { require.NoError(t, unix.Unmount(device.path, unix.MNT_DETACH)) })
-	f := newFixture(t, nil)
+	f = newFixture(t, nil)
 	f.config.Directory = device.path
 	f.start(CreateOptions{})
+	return f, outer, device
+}
+
+// A device that is mounted with data_err=ignore goes on after a failed write, as every volume does before Linux 6.15.
+func TestFailedWritebackIsPermanent(t *testing.T) {
+	f, outer, device := startThinDeviceFixture(t)
+	require.NoError(t, fd.Reconfigure(f.manager.shared.Root(), "data_err=ignore"))
 	neighbour := f.addLayers(1, CreateOptions{})[0]
 	neighbour.writeFile("file", "intact")
 	f.loseWrite(outer)

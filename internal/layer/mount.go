@@ -105,14 +105,15 @@ func (l *Layer) Mount(ctx context.Context, lower Lower, target *os.File, readOnl
 		if err := l.loadLinks(ctx, lower); err != nil {
 			return fmt.Errorf("mount layer %s: %w", l.id, err)
 		}
-		// The kernel creates files in the work directory. If it cannot, it silently disables redirects or writes.
-		err := l.volume.LendSpace(func() (err error) {
+		// The kernel creates files in the work directory. If it cannot, it silently disables writes and the index.
+		err := l.volume.LendSpace(l.holdNeighbourOpens, func() (err error) {
+			l.mount.Close() // An earlier call may have made a degraded overlay.
 			l.mayHaveOverlay = true
 			l.isSealed = readOnly
 			l.mount, err = l.getUpper().Create(l.getSource(), lower.Lower, readOnly)
 			if err != nil {
 				return err
-			} else if !readOnly && l.mount.RejectsWrites() {
+			} else if !overlay.HasWorkDirectories(l.root, lower.Lower) || !readOnly && l.mount.RejectsWrites() {
 				return errcode.NoSpace.Errorf("the layers' filesystem has no room for the overlay's work directory")
 			}
 			return nil

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sys/unix"
@@ -24,6 +25,7 @@ const (
 	maxAwaitedFileCount = 1000
 	// superblockPollInterval is how often SetReadOnly looks at a superblock whose switch waits for a sync.
 	superblockPollInterval = 5 * time.Millisecond
+	maxSwitchAttemptCount  = 3
 	// superblockTimeout is how long a Sealer waits for the lock of an overlay's superblock, before it uses the flags.
 	// A job's sync holds that lock until the data of all layers is written.
 	superblockTimeout = 25 * time.Millisecond
@@ -68,7 +70,7 @@ func (l *Layer) stopTask() {
 }
 
 // SetReadOnly stops all writes, also those through open descriptors and in other mount namespaces. They fail with
-// EROFS or EPERM. Only existing shared mappings stay writable.
+// EROFS or EPERM, and a store through a mapping gets SIGBUS, unless the file is only shared memory.
 // It is idempotent, needs no working lower directory, and also seals an overlay that is detached but still in use.
 //
 // With a file open for writing in a large layer, chmod, truncate and utimes can succeed for a while after the call.
@@ -112,8 +114,20 @@ func (l *Layer) sealSuperblock(mount *overlay.Mount) (isSealed bool) {
 	result := make(chan error)
 	reported := make(chan bool, 1)
 	defer func() { reported <- isSealed }()
+	// pollCount is odd during RejectsWrites, which is a writer for an instant and can so make the switch fail.
+	var pollCount atomic.Int64
 	l.startTask(func(ctx context.Context) {
-		err := kept.SetReadOnly(true)
+		var err error
+		for range maxSwitchAttemptCount {
+			startCount := pollCount.Load()
+			err = kept.SetReadOnly(true)
+			if !errors.Is(err, unix.EBUSY) || startCount%2 == 0 && pollCount.Load() == startCount {
+				break
+			}
+			for pollCount.Load()%2 == 1 {
+				time.Sleep(time.Millisecond)
+			}
+		}
 		kept.Close()
 		select {
 		case result <- err:
@@ -128,7 +142,10 @@ func (l *Layer) sealSuperblock(mount *overlay.Mount) (isSealed bool) {
 		case err := <-result:
 			return err == nil
 		case <-time.After(superblockPollInterval):
-			if !wasRejecting && mount.RejectsWrites() {
+			pollCount.Add(1)
+			isRejecting := !wasRejecting && mount.RejectsWrites()
+			pollCount.Add(1)
+			if isRejecting {
 				return true
 			} else if l.manager.isSealing && time.Since(startedAt) > superblockTimeout {
 				return false
@@ -156,10 +173,11 @@ func (l *Layer) setFlags(ctx context.Context, mount *overlay.Mount) error {
 	flags := l.getFlagTarget(mount)
 	admitWrites := func() {}
 	var isRejecting bool
+	var creations creationFilter
 	if mount.IsOpen() {
 		kept := l.keepOverlay(mount)
 		var stop func()
-		stop, isRejecting = l.manager.gate.RejectWrites(kept.GetDescriptor(), func() unix.Errno { return unix.EPERM })
+		stop, isRejecting = l.manager.gate.RejectWrites(kept.GetDescriptor(), creations.getErrno)
 		admitWrites = func() {
 			stop()
 			kept.Close()
@@ -171,12 +189,16 @@ func (l *Layer) setFlags(ctx context.Context, mount *overlay.Mount) error {
 		return err
 	}
 	fileCount, err := flags.SetDirectories(ctx)
+	hasAdmitted := creations.startRejecting()
 	if err != nil || fileCount <= maxAwaitedFileCount || flags.Subscription == nil || flags.Device == 0 ||
 		!isRejecting {
 		defer l.startTask(func(context.Context) { admitWrites() })
 		return errors.Join(err, flags.SetFiles(ctx), <-openErr)
 	}
 	err = <-openErr
+	if hasAdmitted {
+		err = errors.Join(err, flags.SetOpenFiles())
+	}
 	l.startTask(func(ctx context.Context) {
 		defer admitWrites()
 		// Setting a file's flag waits for its writeback, which is far cheaper for all files at once.
@@ -291,7 +313,7 @@ func (l *Layer) EstimateReadOnlyDuration() time.Duration {
 }
 
 func (l *Layer) clearFlags(ctx context.Context) error {
-	if !l.getRecord().HasFlags {
+	if !l.getRecord().HasFlags && !hasFlagMarker(l.root) {
 		return nil
 	}
 	overlayRoot := -1

@@ -84,10 +84,10 @@ func TestFlagsDoNotMakeFilesUnsaved(t *testing.T) {
 	require.True(t, f.layer.getRecord().HasFlags)
 }
 
-func TestMappedFileStaysWritable(t *testing.T) {
-	f := startMemoryFixture(t, map[string]string{"copied-up": "0"})
-	f.writeFile("created", "0")
-	mappings := [][]byte{f.mapFile("copied-up", 1), f.mapFile("created", 1)}
+func TestMappedLockFileStaysWritable(t *testing.T) {
+	f := startMemoryFixture(t, map[string]string{"copied-up-shm": "0"})
+	f.writeFile("lock.mdb", "0")
+	mappings := [][]byte{f.mapFile("copied-up-shm", 1), f.mapFile("lock.mdb", 1)}
 	unmapped := f.openFile("unmapped", os.O_WRONLY|os.O_CREATE)
 	require.NoError(t, f.layer.SetReadOnly(context.Background()))
 	for _, memory := range mappings {
@@ -96,7 +96,7 @@ func TestMappedFileStaysWritable(t *testing.T) {
 	_, err := unmapped.WriteString("rejected")
 	require.ErrorIs(t, err, unix.EPERM)
 	f.verifyCheckpoint()
-	require.Equal(t, "1", f.readHead()["copied-up"].Data)
+	require.Equal(t, "1", f.readHead()["copied-up-shm"].Data)
 }
 
 func TestReadOnlyMountBecomesWritable(t *testing.T) {
@@ -185,10 +185,10 @@ func TestUnlinkedFilesTakeNoWrite(t *testing.T) {
 }
 
 func TestMappedFileCannotBeOpenedOrTruncated(t *testing.T) {
-	f := startMemoryFixture(t, map[string]string{"mapped": "0"})
-	memory := f.mapFile("mapped", 1)
+	f := startMemoryFixture(t, map[string]string{"db-shm": "0"})
+	memory := f.mapFile("db-shm", 1)
 	shell := f.startContainer("")
-	scripts := []string{`echo x >> mapped`, `truncate -s 2 mapped`, `chmod 600 mapped`, `mv mapped moved`}
+	scripts := []string{`echo x >> db-shm`, `truncate -s 2 db-shm`, `chmod 600 db-shm`, `mv db-shm moved`}
 	require.NoError(t, f.layer.SetReadOnly(t.Context()))
 	f.stopManager()
 	for _, script := range scripts {
@@ -203,11 +203,11 @@ func TestMappedFileCannotBeOpenedOrTruncated(t *testing.T) {
 }
 
 func TestDescriptorsOfMappedFilesTakeNoWrite(t *testing.T) {
-	f := startMemoryFixture(t, map[string]string{"copied-up": "00"})
-	f.writeFile("created", "00")
+	f := startMemoryFixture(t, map[string]string{"copied-up-shm": "00"})
+	f.writeFile("created-shm", "00")
 	f.writeFile("unlinked", "00")
 	memories := map[*os.File][]byte{}
-	for _, name := range []string{"copied-up", "created", "unlinked"} {
+	for _, name := range []string{"copied-up-shm", "created-shm", "unlinked"} {
 		memories[f.openFile(name, os.O_RDWR)] = f.mapFile(name, 1)
 	}
 	f.runShell(`rm unlinked`)
@@ -240,9 +240,9 @@ func TestDescriptorsOfMappedFilesTakeNoWrite(t *testing.T) {
 func getError(_ int, err error) error { return err }
 
 func TestBusyWritersOfAMappedFileAreStopped(t *testing.T) {
-	f := startMemoryFixture(t, map[string]string{"mapped": "00"})
-	f.mapFile("mapped", 1)
-	file := f.openFile("mapped", os.O_RDWR)
+	f := startMemoryFixture(t, map[string]string{"db-shm": "00"})
+	f.mapFile("db-shm", 1)
+	file := f.openFile("db-shm", os.O_RDWR)
 	write := func() error { return getError(file.WriteAt([]byte("w"), 1)) }
 	for range 3 {
 		writer := newChildCommand("write-forever")

@@ -176,7 +176,7 @@ func (l *Layer) restrict(mount *overlay.Mount) {
 	l.manager.watchdog.restrictedCount.Add(1)
 	l.startTask(func(ctx context.Context) {
 		defer kept.Close()
-		admitWrites, _ := l.manager.gate.RejectWrites(kept.GetDescriptor(), func() (errno unix.Errno) {
+		admitWrites, _ := l.manager.gate.RejectWrites(kept.GetDescriptor(), func(bool) (errno unix.Errno) {
 			if ctx.Err() == nil && l.isOverLimit(flags.Device) {
 				return unix.ENOSPC
 			}

@@ -84,7 +84,8 @@ func (b *builder) readSmallFile(ctx context.Context, buffer []byte, full *batch,
 		return 0, err
 	}
 	f.result.Ref = ref
-	f.result.Ref.Summary.HasDatabase = f.change.Type == tree.File && tree.IsDatabase(data)
+	f.result.Ref.Summary.HasDatabase = f.change.Type == tree.File &&
+		(tree.IsDatabase(data) || len(data) == 0 && tree.HasDatabaseName(f.change.Name))
 	index := slices.IndexFunc(candidates, func(c candidate) bool {
 		return c.entry.Ref.Digest == ref.Digest && c.entry.Ref.Level == 0 && !b.rewriter.isHinted(c.entry.Ref)
 	})

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"encoding/binary"
 	"math"
+	"strings"
 )
 
 // BlockSize is the unit in which a file's holes are counted.
@@ -14,7 +15,8 @@ const BlockSize = 4096
 type Summary struct {
 	// HoleBlockCount is the number of blocks in a file's chunks of zeros.
 	HoleBlockCount uint32
-	// HasDatabase is true for a file for which IsDatabase is, and for a directory with such a file at any depth.
+	// HasDatabase is true for a file for which IsDatabase is, for an empty one that was saved under a name for which
+	// HasDatabaseName is, and for a directory with such a file at any depth.
 	HasDatabase bool
 }
 
@@ -26,7 +28,23 @@ const DatabaseHeaderSize = 20
 func IsDatabase(header []byte) bool {
 	const lmdbMagic = 0xBEEFC0DE
 	return len(header) >= DatabaseHeaderSize &&
-		(bytes.HasPrefix(header, []byte("SQLite format 3\x00")) || binary.LittleEndian.Uint32(header[16:]) == lmdbMagic)
+		(IsSQLiteDatabase(header) || binary.LittleEndian.Uint32(header[16:]) == lmdbMagic)
+}
+
+// IsSQLiteDatabase is IsDatabase for SQLite alone.
+func IsSQLiteDatabase(header []byte) bool {
+	return bytes.HasPrefix(header, []byte("SQLite format 3\x00"))
+}
+
+// HasDatabaseName reports whether the name at the end of path is a usual one for an SQLite database, which is an empty
+// file until its first commit.
+func HasDatabaseName(path string) bool {
+	switch strings.ToLower(path[strings.LastIndexAny(path, "/._-")+1:]) {
+	case "db", "db3", "sqlite", "sqlite3", "sqlitedb", "s3db", "sl3", "database":
+		return true
+	default:
+		return false
+	}
 }
 
 // GetBlockCount returns the blocks that the file r takes apart from its holes.

@@ -1,10 +1,14 @@
 package e2e
 
 import (
+	"errors"
 	"fmt"
+	"os"
 	"testing"
 
 	"github.com/stretchr/testify/require"
+	"golang.org/x/sync/errgroup"
+	"golang.org/x/sys/unix"
 
 	"github.com/nuvola-labs/tine/internal/devcluster"
 )
@@ -56,6 +60,65 @@ func TestReadOnlyMappingOfADatabaseSeesLaterCommits(t *testing.T) {
 	second.runTine("host", "upgrade")
 	second.requireWarning("worker restarted", "status", mount.Workspace)
 	check("new/moved.db", "new/moved.db", "")
+}
+
+// lateCommitScript prints what a read-only connection to $1 selects after another process has run $3 on $2.
+const lateCommitScript = `check() { /usr/bin/python3 - "$@" <<'END'
+import sqlite3, subprocess, sys
+reader = sqlite3.connect(f"file:{sys.argv[1]}?mode=ro", uri=True)
+reader.execute("pragma mmap_size = 100000000")
+reader.execute("select * from sqlite_master").fetchall()
+subprocess.run(["sqlite3", *sys.argv[2:]], check=True)
+print(*reader.execute("select * from rows").fetchone())
+END
+}
+`
+
+func TestReaderOfAnEmptyDatabaseSeesItsFirstCommit(t *testing.T) {
+	t.Parallel()
+	h, _ := startHosts(t, devcluster.Options{ServerCount: 1})
+	h.importScript("main", "touch empty.db")
+	require.Equal(t, "new\n", h.runScript(h.runTine("fork", "main").Path,
+		lateCommitScript+`check empty.db empty.db "create table rows as select 'new'"`))
+}
+
+func TestReadOnlyMappingOfAWALIndexSeesLaterWrites(t *testing.T) {
+	t.Parallel()
+	h, _ := startHosts(t, devcluster.Options{ServerCount: 1})
+	h.importScript("main", `sqlite3 db "create table rows(value)"; printf old > db-shm`)
+	require.Equal(t, "new", h.readMappingAfterWrite(h.runTine("fork", "main").Path+"/db-shm"))
+}
+
+// readMappingAfterWrite maps a file read-only, overwrites its start with "new", and returns the start of the mapping.
+func (h host) readMappingAfterWrite(path string) string {
+	file, err := os.Open(path)
+	require.NoError(h, err)
+	memory, err := unix.Mmap(int(file.Fd()), 0, len("new"), unix.PROT_READ, unix.MAP_SHARED)
+	require.NoError(h, errors.Join(err, file.Close()))
+	defer func() { require.NoError(h, unix.Munmap(memory)) }()
+	h.runScript("", "printf new 1<> "+path)
+	return string(memory)
+}
+
+func TestReadingDatabasesIsNoChange(t *testing.T) {
+	t.Parallel()
+	h, _ := startHosts(t, devcluster.Options{ServerCount: 1})
+	h.importScript("main", `mkdir data; cd data; sqlite3 0.db "create table rows(value)"
+		for n in $(seq 100); do cp 0.db $n.db; done`)
+	path := h.runTine("fork", "main", "--name", "job").Path
+	const listCtimes = "stat -c %z data data/*"
+	require.Equal(t, h.runScript(path, listCtimes),
+		h.runScript(path, "tar -cf "+h.newDirectory()+"/data.tar data; cat data/* > /dev/null; "+listCtimes))
+
+	var readers errgroup.Group
+	for index := range 100 { // Go opens a file as SQLite does, so these are copied up.
+		readers.Go(func() error {
+			_, err := os.ReadFile(fmt.Sprint(path, "/data/", index, ".db"))
+			return err
+		})
+	}
+	require.NoError(t, readers.Wait())
+	require.Empty(t, h.runTine("status", "job").Changes)
 }
 
 func TestDatabaseThatCouldNotBeCopiedIsReported(t *testing.T) {

@@ -3,6 +3,7 @@ package e2e
 import (
 	"errors"
 	"os"
+	"runtime/debug"
 	"syscall"
 	"testing"
 	"time"
@@ -56,10 +57,13 @@ func TestGraceDeadlineStopsWritesToUnlinkedAndMappedFiles(t *testing.T) {
 	require.NoError(t, h.cluster.Kill(t.Context(), "server0"))
 	h.waitForState("job", "read_only")
 	require.Equal(t, "1 1 1 1", run(write))
-	memory[0] = 'x' // A rejected store would be SIGBUS.
+	defer debug.SetPanicOnFault(debug.SetPanicOnFault(true))
+	require.Panics(t, func() { memory[0] = 'x' })
 	require.NoError(t, h.cluster.Start(t.Context(), "server0"))
 	h.waitForState("job", "writable")
 	require.Equal(t, "0 0 0 0", run(write))
+	memory[0] = 'y'
+	require.Equal(t, "y", h.runScript(path, "head -c 1 mapped"))
 }
 
 func mapFile(t *testing.T, path string) []byte {

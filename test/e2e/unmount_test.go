@@ -163,12 +163,12 @@ func TestUnrelatedMountNamespaceDelaysNoUnmount(t *testing.T) {
 
 func TestWriteThroughAMappingAfterAnUnmountCanBeRescued(t *testing.T) {
 	h, _ := startHosts(t, devcluster.Options{ServerCount: 1})
-	h.importScript("main", "echo 0 > file")
+	h.importScript("main", "echo 0 > db-shm")
 	path := h.newDirectory()
 	h.runTine("fork", "main", path, "--name", "job")
 	run, stop := h.inNewNamespace().startShell("/")
 	// The daemon cannot see this use of the copy, which is by a process of another namespace.
-	file, err := os.OpenFile("/proc/"+run("echo $$")+"/root"+path+"/file", os.O_RDWR, 0)
+	file, err := os.OpenFile("/proc/"+run("echo $$")+"/root"+path+"/db-shm", os.O_RDWR, 0)
 	require.NoError(t, err)
 	mapping, err := unix.Mmap(int(file.Fd()), 0, 1, unix.PROT_READ|unix.PROT_WRITE, unix.MAP_SHARED)
 	require.NoError(t, errors.Join(err, file.Close()))
@@ -183,8 +183,8 @@ func TestWriteThroughAMappingAfterAnUnmountCanBeRescued(t *testing.T) {
 	h.waitForState("job", "fenced")
 	h.runTine("rescue", "job", "--name", "rescued")
 	h.runTine("discard", "job")
-	require.Equal(t, "1\n", h.runScript(h.runTine("mount", "job").Path, "cat file"))
-	require.Equal(t, "2\n", h.runScript(h.runTine("mount", "rescued").Path, "cat file"))
+	require.Equal(t, "1\n", h.runScript(h.runTine("mount", "job").Path, "cat db-shm"))
+	require.Equal(t, "2\n", h.runScript(h.runTine("mount", "rescued").Path, "cat db-shm"))
 }
 
 func TestUnrelatedMountNamespaceKeepsNoMountFromReturning(t *testing.T) {

@@ -69,6 +69,9 @@ var errorNumberTests = []string{
 	"TestOneLayerCannotTakeAllInodes",
 }
 
+// abortTests need a failed write of data to abort the journal, which it does from Linux 6.15 on.
+var abortTests = []string{"TestFailureOfADeviceOutlastsItsMountAndFsck"}
+
 // xfsTests need a module that the guests lack.
 var xfsTests = []string{"TestHeadroomSurvivesRestartOnXFS"}
 
@@ -162,8 +165,8 @@ func TestOldKernels(t *testing.T) {
 	}
 	startGuest("6.1", "replacement", bpfCoreCount, slices.Concat(placeholderTests, noResendTests))
 	for version, excluded := range map[string][]string{
-		"6.1":  slices.Concat(slowLayerTests, xfsTests, errorNumberTests, notificationTests),
-		"6.12": slices.Concat(slowLayerTests, xfsTests, errorNumberTests),
+		"6.1":  slices.Concat(slowLayerTests, xfsTests, abortTests, errorNumberTests, notificationTests),
+		"6.12": slices.Concat(slowLayerTests, xfsTests, abortTests, errorNumberTests),
 	} {
 		startGuest(version, "main-job", bpfCoreCount, mainJobTests)
 		startGuest(version, "deadline", bpfCoreCount, deadlineTests)

@@ -12,6 +12,7 @@ import (
 	"path/filepath"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"golang.org/x/sys/unix"
 
@@ -31,6 +32,8 @@ const (
 	mappedFlags     = Flag | appendFlag
 	mappedAttribute = "trusted.overlay.protattr"
 	helperCount     = 7
+	// creationTimeout is how long an open may take after it has created its file.
+	creationTimeout = 100 * time.Millisecond
 )
 
 // Layer is what the flags are set on.
@@ -52,23 +55,39 @@ func (l Layer) walk(ctx context.Context, walker fd.Walker) error {
 }
 
 // SetDirectories stops the creation, removal and renaming of entries, and returns the number of files.
+//
+// An open that has created its file fails if the file is flagged before the call ends, and the file then stays. So
+// SetDirectories returns no sooner than creationTimeout after the last change of a directory.
 func (l Layer) SetDirectories(ctx context.Context) (int64, error) {
 	var fileCount atomic.Int64
+	var lastChange atomic.Pointer[time.Time]
 	err := l.walk(ctx, fd.Walker{
-		Enter: func(directory int, _ fd.Entry) error { return SetFlags(directory, Flag, true) },
+		Enter: func(directory int, _ fd.Entry) error {
+			var stat unix.Stat_t
+			err := errors.Join(SetFlags(directory, Flag, true), unix.Fstat(directory, &stat))
+			if now := time.Now(); now.Sub(time.Unix(stat.Mtim.Unix())).Abs() < creationTimeout {
+				lastChange.Store(&now)
+			}
+			return err
+		},
 		Visit: func(fd.Entry) error {
 			fileCount.Add(1)
 			return nil
 		},
 	})
+	if changedAt := lastChange.Load(); changedAt != nil {
+		time.Sleep(creationTimeout - time.Since(*changedAt))
+	}
 	return fileCount.Load(), err
 }
 
-// SetFiles follows SetDirectories, and flags every file but those with a shared writable mapping.
+// SetFiles follows SetDirectories, and flags every file but the mapped ones that are isSharedMemory.
 func (l Layer) SetFiles(ctx context.Context) error {
 	var mapped sync.Map // It has the inodes of the mapped files, and the names of those whose inode is unknown.
 	err := l.visitOpenFiles(handles.FindMappings, func(file openFile) error {
-		if file.inode != 0 {
+		if !file.keepsMapping {
+			return nil
+		} else if file.inode != 0 {
 			mapped.Store(file.inode.GetNumber(), true)
 		} else if path, err := os.Readlink(fd.GetPath(file.merged)); err == nil {
 			mapped.Store(filepath.Base(path), true)
@@ -90,7 +109,7 @@ func (l Layer) SetFiles(ctx context.Context) error {
 			if _, mayBeMapped := mapped.Load(entry.Name); hasWriter && (isMapped || mayBeMapped) {
 				return nil
 			}
-			return SetFlags(file, Flag, true)
+			return flagFile(file, hasWriter)
 		})
 		return walker.Walk(ctx, l.Root, directory)
 	}

@@ -30,6 +30,8 @@ type openFile struct {
 	merged, upper int
 	inode         watch.Inode
 	isMapped      bool
+	// keepsMapping is true for a mapped file whose stores go on; see isSharedMemory.
+	keepsMapping bool
 	// writerPIDs are the processes that have the file open for writing.
 	writerPIDs []int
 }
@@ -71,11 +73,11 @@ func (l Layer) ReleaseFile(file int, isForced bool) (isReleased bool) {
 
 func (l Layer) flagOpenFile(file openFile) error {
 	switch {
-	case file.upper >= 0 && !file.isMapped:
-		return l.ChangeFlags(file.upper, func(bool) error { return SetFlags(file.upper, Flag, true) })
+	case file.upper >= 0 && !file.keepsMapping:
+		return l.ChangeFlags(file.upper, func(bool) error { return flagFile(file.upper, file.isMapped) })
 	case file.upper >= 0 && len(file.writerPIDs) > 0:
 		return l.ChangeFlags(file.upper, func(bool) error { return file.rejectDescriptorWrites() })
-	case file.isMapped:
+	case file.keepsMapping:
 		_ = SetFlags(file.merged, mappedFlags, true) // The attribute can need a block of a full disk.
 	}
 	return nil
@@ -182,6 +184,7 @@ func (l Layer) openAnyHandle(fileHandles []handles.Handle) openFile {
 			file.merged, file.inode = l.openHandle(handle)
 		}
 	}
+	file.keepsMapping = file.isMapped && isSharedMemory(file.merged, fileHandles[0].LinkCount == 0)
 	return file
 }
 

@@ -2,6 +2,7 @@ package overlay
 
 import (
 	"errors"
+	"fmt"
 	"os"
 	"slices"
 
@@ -31,13 +32,15 @@ func CheckCopiesBeforeDetach(name Name, path string) error {
 }
 
 // VisitUnusedCopies calls visit with the root of each copy that CheckCopiesUnused ignores, and a process in its
-// namespace.
+// namespace. It fails for a copy that it cannot reach, such as one below another mount.
 func VisitUnusedCopies(name Name, path string, visit func(process string, root int) error) (err error) {
 	copies, _ := findUnusedCopies(name, path) // The others are left alone.
 	for _, found := range copies {
 		if mount, process := found.openThroughProcess(); mount != nil {
 			err = errors.Join(err, visit(process, mount.root))
 			mount.Close()
+		} else {
+			err = errors.Join(err, fmt.Errorf("the copy in the namespace of process %s is covered", found.processes[0]))
 		}
 	}
 	return err
@@ -75,7 +78,10 @@ func selectUnusedCopies(copies []mountRecord, path string) (unused []mountRecord
 
 func (r mountRecord) isUsedBy(process string) bool {
 	links := []string{"cwd", "root", "exe"}
-	descriptors, _ := os.ReadDir("/proc/" + process + "/fd") // The process may have exited.
+	descriptors, err := os.ReadDir("/proc/" + process + "/fd")
+	if fd.IsExhausted(err) { // Any other error means that the process has exited.
+		return true
+	}
 	for _, descriptor := range descriptors {
 		links = append(links, "fd/"+descriptor.Name())
 	}
@@ -83,10 +89,10 @@ func (r mountRecord) isUsedBy(process string) bool {
 		// Unlike stat, this calls no filesystem, one of which may hang.
 		file, err := unix.Open("/proc/"+process+"/"+link, unix.O_PATH|unix.O_CLOEXEC, 0)
 		if err != nil {
-			return false
+			return fd.IsExhausted(err)
 		}
 		defer fd.Close(file)
 		id, err := fd.GetMountID(file)
-		return err == nil && id == r.id
+		return err == nil && id == r.id || fd.IsExhausted(err)
 	})
 }

@@ -100,6 +100,13 @@ func (u Upper) Create(source string, lower Lower, readOnly bool) (*Mount, error)
 	return &Mount{name: name, root: mount}, nil
 }
 
+// HasWorkDirectories follows Create on the layer whose directory is root. It is false if the kernel could not make its
+// own directories. That overlay can never be writable, and shows the lower file for a hard link that was changed.
+func HasWorkDirectories(root int, lower Lower) bool {
+	return unix.Faccessat(root, WorkDirectory+"/work", unix.F_OK, 0) == nil &&
+		(!lower.HasLinks || unix.Faccessat(root, IndexDirectory, unix.F_OK, 0) == nil)
+}
+
 // mountVolume returns a path, with a final "/", that the kernel accepts as the parent of an upper directory.
 func (u Upper) mountVolume() (root string, release func(), err error) {
 	if u.StagingDirectory == "" || !u.Volume.IsImage() {

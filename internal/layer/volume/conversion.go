@@ -29,9 +29,13 @@ func hasSafeConversion() bool {
 	return isConversionSafe(unix.ByteSliceToString(system.Release[:]))
 }
 
+func (v *Volume) readOptions() ([]byte, error) {
+	return os.ReadFile("/proc/fs/ext4/" + v.deviceName + "/options")
+}
+
 // convertsExtents reports whether writeback goes through unwritten extents.
 func (v *Volume) convertsExtents() (bool, error) {
-	options, err := os.ReadFile("/proc/fs/ext4/" + v.deviceName + "/options")
+	options, err := v.readOptions()
 	return bytes.Contains(options, []byte("\ndioread_nolock\n")) && bytes.Contains(options, []byte("\ndelalloc\n")), err
 }
 

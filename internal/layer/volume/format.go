@@ -47,7 +47,7 @@ func Create(ctx context.Context, path string, format Format) (*Volume, error) {
 	}
 	if err == nil {
 		v.CreateSpareInodes()
-		err = v.reserveFreeBlocks(2 * minReserveBytes)
+		err = errors.Join(v.AcknowledgeErrors(), v.reserveFreeBlocks(2*minReserveBytes))
 		if err == nil {
 			return v, nil
 		}

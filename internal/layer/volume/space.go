@@ -27,9 +27,9 @@ const (
 	maxStepReserveBytes = 512 << 20
 	// emptyBytes is the usage of a volume with one empty layer, which a limit does not count.
 	emptyBytes = 32 << 10
-	// lentBytes and spareInodeCount exceed what the kernel allocates while it mounts an overlay.
-	lentBytes       = 256 << 10
-	spareInodeCount = 8
+	// lentBytes and lentInodeCount exceed what the kernel allocates while it mounts an overlay.
+	lentBytes      = 256 << 10
+	lentInodeCount = 8
 	// NoLimit is the limit of a volume that jobs may fill.
 	NoLimit = math.MaxInt64 / 2
 )
@@ -252,33 +252,6 @@ func (v *Volume) changeImage(extents []Extent, mode uint32) error {
 		}
 	}
 	return nil
-}
-
-func getSpareName(index int) string { return fmt.Sprint("spare", index) }
-
-// LendSpace lets use create a few files and directories, even if jobs have taken every block and every inode.
-func (v *Volume) LendSpace(use func() error) error {
-	if s := v.GetSpace(); s.AvailableBytes > 16*lentBytes && s.FreeInodeCount > 16*spareInodeCount {
-		return use()
-	}
-	v.spaceMutex.Lock()
-	defer v.spaceMutex.Unlock()
-	for index := range spareInodeCount {
-		_ = unix.Unlinkat(v.root, getSpareName(index), 0) // A job may have taken it after an earlier call.
-	}
-	err := v.applyReserve(min(v.GetSpace().AvailableBytes, 0) - lentBytes)
-	if err == nil {
-		err = use()
-	}
-	v.CreateSpareInodes()
-	return errors.Join(err, v.applyReserve(0))
-}
-
-// CreateSpareInodes sets aside the inodes for LendSpace, as far as it can.
-func (v *Volume) CreateSpareInodes() {
-	for index := range spareInodeCount {
-		_ = unix.Mknodat(v.root, getSpareName(index), unix.S_IFREG|0o600, 0) // It usually exists.
-	}
 }
 
 // MeasureFilesystem returns the space of the filesystem of path, or zeros.

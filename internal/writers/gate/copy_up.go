@@ -4,12 +4,21 @@ import (
 	"context"
 	"errors"
 	"os"
+	"strings"
 	"sync"
 
 	"golang.org/x/sys/unix"
 
 	"github.com/nuvola-labs/tine/internal/fd"
 	"github.com/nuvola-labs/tine/internal/tree"
+)
+
+const (
+	// walIndexSuffix follows a database's name in that of its WAL index, which every SQLite connection maps.
+	walIndexSuffix = "-shm"
+	// toolFlags are flags of open that archivers and search tools set, and no database library does. A copy-up changes
+	// the ctime, which those tools would take for a change.
+	toolFlags = unix.O_NONBLOCK | unix.O_NOCTTY | unix.O_NOATIME
 )
 
 // DatabaseWatch copies a database of one overlay up before a job's first open of it proceeds.
@@ -24,6 +33,8 @@ type DatabaseWatch struct {
 	reportFailure func(error)
 	// paths has the path, when it was marked, of each inode number.
 	paths sync.Map
+	// copyMutex serializes the copy-ups, because concurrent ones can leave their directory with a new mtime.
+	copyMutex sync.Mutex
 }
 
 // WatchDatabases starts a watch, which lasts until ctx ends, on the overlay whose root directory openRoot opens.
@@ -62,32 +73,49 @@ func (w *DatabaseWatch) Narrow(paths []string, mayBeMissing bool) error {
 	}
 	defer root.Close() //nolint:errcheck // It is only read.
 	for _, path := range paths {
-		file, err := fd.OpenBeneath(int(root.Fd()), path)
-		switch {
-		case fd.IsReplaced(err) && mayBeMissing:
-			continue
-		case fd.IsReplaced(err):
+		err := w.markPath(int(root.Fd()), path)
+		if fd.IsReplaced(err) && !mayBeMissing {
 			return os.ErrNotExist
-		case err != nil:
+		} else if err == nil {
+			err = w.markPath(int(root.Fd()), path+walIndexSuffix)
+		}
+		if err != nil && !fd.IsReplaced(err) {
 			return err
 		}
-		var stat unix.Stat_t
-		err = errors.Join(unix.Fstat(file, &stat), w.setMark(unix.FAN_MARK_ADD, file))
-		fd.Close(file)
-		if err != nil {
-			return err
-		}
-		w.paths.Store(stat.Ino, path)
 	}
 	return w.setMark(unix.FAN_MARK_REMOVE|unix.FAN_MARK_FILESYSTEM, int(root.Fd()))
 }
 
-// copyUp handles a read-only open of file, whose inode number is number. If the copy fails, as on a full disk,
-// the job reads the snapshot's file.
-func (w *DatabaseWatch) copyUp(file int, number uint64) {
-	var header [tree.DatabaseHeaderSize]byte
-	length, err := unix.Pread(file, header[:], 0)
-	if err == nil && tree.IsDatabase(header[:length]) {
+func (w *DatabaseWatch) markPath(root int, path string) error {
+	file, err := fd.OpenBeneath(root, path)
+	if err != nil {
+		return err
+	}
+	defer fd.Close(file)
+	var stat unix.Stat_t
+	if err := unix.Fstat(file, &stat); err != nil {
+		return os.NewSyscallError("fstat", err)
+	}
+	w.paths.Store(stat.Ino, path)
+	return w.setMark(unix.FAN_MARK_ADD, file)
+}
+
+// copyUp handles a read-only open with flags of file, whose inode number is number. If the copy fails, as on a full
+// disk, the job reads the snapshot's file.
+func (w *DatabaseWatch) copyUp(file int, number, flags uint64) {
+	var buffer [tree.DatabaseHeaderSize]byte
+	length, err := unix.Pread(file, buffer[:], 0)
+	header := buffer[:max(length, 0)]
+	path, _ := os.Readlink(fd.GetPath(file)) // Without it, only the header counts.
+	_, isMarked := w.paths.Load(number)
+	isSQLite := tree.IsSQLiteDatabase(header) || strings.HasSuffix(path, walIndexSuffix) ||
+		length == 0 && (isMarked || tree.HasDatabaseName(path))
+	if isSQLite && flags&unix.O_CLOEXEC == 0 {
+		return // SQLite itself sets that flag on every open.
+	}
+	if err == nil && (isSQLite || tree.IsDatabase(header)) {
+		w.copyMutex.Lock()
+		defer w.copyMutex.Unlock()
 		err = fd.OpenForWriting(file)
 	}
 	if errors.Is(err, unix.EROFS) {

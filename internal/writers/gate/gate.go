@@ -97,7 +97,8 @@ func (g *Gate) serve(group *os.File) {
 func (g *Gate) respond(group *os.File, event unix.FanotifyEventMetadata) {
 	var stat unix.Statx_t
 	// It stays zero.
-	_ = unix.Statx(int(event.Fd), "", unix.AT_EMPTY_PATH|unix.AT_STATX_DONT_SYNC, unix.STATX_INO|unix.STATX_TYPE, &stat)
+	_ = unix.Statx(int(event.Fd), "", unix.AT_EMPTY_PATH|unix.AT_STATX_DONT_SYNC,
+		unix.STATX_INO|unix.STATX_TYPE|unix.STATX_SIZE, &stat)
 	// Its number identifies the event until the response.
 	defer fd.Close(int(event.Fd))
 	// The job's open must not find this reader.
@@ -114,8 +115,13 @@ func (g *Gate) respond(group *os.File, event unix.FanotifyEventMetadata) {
 	}
 	getErrno, isRejecting := g.rejections.Load(unix.Mkdev(stat.Dev_major, stat.Dev_minor))
 	var errno unix.Errno
-	if isRejecting && stat.Mode&unix.S_IFMT == unix.S_IFREG && isOpeningForWriting(int(event.Pid)) {
-		errno = getErrno.(func() unix.Errno)()
+	if isRejecting && stat.Mode&unix.S_IFMT == unix.S_IFREG {
+		if flags, _ := readOpenFlags(int(event.Pid)); flags&writeFlags != 0 {
+			errno = getErrno.(func(bool) unix.Errno)(flags&unix.O_CREAT != 0 && stat.Size == 0)
+			if errno != 0 && flags&exclusiveFlags == exclusiveFlags {
+				undoCreation(int(event.Fd), int(event.Pid))
+			}
+		}
 	}
 	if errno != 0 {
 		if sendResponse(unix.FAN_DENY|uint32(errno)<<errnoShift) != nil {
@@ -125,8 +131,12 @@ func (g *Gate) respond(group *os.File, event unix.FanotifyEventMetadata) {
 	}
 	isOwnThread := unix.Tgkill(os.Getpid(), int(event.Pid), 0) == nil
 	watch, isWatched := g.databaseWatches.Load(unix.Mkdev(stat.Dev_major, stat.Dev_minor))
-	if isWatched && !isOwnThread && stat.Mode&unix.S_IFMT == unix.S_IFREG && !isOpeningForWriting(int(event.Pid)) {
-		watch.(*DatabaseWatch).copyUp(int(event.Fd), stat.Ino)
+	if isWatched && !isOwnThread && stat.Mode&unix.S_IFMT == unix.S_IFREG {
+		if flags, isKnown := readOpenFlags(int(event.Pid)); !isKnown {
+			watch.(*DatabaseWatch).copyUp(int(event.Fd), stat.Ino, unix.O_CLOEXEC)
+		} else if flags&(writeFlags|toolFlags) == 0 {
+			watch.(*DatabaseWatch).copyUp(int(event.Fd), stat.Ino, flags)
+		}
 	}
 	_ = sendResponse(unix.FAN_ALLOW) // It fails only if the job was killed.
 }
@@ -154,9 +164,10 @@ func (g *Gate) TestWriters(file int, use func(hasWriter bool) error) error {
 }
 
 // RejectWrites fails each open for writing in the overlay of the directory root with the result of getErrno, unless
-// that is 0. Before Linux 6.14 the job gets EPERM. An open with O_CREAT leaves an empty file. root must stay open
-// until stop is called. Without a group, nothing is rejected, and isActive is false.
-func (g *Gate) RejectWrites(root int, getErrno func() unix.Errno) (stop func(), isActive bool) {
+// that is 0. Before Linux 6.14 the job gets EPERM. mayHaveCreated is true for an open with O_CREAT of an empty file,
+// which stays unless the open has O_EXCL. root must stay open until stop is called.
+// Without a group, nothing is rejected, and isActive is false.
+func (g *Gate) RejectWrites(root int, getErrno func(mayHaveCreated bool) unix.Errno) (stop func(), isActive bool) {
 	device, _ := fd.GetIdentity(root)
 	group := g.acquireGroup()
 	g.rejections.Store(device, getErrno)

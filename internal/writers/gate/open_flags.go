@@ -20,9 +20,12 @@ const (
 	creatCall = 85
 )
 
-// isOpeningForWriting reads the arguments of the system call in which the thread tid waits, because a permission event
-// lacks them. It is false for a call that it does not know, such as execve, so that no read is ever rejected.
-func isOpeningForWriting(tid int) bool {
+// writeFlags are those of which an open for writing has at least one.
+const writeFlags = unix.O_ACCMODE | unix.O_TRUNC
+
+// readOpenFlags reads the arguments of the system call in which the thread tid waits, because a permission event
+// lacks them. For a call that it does not know, such as execve, flags is 0, so that no read is ever rejected.
+func readOpenFlags(tid int) (flags uint64, isKnown bool) {
 	directory := "/proc/" + strconv.Itoa(tid)
 	text, _ := os.ReadFile(directory + "/syscall") // The thread may have been killed.
 	for deadline := time.Now().Add(time.Second); strings.HasPrefix(string(text), "running") &&
@@ -31,7 +34,7 @@ func isOpeningForWriting(tid int) bool {
 		text, _ = os.ReadFile(directory + "/syscall")
 	}
 	var call int
-	var first, second, third, flags uint64
+	var first, second, third uint64
 	_, _ = fmt.Sscanf(string(text), "%d %v %v %v", &call, &first, &second, &third) // Otherwise flags stays 0.
 	switch {
 	case call == unix.SYS_OPENAT:
@@ -46,7 +49,9 @@ func isOpeningForWriting(tid int) bool {
 	case call == openCall && runtime.GOARCH == "amd64":
 		flags = second
 	case call == creatCall && runtime.GOARCH == "amd64":
-		flags = unix.O_WRONLY
+		flags = unix.O_WRONLY | unix.O_CREAT
+	default:
+		return 0, false
 	}
-	return flags&(unix.O_ACCMODE|unix.O_TRUNC) != 0
+	return flags, true
 }

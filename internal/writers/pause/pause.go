@@ -1,4 +1,5 @@
-// Package pause stops the threads of processes with ptrace, while a read-only switch makes their writes fail.
+// Package pause stops the threads of processes with ptrace, while a read-only switch or a full inode table makes their
+// writes fail.
 //
 // A stop can shorten a system call, so nothing may use it on a job that is to go on undisturbed. The kernel resumes the
 // threads if this process dies.

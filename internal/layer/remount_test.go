@@ -1,0 +1,109 @@
+package layer
+
+import (
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+	"golang.org/x/sys/unix"
+
+	"github.com/nuvola-labs/tine/internal/errcode"
+	"github.com/nuvola-labs/tine/internal/fd"
+	"github.com/nuvola-labs/tine/internal/layer/volume"
+)
+
+// A committed preallocation is what a failed write leaves, and the abort is ext4's reaction to that failure.
+func TestFailureOfAnImageOutlastsItsMount(t *testing.T) {
+	for _, hasFailed := range []bool{true, false} {
+		t.Run(fmt.Sprint("failed=", hasFailed), func(t *testing.T) {
+			f := startMemoryFixture(t, nil)
+			f.runShell("fallocate -l 1M lost")
+			require.NoError(t, f.layer.Sync(1))
+			f.unmount()
+			f.stopManager()
+			opened, err := volume.Open(t.Context(), filepath.Join(f.config.Directory, SharedImageName))
+			require.NoError(t, err)
+			if hasFailed {
+				require.NoError(t, fd.Reconfigure(opened.Root(), "abort"))
+			}
+			opened, err = opened.Remount(t.Context()) // It stands for a reboot.
+			require.NoError(t, err)
+			opened.Close()
+			f.reopenLayer()
+			require.Equal(t, hasFailed, errors.Is(f.layer.CheckVolume(), errcode.Corrupt))
+
+			later := f.addLayers(1, CreateOptions{})[0]
+			later.runShell("fallocate -l 1M preallocated")
+			f.reopenLayer()
+			reopened, err := f.manager.Open(t.Context(), later.id)
+			require.NoError(t, err)
+			require.NoError(t, reopened.CheckVolume())
+		})
+	}
+}
+
+func TestFailureOfADeviceOutlastsItsMountAndFsck(t *testing.T) {
+	t.Setenv("E2FSPROGS_FAKE_TIME", "1600000000") // mkfs and e2fsck must not run in the same second.
+	f, outer, device := startThinDeviceFixture(t)
+	f.runShell("fallocate -l 1M unwritten")
+	f.loseWrite(outer)
+	f.unmount()
+	f.stopManager()
+	require.Eventually(
+		t, func() bool { return unix.Unmount(device.path, 0) == nil }, conditionTimeout, time.Millisecond,
+	)
+	require.Contains(t, f.runShell("e2fsck -p "+device.image+" || test $? = 1"), "with errors, check forced")
+	device.mount()
+	f.reopenLayer()
+	require.ErrorIs(t, f.layer.CheckVolume(), errcode.Corrupt)
+}
+
+// startWithoutFreeInodes returns an unmounted layer, and a mounted one that has taken every inode of their volume.
+func startWithoutFreeInodes(t *testing.T) (unmounted, neighbour *fixture) {
+	unmounted, _ = startSmallDiskFixture(t, "320M")
+	neighbour = unmounted.addLayers(1, CreateOptions{})[0]
+	unmounted.unmount()
+	require.NoError(t, os.RemoveAll(fd.GetPath(unmounted.layer.root)+"/work/work"))
+	require.NoError(t, os.Mkdir(unmounted.manager.shared.GetPath("filler"), 0o700))
+	var err error
+	for index := 0; err == nil; index++ { // They are in no layer, so no limit of a layer applies.
+		err = unix.Mknod(unmounted.manager.shared.GetPath("filler", fmt.Sprint(index)), unix.S_IFREG, 0)
+	}
+	require.Zero(t, unmounted.manager.shared.GetSpace().FreeInodeCount)
+	return unmounted, neighbour
+}
+
+func init() {
+	childPrograms["mknod-forever"] = func(arguments []string) error {
+		fmt.Println("started")
+		for index := 0; ; index++ {
+			_ = unix.Mknod(fmt.Sprint(arguments[0], "-", index), unix.S_IFREG, 0) // It waits for a free inode.
+		}
+	}
+}
+
+func TestMountWithoutFreeInodes(t *testing.T) {
+	f, neighbour := startWithoutFreeInodes(t)
+	var creators []*process
+	for index := range 2 {
+		command := newChildCommand("mknod-forever", neighbour.getPath(fmt.Sprint(index)))
+		creators = append(creators, startProcess(t, command))
+		creators[index].readLine()
+	}
+	for range 3 {
+		require.NoError(t, errors.Join(f.mount(true), f.layer.SetWritable(t.Context())))
+		f.unmount()
+	}
+	for _, creator := range creators {
+		creator.kill()
+	}
+
+	// With no spare inode left, the mount must fail instead of lacking its work directory.
+	runCommand(t, "sh", "-ec", `cd "$0"; mv spare* "$1"/work/work filler; while touch filler/x$((n += 1)); do :; done`,
+		f.manager.shared.GetPath(), f.layer.path)
+	require.ErrorIs(t, f.mount(true), errcode.NoSpace)
+}

@@ -1,0 +1,80 @@
+package volume
+
+import (
+	"bytes"
+	"encoding/binary"
+	"errors"
+	"hash/crc32"
+	"os"
+	"slices"
+
+	"golang.org/x/sys/unix"
+
+	"github.com/nuvola-labs/tine/internal/fd"
+)
+
+const (
+	// errorAttribute on the root has the result of readErrorChecksum at the last AcknowledgeErrors, and then one byte
+	// for IsFailedWriteVisible. It is short enough to fit into the inode beside warningAttribute.
+	errorAttribute = "trusted.tine.errors"
+	// These are the position of ext4's superblock on the device, and those of s_state, s_lastcheck and s_error_count.
+	superblockOffset = 1024
+	stateOffset      = 0x3A
+	lastCheckOffset  = 0x40
+	errorCountOffset = 0x194
+	// errorState is EXT4_ERROR_FS.
+	errorState = 2
+)
+
+// readErrorChecksum covers the traces of an aborted journal that outlast a reboot: the superblock's error flag and
+// count, and the time of the last full e2fsck, which clears both. It returns nil if the device cannot be read, as in a
+// container that has only its filesystem.
+func (v *Volume) readErrorChecksum() []byte {
+	device, _ := os.Open("/dev/" + v.deviceName) // A nil file fails the read.
+	defer device.Close()                         //nolint:errcheck // It is only read.
+	var block [errorCountOffset + 4]byte
+	if _, err := device.ReadAt(block[:], superblockOffset); err != nil {
+		return nil
+	}
+	return binary.LittleEndian.AppendUint32(nil, crc32.ChecksumIEEE(slices.Concat(
+		[]byte{block[stateOffset] & errorState}, block[lastCheckOffset:][:4], block[errorCountOffset:],
+	)))
+}
+
+// FindNewErrors reports whether ext4 has recorded an error since the last AcknowledgeErrors, in this mount or an
+// earlier one, and what IsFailedWriteVisible was at that call. Both are false before the first.
+func (v *Volume) FindNewErrors() (hasNewErrors, wasFailedWriteVisible bool) {
+	var stored [crc32.Size + 1]byte
+	if _, err := unix.Fgetxattr(v.root, errorAttribute, stored[:]); err != nil {
+		return false, false
+	}
+	checksum := v.readErrorChecksum()
+	return checksum != nil && !bytes.Equal(checksum, stored[:crc32.Size]), stored[crc32.Size] == 1
+}
+
+// AcknowledgeErrors records that the layers have been examined for every error so far.
+func (v *Volume) AcknowledgeErrors() error {
+	checksum := v.readErrorChecksum()
+	if checksum == nil {
+		return nil
+	}
+	var visibility byte
+	if v.IsFailedWriteVisible() {
+		visibility = 1
+	}
+	err := unix.Fsetxattr(v.root, errorAttribute, append(checksum, visibility), 0)
+	if errors.Is(err, unix.ENOSPC) {
+		return nil
+	}
+	return os.NewSyscallError("fsetxattr", err)
+}
+
+// EnableAbortOnDataError gives a device the option that every image has. Without it ext4 keeps no record of a failed
+// write of data.
+func (v *Volume) EnableAbortOnDataError() error {
+	options, err := v.readOptions()
+	if err != nil || bytes.Contains(options, []byte("\ndata_err=abort\n")) {
+		return err
+	}
+	return fd.Reconfigure(v.root, "data_err=abort")
+}

@@ -1,0 +1,20 @@
+# After a failed disk write and a reboot, a layer that had lost data was writable again, and a checkpoint saved zeros.
+
+A model tester filled a thin disk for one writeback while the daemon was down, and rebooted the host. A file of 64 MiB was then saved with 8 to 48 MiB of zeros.
+
+**Cause.** The only evidence of a lost write was ext4's count of warnings, which ends with the mount.
+
+**Options.** Examining the layers after every unclean stop was rejected. A lost block looks like a preallocated one, so each power loss would have failed every layer
+with a preallocated file, and on Linux 6.1 every layer with data.
+
+**Fix.** With `data_err=abort` a failed write aborts the journal, and ext4 carries that into its superblock at the next mount. A volume's root now keeps a checksum of
+the superblock's error flag, error count and time of the last check, from when the layers were last examined. If it differs at an open, they are examined again.
+The time is included because a boot runs `e2fsck` on a device, which clears the other two. A device now gets `data_err=abort` too. The marker `.unchecked` is synced.
+
+**Wrong guess.** The first test of a device used `remount,abort`. That abort stores no error number in the journal, and `e2fsck` called the filesystem clean. The test now uses a real failed write.
+
+**Left.** Linux 6.1 and 6.12 did not abort the journal in that test, so they keep no record, and the bug remains there.
+A disk that also fails the write of the error looks like a power loss. So does a second failure after which nothing starts a transaction, because the flag is still set and the count stays.
+`e2fsck -f` on a healthy volume counts as a failure. A device now stops at a failed write, as an image does.
+
+Tests: `TestFailureOfAnImageOutlastsItsMount`, `TestFailureOfADeviceOutlastsItsMountAndFsck`. The tester's reproduction passes, with an image and with a device.
