@@ -92,8 +92,7 @@ func (m *Mount) runAction(action lifecycle.Action) error {
 			m.hideFromJobs() // A wait would delay the next switch.
 		}
 		if errors.Is(err, errcode.Busy) {
-			// No namespace can copy the old overlay any more, so once is enough.
-			m.copiesReplaced.Do(func() { m.manager.background.Go(m.replaceUnusedCopies) })
+			m.startCopyRemoval()
 		}
 		return err
 	default:

@@ -1,8 +1,6 @@
 package mount
 
 import (
-	"context"
-
 	"github.com/nuvola-labs/tine/internal/layer"
 	"github.com/nuvola-labs/tine/internal/lowerfs"
 )
@@ -13,9 +11,7 @@ func (m *Mount) getLower() layer.Lower {
 	lower.Path = m.lowerPath
 	lower.EmptyPath = m.manager.Lower.GetEmptyPath()
 	lower.HasLinks = m.base.HasLinks()
-	lower.LoadLinks = func(ctx context.Context, nodeIDs []uint64) error {
-		return m.manager.Lower.LoadLinks(ctx, m.lowerPath, nodeIDs)
-	}
+	lower.LoadLinks = m.loadLinks
 	return lower
 }
 

@@ -49,8 +49,10 @@ type Mount struct {
 	lifetime context.Context // It scopes those calls.
 	cancel   context.CancelFunc
 	// isEnforcing is true while the enforcer has a goroutine for the mount.
-	isEnforcing    atomic.Bool
-	copiesReplaced sync.Once
+	isEnforcing atomic.Bool
+	copyRemover copyRemover
+	// linkLoad gets the result of the goroutine of loadLinks, and is nil without one.
+	linkLoad chan error
 	// hasJobEnded is true once the runner has asked for the mount's removal.
 	hasJobEnded atomic.Bool
 	// databaseGap is the cause that reportDatabaseGap has recorded, or nil.

@@ -69,6 +69,7 @@ type Layers interface {
 	Create(ctx context.Context, id string, options layer.CreateOptions) (Layer, error)
 	Open(ctx context.Context, id string) (Layer, error)
 	List() ([]string, error)
+	DetachOverlay(id, path string, beforeDetach func()) error
 	DeleteImage(id string) error
 	CommitDeletions() error
 

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"path/filepath"
 
 	"golang.org/x/sync/errgroup"
 
@@ -64,6 +65,8 @@ func (g *Manager) Recover(ctx context.Context) error {
 	}
 	_ = group.Wait() // The goroutines report their own errors.
 	g.recoverDeletions()
+	mountDirectory, _ := filepath.EvalSymlinks(g.MountDirectory) // No parent is empty.
+	g.removeOrphans(func(path string) bool { return filepath.Dir(path) == mountDirectory })
 	if err := os.WriteFile(g.SealedPath, nil, 0o600); err != nil {
 		return err
 	}
@@ -82,6 +85,7 @@ func (g *Manager) Recover(ctx context.Context) error {
 	g.background.Go(func() { g.runEnforcer(g.lifetime) })
 	g.background.Go(func() { g.runSwitchEstimator(g.lifetime) })
 	g.background.Go(func() { g.runHeadSaver(g.lifetime) })
+	g.background.Go(func() { g.runRecoveryRetries(g.lifetime) })
 	g.background.Go(func() { g.runReaper(g.lifetime) })
 	return nil
 }
@@ -164,6 +168,10 @@ func (m *Mount) reopenLayer(ctx context.Context, found recovered) (Layer, error)
 		}
 		g.Logger.Warn("a crash came before the layer of a new mount was durable", "workspace", m.getName())
 		opened, err = m.createLayer(ctx)
+		if err == nil { // After a failure of the volume the old overlay is still attached, and only Open adopts it.
+			opened.Close()
+			opened, err = g.Layers.Open(ctx, found.id)
+		}
 	}
 	if err != nil {
 		return nil, err
@@ -171,7 +179,7 @@ func (m *Mount) reopenLayer(ctx context.Context, found recovered) (Layer, error)
 	if intent != nil {
 		err = g.Layers.Finish(found.id, *intent)
 	}
-	isDead := !isMissing && (found.isOverlayDead || opened.HasFailedOverlay())
+	isDead := isMissing || found.isOverlayDead || opened.HasFailedOverlay()
 	if err == nil && isDead {
 		err = opened.SetReadOnly(ctx)
 	}

@@ -28,6 +28,9 @@ func (g *Manager) claimTarget(o *opening, path string) error {
 		return err
 	}
 	target, isCreated, err := localdir.OpenEmptyDirectory(path, getPathCreator(o.record))
+	if err != nil && g.removeOrphansAt(path, getPathCreator(o.record)) {
+		target, isCreated, err = localdir.OpenEmptyDirectory(path, getPathCreator(o.record))
+	}
 	if err != nil {
 		g.mounts.releasePath(path)
 		return fmt.Errorf("mount path: %w", err)
@@ -50,6 +53,12 @@ func (g *Manager) claimTarget(o *opening, path string) error {
 	g.mounts.releasePath(path)
 	o.record.Path = resolved
 	return nil
+}
+
+// removeOrphansAt is removeOrphans for a path that creator can reach.
+func (g *Manager) removeOrphansAt(path string, creator caller.Identity) (isRemoved bool) {
+	resolved, err := localdir.ResolveParents(path, creator)
+	return err == nil && g.removeOrphans(func(mountPoint string) bool { return mountPoint == resolved }) > 0
 }
 
 // checkPathEncoding rejects a path without symlinks that neither a response nor a record can hold.
@@ -143,17 +152,6 @@ func (m *Mount) attachNewMount(ctx context.Context, target *os.File, beforeAttac
 func (m *Mount) coverPath() {
 	if m.placeholder == 0 {
 		m.placeholder = m.manager.installPlaceholder(m.record)
-	}
-}
-
-// replaceUnusedCopies removes the copies of a detached overlay that unrelated mount namespaces have, since no new
-// overlay can use the layer while one exists.
-func (m *Mount) replaceUnusedCopies() {
-	err := m.layer.VisitUnusedCopies(m.record.Path, func(process string, root int) error {
-		return placeholder.ReplaceCopy(m.record.ID, process, root)
-	})
-	if err != nil {
-		m.manager.Logger.Warn("another mount namespace keeps a dead overlay", "path", m.record.Path, "error", err)
 	}
 }
 

@@ -6,6 +6,7 @@ import (
 	"path/filepath"
 	"sync"
 
+	"github.com/nuvola-labs/tine/internal/errcode"
 	"github.com/nuvola-labs/tine/internal/host/call"
 	"github.com/nuvola-labs/tine/internal/host/checkpoint"
 	"github.com/nuvola-labs/tine/internal/host/mount/placeholder"
@@ -15,7 +16,7 @@ import (
 )
 
 // unrecoveredMount is a mount whose record or layer is missing or cannot be opened. It is kept, with its pins, until a
-// later worker recovers it or a user discards it. As an error it says so.
+// later try recovers it or a user discards it. As an error it says so.
 type unrecoveredMount struct {
 	id string
 	// record is nil if it is missing or unreadable.
@@ -24,8 +25,9 @@ type unrecoveredMount struct {
 	placeholder placeholder.Placeholder
 	cause       error
 	stage       record.Stage
-	// mutex serializes discards.
-	mutex sync.Mutex
+	// mutex serializes discards and retries, and guards isRecovered.
+	mutex       sync.Mutex
+	isRecovered bool
 }
 
 // getName returns the mount's id if its workspace is unknown.
@@ -53,10 +55,15 @@ func (u *unrecoveredMount) Error() string {
 
 func (g *Manager) keepUnrecovered(ctx context.Context, found recovered, cause error) {
 	id := found.id
-	// Claiming the id keeps its pins, so its layer stays usable. Its lease is given up if it ever published.
+	// Claiming the id keeps its pins, so its layer stays usable. If the layer or the record is missing, the disk is an
+	// older one, and a lease that has published is given up.
+	var attempt uint64
+	if mayRecover(cause) {
+		attempt = lease.UnknownAttempt
+	}
 	u := &unrecoveredMount{
-		id: id, lease: g.Leases.Adopt(id, lease.State{}, 0), placeholder: g.choosePlaceholder(found), cause: cause,
-		stage: found.stage,
+		id: id, lease: g.Leases.Adopt(id, lease.State{}, attempt), placeholder: g.choosePlaceholder(found),
+		cause: cause, stage: found.stage,
 	}
 	u.record, _, _ = g.Records.LoadMount(id) // cause has the error, if there is one.
 	hasPath := u.record != nil && found.stage == record.Mounted
@@ -76,13 +83,19 @@ func (g *Manager) keepUnrecovered(ctx context.Context, found recovered, cause er
 			err = opened.Detach()
 		}
 		opened.Close()
+	} else if hasPath {
+		err = g.Layers.DetachOverlay(id, u.record.Path, func() {
+			if u.placeholder == 0 {
+				u.placeholder = installPlaceholderBeneath(u.record)
+			}
+		})
 	}
 	if hasPath && u.placeholder == 0 {
 		u.placeholder = g.installPlaceholder(u.record)
 	}
 	g.unrecovered.Store(id, u)
 	g.unrecoveredGauge.Inc()
-	g.Logger.Error("cannot recover a mount; its layer is kept, and the next start tries again",
+	g.Logger.Error("cannot recover a mount; its layer is kept for a later try",
 		"mount_id", id, "error", cause, "seal_error", err)
 }
 
@@ -104,7 +117,9 @@ func (g *Manager) findUnrecovered(c *call.Call, selector string) *unrecoveredMou
 func (g *Manager) discardUnrecovered(ctx context.Context, u *unrecoveredMount) error {
 	u.mutex.Lock()
 	defer u.mutex.Unlock()
-	if _, isKept := g.unrecovered.Load(u.id); !isKept {
+	if u.isRecovered {
+		return errcode.Unavailable.Errorf("the mount %s has just been recovered; repeat the call", u.id)
+	} else if _, isKept := g.unrecovered.Load(u.id); !isKept {
 		return nil
 	}
 	if err := g.Records.SetStage(u.id, record.Removed); err != nil {
