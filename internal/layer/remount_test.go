@@ -13,6 +13,7 @@ import (
 
 	"github.com/nuvola-labs/tine/internal/errcode"
 	"github.com/nuvola-labs/tine/internal/fd"
+	"github.com/nuvola-labs/tine/internal/layer/overlay"
 	"github.com/nuvola-labs/tine/internal/layer/volume"
 )
 
@@ -62,12 +63,17 @@ func TestFailureOfADeviceOutlastsItsMountAndFsck(t *testing.T) {
 	require.ErrorIs(t, f.layer.CheckVolume(), errcode.Corrupt)
 }
 
+// getKernelWorkPath returns the directory that the kernel creates at each mount of the overlay.
+func (f *fixture) getKernelWorkPath() string {
+	return f.manager.shared.GetPath(f.layer.path, overlay.WorkDirectory, "work")
+}
+
 // startWithoutFreeInodes returns an unmounted layer, and a mounted one that has taken every inode of their volume.
 func startWithoutFreeInodes(t *testing.T) (unmounted, neighbour *fixture) {
 	unmounted, _ = startSmallDiskFixture(t, "320M")
 	neighbour = unmounted.addLayers(1, CreateOptions{})[0]
 	unmounted.unmount()
-	require.NoError(t, os.RemoveAll(fd.GetPath(unmounted.layer.root)+"/work/work"))
+	require.NoError(t, os.RemoveAll(unmounted.getKernelWorkPath()))
 	require.NoError(t, os.Mkdir(unmounted.manager.shared.GetPath("filler"), 0o700))
 	var err error
 	for index := 0; err == nil; index++ { // They are in no layer, so no limit of a layer applies.
@@ -103,7 +109,7 @@ func TestMountWithoutFreeInodes(t *testing.T) {
 	}
 
 	// With no spare inode left, the mount must fail instead of lacking its work directory.
-	runCommand(t, "sh", "-ec", `cd "$0"; mv spare* "$1"/work/work filler; while touch filler/x$((n += 1)); do :; done`,
-		f.manager.shared.GetPath(), f.layer.path)
+	runCommand(t, "sh", "-ec", `cd "$0"; mv spare* "$1" filler; while touch filler/x$((n += 1)); do :; done`,
+		f.manager.shared.GetPath(), f.getKernelWorkPath())
 	require.ErrorIs(t, f.mount(true), errcode.NoSpace)
 }

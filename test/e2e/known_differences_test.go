@@ -76,7 +76,7 @@ func TestMountOffersTheFreeSpaceOfItsDisk(t *testing.T) {
 	var stat unix.Statfs_t
 	file, err := os.Create(path + "/large")
 	require.NoError(t, errors.Join(err, unix.Statfs(path, &stat)))
-	defer file.Close()
+	defer func() { require.NoError(t, file.Close()) }()
 	// A running daemon could add space during the call.
 	require.NoError(t, h.cluster.Pause(t.Context(), h.node.Name))
 	err = unix.Fallocate(int(file.Fd()), 0, 0, 128<<20)

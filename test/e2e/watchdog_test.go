@@ -20,7 +20,7 @@ func TestWatchdogStopsWritesWhileTheDaemonIsPausedOrDead(t *testing.T) {
 	path := h.runTine("fork", "main", "--name", "job").Path
 	log, err := os.Create(path + "/log")
 	require.NoError(t, err)
-	defer log.Close()
+	defer func() { require.NoError(t, log.Close()) }()
 	writeLine := func() error {
 		_, err := log.WriteString("line\n")
 		return err
