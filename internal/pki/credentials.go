@@ -31,7 +31,9 @@ type Credentials struct {
 	identity        Identity
 	bundlePath      string
 	certificatePath string
-	logger          *slog.Logger
+	// fallbackPath, unless empty, holds a copy of current for the next process.
+	fallbackPath string
+	logger       *slog.Logger
 
 	mutex    sync.Mutex
 	current  *material
@@ -51,6 +53,12 @@ type material struct {
 
 // Load reads a bundle of CA certificates, and a file with a node's certificate and key. The logger may be nil.
 func Load(bundlePath, certificatePath string, logger *slog.Logger) (*Credentials, error) {
+	return LoadWithFallback(bundlePath, certificatePath, "", logger)
+}
+
+// LoadWithFallback is Load for a process that replaces another. It keeps the last usable version of the files at
+// fallbackPath, private key included, and starts from that if the files are unusable.
+func LoadWithFallback(bundlePath, certificatePath, fallbackPath string, logger *slog.Logger) (*Credentials, error) {
 	if logger == nil {
 		logger = slog.Default()
 	}
@@ -58,14 +66,15 @@ func Load(bundlePath, certificatePath string, logger *slog.Logger) (*Credentials
 		bundlePath:      bundlePath,
 		certificatePath: certificatePath,
 		logger:          logger,
-		loadedAt:        time.Now(),
+		fallbackPath:    fallbackPath,
+		current:         readFallback(fallbackPath),
 	}
-	loaded, err := credentials.readFiles()
-	if err != nil {
-		return nil, err
+	if credentials.current == nil {
+		if err := credentials.reload(); err != nil {
+			return nil, err
+		}
 	}
-	credentials.current = loaded
-	credentials.identity = loaded.identity
+	credentials.identity = credentials.getMaterial().identity
 	return credentials, nil
 }
 
@@ -91,19 +100,36 @@ func (c *Credentials) getMaterial() *material {
 	if c.certificatePath == "" || time.Since(c.loadedAt) < reloadInterval {
 		return c.current
 	}
-	c.loadedAt = time.Now()
-	loaded, err := c.readFiles()
-	if err == nil && loaded.identity != c.identity {
-		err = fmt.Errorf("certificate %s is for %v, expected %v", c.certificatePath, loaded.identity, c.identity)
-	}
-	if err != nil {
+	previous := c.current
+	if err := c.reload(); err != nil {
 		c.logger.Error("keeping the previous certificates", "error", err)
-	} else if loaded != c.current {
-		c.logger.Info("reloaded certificates", "expires_at", loaded.keyPair.Leaf.NotAfter)
-		c.current = loaded
+	} else if c.current != previous {
+		c.logger.Info("reloaded certificates", "expires_at", c.current.keyPair.Leaf.NotAfter)
 	}
 	return c.current
 }
+
+// reload replaces c.current, which may be nil, unless the files are unusable.
+func (c *Credentials) reload() error {
+	c.loadedAt = time.Now()
+	loaded, err := c.readFiles()
+	switch {
+	case err != nil || loaded == c.current:
+		return err
+	case c.current == nil:
+	case loaded.identity != c.current.identity:
+		return fmt.Errorf("%s is for %v, expected %v", c.certificatePath, loaded.identity, c.current.identity)
+	case loaded.isExpired() && !c.current.isExpired():
+		return fmt.Errorf("certificate %s expired at %s", c.certificatePath, loaded.keyPair.Leaf.NotAfter)
+	}
+	c.current = loaded
+	if err := writeFallback(c.fallbackPath, loaded); err != nil {
+		c.logger.Warn("cannot keep the certificates for the next process", "error", err)
+	}
+	return nil
+}
+
+func (m *material) isExpired() bool { return time.Now().After(m.keyPair.Leaf.NotAfter) }
 
 func (c *Credentials) readFiles() (*material, error) {
 	bundlePEM, err := os.ReadFile(c.bundlePath)
