@@ -1,6 +1,8 @@
 package api
 
 import (
+	"cmp"
+	"context"
 	"crypto/sha256"
 	"encoding/binary"
 	"strings"
@@ -29,7 +31,7 @@ var unboundFields = []protoreflect.Name{requestIDField, selectorField, messageFi
 
 // runOnce returns the response of an earlier call with c's request id, or else calls run and records its response.
 func (i *interceptor) runOnce(
-	c *call.Call, request connect.AnyRequest, run func() (connect.AnyResponse, error),
+	ctx context.Context, c *call.Call, request connect.AnyRequest, run func() (connect.AnyResponse, error),
 ) (connect.AnyResponse, error) {
 	if restore, isRestore := request.Any().(*tinev1.RestoreRequest); isRestore && strings.HasPrefix(restore.Ref, "@") {
 		// The caller could not expand the ref, since the mount is gone.
@@ -49,8 +51,12 @@ func (i *interceptor) runOnce(
 	}
 	if stored, isDone := c.Request.GetResponse(); isDone {
 		response := dynamicpb.NewMessage(request.Spec().Schema.(protoreflect.MethodDescriptor).Output())
-		return connect.NewResponse(response), proto.Unmarshal(stored, response)
+		if err := i.service.checkStoredResponse(ctx, c, response.Descriptor().FullName(), stored); err != nil {
+			return nil, err
+		}
+		return connect.NewResponse(response), proto.UnmarshalOptions{DiscardUnknown: true}.Unmarshal(stored, response)
 	}
+	generation := i.service.getCatalogGeneration()
 	c.MayHaveCommitted = c.Request.IsRepeated()
 	response, err := run()
 	if err != nil {
@@ -65,7 +71,7 @@ func (i *interceptor) runOnce(
 	if hasMount && mounted.GetMount().GetPath() != "" {
 		return response, nil
 	}
-	encoded, err := proto.Marshal(response.Any().(proto.Message))
+	encoded, err := encodeResponse(response.Any().(proto.Message), cmp.Or(generation, i.service.getCatalogGeneration()))
 	if err == nil {
 		err = c.Request.Finish(encoded)
 	}

@@ -142,7 +142,7 @@ func (i *interceptor) runUnary(
 	if request.Spec().Procedure == tinev1connect.HostServiceVerifyProcedure {
 		return run() // It changes nothing, and has its id only for GetProgress.
 	}
-	response, err := i.runOnce(c, request, run)
+	response, err := i.runOnce(ctx, c, request, run)
 	if code := errcode.Classify(err); code == errcode.OutcomeUnknown ||
 		(code == errcode.Unavailable && c.MayHaveCommitted) {
 		return nil, errcode.OutcomeUnknown.Errorf(

@@ -1,7 +1,9 @@
 package inject
 
 import (
+	"encoding/json"
 	"errors"
+	"fmt"
 	"os"
 	"os/exec"
 	"time"
@@ -18,13 +20,34 @@ func NewCatalogRestore() Fault {
 	}}
 }
 
+// createBackup retries, because the leader may not have verified its store yet.
+func (i *injection) createBackup() (name string, err error) {
+	var output []byte
+	waitUntil(recoveryTimeout, func() bool {
+		binary := i.config.Options.Binary
+		output, err = exec.Command(binary, "--json", "cluster", "backup", "--config", i.Hosts[0].ConfigPath).Output()
+		return err == nil
+	})
+	if err != nil {
+		return "", fmt.Errorf("tine cluster backup: %w: %s", err, output)
+	}
+	var backup struct{ Name string }
+	err = json.Unmarshal(output, &backup)
+	return backup.Name, err
+}
+
 func (i *injection) restoreCatalog() error {
-	// The leader may not have verified its store yet.
-	err := i.retryClusterCommand("backup")
+	name, err := i.createBackup()
 	if err != nil {
 		return err
 	}
-	time.Sleep(i.drawDuration(2*time.Second, 4*time.Second))
+	// Only the newest backup keeps its packs, so a second one lets the collector delete those of the first.
+	duration := i.drawDuration(2*time.Second, 4*time.Second)
+	time.Sleep(duration / 2)
+	if _, err := i.createBackup(); err != nil {
+		return err
+	}
+	time.Sleep(duration / 2)
 	err = i.killNodes(i.Servers...)
 	for _, server := range i.Servers {
 		err = errors.Join(err, os.RemoveAll(server.DataDirectory))
@@ -34,7 +57,9 @@ func (i *injection) restoreCatalog() error {
 	}
 	// Garage may still lack its quorum after an earlier fault. Only `unavailable` promises that nothing has changed.
 	waitUntil(recoveryTimeout, func() bool {
-		err = runCommand("", i.config.Options.Binary, "cluster", "restore", "--config", i.node.ConfigPath)
+		err = runCommand(
+			"", i.config.Options.Binary, "cluster", "restore", "--backup", name, "--config", i.node.ConfigPath,
+		)
 		exit, hasFailed := errors.AsType[*exec.ExitError](err)
 		return !hasFailed || exit.ExitCode() != errcode.Unavailable.ExitStatus()
 	})

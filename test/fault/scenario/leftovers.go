@@ -28,6 +28,8 @@ type leftoverSearch struct {
 	cluster *inject.Cluster
 	writer  *history.Writer
 	timeout time.Duration
+	// hasBackup is set if a backup keeps packs, which the next one must release.
+	hasBackup bool
 }
 
 type clusterStatus struct {
@@ -116,6 +118,10 @@ func (s *leftoverSearch) findPacks(ctx context.Context) error {
 		}
 	}
 	err = errors.Join(err, deleteAllWorkspaces(ctx, s.cluster.Hosts[0].Socket))
+	if err == nil && s.hasBackup {
+		_, err = s.runClusterCommand(ctx, "backup")
+		err = errors.Join(err, deleteAllWorkspaces(ctx, s.cluster.Hosts[0].Socket))
+	}
 	if err != nil {
 		return err
 	}

@@ -162,6 +162,7 @@ func readBackAndCheck(
 	if index := slices.IndexFunc(operations, isCatalogRestore); index < 0 {
 		err = search.record(ctx, search.findPins)
 	} else {
+		search.hasBackup = true
 		restoreTime := time.Now().Add(operations[index].Result.Time.SinceBoot - history.GetTimeSinceBoot())
 		findPins := func(ctx context.Context) error {
 			return errors.Join(discardKeptLayers(ctx, cluster, restoreTime), search.findPins(ctx))

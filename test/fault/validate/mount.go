@@ -124,8 +124,14 @@ func forgetPaths(files history.Files, paths map[string]bool) {
 	}
 }
 
+// isLostUnmount reports whether o has removed its mount, and its repetition has found its checkpoint lost.
+func (m *mountModel) isLostUnmount(o *history.Operation) bool {
+	return o.Kind == history.Unmount && o.HasFailedWith(client.NotFound) && !m.isBeforeBackup(o) &&
+		strings.Contains(o.Result.Message, "has unmounted")
+}
+
 func (m *mountModel) apply(o *history.Operation) {
-	m.mayBeGone = m.mayBeGone || o.Kind == history.Discard
+	m.mayBeGone = m.mayBeGone || o.Kind == history.Discard || m.isLostUnmount(o)
 	if o.Kind == history.Status && o.HasFailedWith(client.NotFound) && !m.mayBeGone {
 		m.fail(LocalChanges, "the mount of %v vanished before %v: %s", m.opening, o, o.Result.Message)
 	}
