@@ -48,6 +48,8 @@ type loop struct {
 	receivedState *storage.State
 	// lastContactTicks holds the tick of each follower's latest message to this leader.
 	lastContactTicks map[replica.ID]int
+	// lastPollTicks is the same for polls, which a server sends until it has rejoined.
+	lastPollTicks map[replica.ID]int
 }
 
 func (l *loop) run(appends chan<- appendWork, applies chan<- applyWork) {

@@ -202,7 +202,10 @@ func (r receiver) HandleMessage(m replica.Message) {
 }
 
 func (r receiver) HandleDisconnect(peer replica.ID) {
-	r.post(func(l *loop) { l.replica.ReportDisconnect(peer) })
+	r.post(func(l *loop) {
+		l.replica.ReportDisconnect(peer)
+		l.recordDisconnect(peer)
+	})
 }
 
 func (r receiver) HandleUnreachable(peer replica.ID) {

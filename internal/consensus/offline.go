@@ -51,12 +51,12 @@ func Bootstrap(config Config, members []Member) error {
 }
 
 // Recover forces a new cluster out of one stopped server, when too few are left to rejoin. Commands that only the
-// others held are lost. It applies this server's whole log and then command, so nothing is served before command.
+// others held are lost. It applies this server's whole log and then commands, so nothing is served before those.
 //
 // This server becomes the only voter, and leads once another member responds. Those start on empty directories, and
 // each becomes a voter once it has caught up. Servers with data from before the recovery are rejected. A failure or a
 // crash leaves the directory unchanged.
-func Recover(config Config, members []Member, command []byte) error {
+func Recover(config Config, members []Member, commands ...[]byte) error {
 	servers, err := buildServers(config.Name, members)
 	if err != nil {
 		return err
@@ -86,12 +86,12 @@ func Recover(config Config, members []Member, command []byte) error {
 				return err
 			}
 		}
-		return startGeneration(config, state, servers, command)
+		return startGeneration(config, state, servers, commands)
 	})
 }
 
 // Restore is Recover from the output of Node.Backup, into an empty directory of one server.
-func Restore(config Config, backup io.Reader, members []Member, command []byte) error {
+func Restore(config Config, backup io.Reader, members []Member, commands ...[]byte) error {
 	servers, err := buildServers(config.Name, members)
 	if err != nil {
 		return err
@@ -107,7 +107,7 @@ func Restore(config Config, backup io.Reader, members []Member, command []byte) 
 				"the backup is of cluster %q, not of cluster %q", id, config.ClusterID,
 			)
 		}
-		return startGeneration(config, state, servers, command)
+		return startGeneration(config, state, servers, commands)
 	})
 }
 
@@ -131,7 +131,7 @@ func replaceState(
 }
 
 // startGeneration separates state from every history that continued without it, and applies command.
-func startGeneration(config Config, state *storage.State, servers []replica.Server, command []byte) (err error) {
+func startGeneration(config Config, state *storage.State, servers []replica.Server, commands [][]byte) (err error) {
 	if err := checkFormerMembers(config, state.GetApplied().Cluster.Membership); err != nil {
 		return err
 	}
@@ -149,8 +149,12 @@ func startGeneration(config Config, state *storage.State, servers []replica.Serv
 	applied.Cluster.Membership = replica.Membership{Index: applied.Position.Index, Servers: servers}
 	batch := state.NewBatch()
 	defer func() { err = errors.Join(err, batch.Close()) }()
-	if _, err := config.StateMachine.Apply(batch, applied.CommandIndex, command); err != nil {
-		return err
+	firstIndex := applied.CommandIndex
+	for offset, command := range commands {
+		applied.CommandIndex = firstIndex + uint64(offset)
+		if _, err := config.StateMachine.Apply(batch, applied.CommandIndex, command); err != nil {
+			return err
+		}
 	}
 	return state.Commit(batch, applied)
 }

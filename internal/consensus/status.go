@@ -47,6 +47,8 @@ type MemberStatus struct {
 	// IsReachable means that the member takes part in the protocol, and responded within two election timeouts.
 	IsReachable         bool
 	IsReceivingSnapshot bool
+	// IsRejoining means that the member has restarted, and is not known to have passed the rejoin check.
+	IsRejoining bool
 	// MatchIndex is the last entry that the member has acknowledged.
 	MatchIndex uint64
 }
@@ -100,6 +102,7 @@ func (l *loop) updateLeadership() {
 		l.leaderTerm = leaderTerm
 		l.pendingChangeIndex = 0
 		l.lastContactTicks = map[replica.ID]int{}
+		l.lastPollTicks = map[replica.ID]int{}
 		l.abandonProposals()
 		l.reads.fail(n.newNotLeaderError())
 		for _, cancel := range l.snapshotSenders {
@@ -116,6 +119,27 @@ func (l *loop) recordPeerContact(m replica.Message) {
 	if l.leaderTerm != 0 && m.Raft.GetTerm() == l.leaderTerm {
 		l.lastContactTicks[m.From] = l.tickCount
 	}
+	if l.leaderTerm != 0 && m.Poll != nil {
+		wasRejoining := l.isRejoining(m.From)
+		l.lastPollTicks[m.From] = l.tickCount
+		if !wasRejoining {
+			l.publishStatus()
+		}
+	}
+}
+
+// recordDisconnect keeps the messages of a process that has ended from counting for the next one.
+func (l *loop) recordDisconnect(id replica.ID) {
+	delete(l.lastContactTicks, id)
+	delete(l.lastPollTicks, id)
+	l.publishStatus()
+}
+
+// isRejoining holds from a poll until the member has responded for several poll intervals without one.
+func (l *loop) isRejoining(id replica.ID) bool {
+	tick, hasPolled := l.lastPollTicks[id]
+	return hasPolled && l.lastContactTicks[id]-tick < replica.ElectionTicks/2 &&
+		l.tickCount-max(tick, l.lastContactTicks[id]) <= reachabilityTicks
 }
 
 // isReachable is meaningful on a leader only.
@@ -145,6 +169,7 @@ func (l *loop) publishStatus() {
 		member.Name, member.Address = n.transport.Resolve(id)
 		if l.leaderTerm != 0 {
 			member.IsReachable = l.isReachable(id)
+			member.IsRejoining = l.isRejoining(id)
 			member.MatchIndex = progress[id].Match
 			member.IsReceivingSnapshot = progress[id].State == tracker.StateSnapshot
 		}

@@ -14,6 +14,7 @@ import (
 	"connectrpc.com/connect"
 	"google.golang.org/protobuf/proto"
 
+	"github.com/nuvola-labs/tine/internal/catalog"
 	"github.com/nuvola-labs/tine/internal/errcode"
 )
 
@@ -223,8 +224,16 @@ func findFinalRejection(err error) error {
 	if code := errcode.Classify(reply); code == errcode.Unavailable || code == errcode.OutcomeUnknown {
 		return nil
 	}
+	if getErrorHeader(err, HostRemovedHeader) != "" && reply != nil {
+		return hostRemovedError{reply}
+	}
 	return reply
 }
+
+// hostRemovedError is a server's rejection that also matches catalog.ErrHostRemoved.
+type hostRemovedError struct{ error }
+
+func (e hostRemovedError) Unwrap() []error { return []error{e.error, catalog.ErrHostRemoved} }
 
 // prepareRetry records a failed try, waits for its retry delay, and reports whether another is allowed.
 func (c *call) prepareRetry(ctx context.Context, r *route, wasSent bool, err error) bool {

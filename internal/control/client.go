@@ -72,6 +72,8 @@ type Client struct {
 	mutex sync.Mutex
 	route *route
 	state State
+	// advertisedAddresses holds the address that the servers last gave for each name.
+	advertisedAddresses map[string]string
 	// memberEndpoints are those of state.Members.
 	memberEndpoints []*endpoint
 }
@@ -101,14 +103,15 @@ func NewClient(config Config) (*Client, error) {
 		config.Dial = (&net.Dialer{Timeout: dialTimeout}).DialContext
 	}
 	c := &Client{
-		config:            config,
-		transport:         newTransport(config),
-		priorityTransport: newTransport(config),
-		retryBudget:       hedge.NewBudget(retryRatio, retryBurst),
-		window:            newWindow(),
-		mountWindow:       newWindow(),
-		route:             newRoute(nil, 0),
-		stateSignal:       make(chan struct{}, 1),
+		config:              config,
+		transport:           newTransport(config),
+		priorityTransport:   newTransport(config),
+		retryBudget:         hedge.NewBudget(retryRatio, retryBurst),
+		window:              newWindow(),
+		mountWindow:         newWindow(),
+		route:               newRoute(nil, 0),
+		advertisedAddresses: map[string]string{},
+		stateSignal:         make(chan struct{}, 1),
 		callSeconds: prometheus.NewHistogramVec(prometheus.HistogramOpts{
 			Name: "tine_control_call_seconds", Help: "Duration of calls to the control service, retries included.",
 			Buckets: prometheus.ExponentialBuckets(0.001, 2, 15),

@@ -30,6 +30,7 @@ func (c *Client) recordMembers(header http.Header) {
 	var members []Member
 	for _, entry := range entries {
 		name, address, _ := strings.Cut(entry, "=")
+		c.recordAddress(name, address)
 		isSame := func(server *endpoint) bool { return server.name == name || server.address == address }
 		if !slices.ContainsFunc(c.listConfiguredEndpoints(), isSame) {
 			members = append(members, Member{Name: name, Address: address})
@@ -39,6 +40,18 @@ func (c *Client) recordMembers(header http.Header) {
 		c.setMembers(members)
 		c.signalStateChange()
 	}
+}
+
+// recordAddress forgets which endpoints reach the server name if that has moved. It requires c.mutex.
+func (c *Client) recordAddress(name, address string) {
+	if previous := c.advertisedAddresses[name]; previous != "" && previous != address {
+		for _, server := range c.endpoints {
+			if server.name == name {
+				server.name = server.address // No server has such a name.
+			}
+		}
+	}
+	c.advertisedAddresses[name] = address
 }
 
 // setMembers requires c.mutex.

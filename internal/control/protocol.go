@@ -13,6 +13,8 @@ const (
 	// CatalogVersionHeader holds a CatalogVersion: the leader's in a reply, and in a request the highest one that the
 	// client has seen.
 	CatalogVersionHeader = "Tine-Catalog-Version"
+	// HostRemovedHeader is on the rejection of a host that an operator has removed.
+	HostRemovedHeader = "Tine-Host-Removed"
 	// InDoubtHeader is present if an earlier try of the call may have reached a server.
 	InDoubtHeader = "Tine-In-Doubt"
 	// RejectionIndexHeader holds the index of the last rejection of a request id: in a request the last that the caller

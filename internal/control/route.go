@@ -154,6 +154,7 @@ func (c *Client) recordResponse(r *route, server *endpoint, reply *controlv1.Get
 		)
 		return
 	}
+	c.recordAddress(reply.GetLeaderName(), reply.GetLeaderAddress())
 	isLeader := func(other *endpoint) bool {
 		return other.address == reply.GetLeaderAddress() || other.name == reply.GetLeaderName()
 	}

@@ -5,6 +5,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/nuvola-labs/tine/internal/pack"
 	"github.com/nuvola-labs/tine/internal/server/servertest"
 )
 
@@ -16,9 +17,10 @@ func TestDeletedCycleWithLostPacksIsCollected(t *testing.T) {
 	child := parent.fork("child")
 	edits := generateContents(2, 3, 5000)
 	child.save(edits)
+	lostPacks := []pack.ID{f.getRootPack(parent), f.getRootPack(child)}
 	parent.save(edits, child.getHead())
-	for _, w := range []*writer{parent, child} {
-		require.NoError(t, objects.Delete(t.Context(), []string{f.getRootPack(w).Key(f.cluster.ClusterID)}))
+	for _, id := range lostPacks {
+		require.NoError(t, objects.Delete(t.Context(), []string{id.Key(f.cluster.ClusterID)}))
 	}
 	trunk.releaseAndDelete()
 	child.releaseAndDelete()

@@ -42,7 +42,7 @@ func TestNextCompleteBackupReleasesThePacks(t *testing.T) {
 	second := f.importContents("second", generateContents(2, 20, 500))
 	f.backUpCatalog()
 	first.releaseAndDelete()
-	f.collect()
+	require.Zero(t, f.collect().GetDeletedPackCount())
 	f.setInterceptor(func(_ context.Context, operation store.Operation, key string, proceed func() error) error {
 		if operation == store.OperationPut && strings.Contains(key, "/manifests/") {
 			return errcode.NoSpace

@@ -40,6 +40,9 @@ type daemon struct {
 	lifetime    context.Context // It ends when the worker stops.
 	stop        context.CancelCauseFunc
 
+	// missingPacks passes a renewal's list to runMissingPackStaging.
+	missingPacks chan []*controlv1.Pack
+
 	// openDataPath sets these.
 	records record.Store
 	host    *record.HostState
@@ -207,6 +210,7 @@ func (d *daemon) openCatalog() (*checkpoint.Catalog, error) {
 			d.data.SetPeers(peers, removedNames)
 		},
 		OnStoreState: d.setStoreState, OnStagingServers: d.staging.SetServers, SaveFlushBases: d.setFlushBases,
+		OnMissingPacks: d.queueMissingPacks,
 		OnRenewal: func(deadline lease.Instant, grace time.Duration) {
 			// If this fails, the next worker only turns mounts read-only sooner than it must.
 			_ = record.SaveDeadline(deadlinePath, record.Deadline{SinceBoot: time.Duration(deadline), Grace: grace})

@@ -13,11 +13,15 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 
+	"github.com/nuvola-labs/tine/api/controlv1"
 	"github.com/nuvola-labs/tine/internal/control"
 	"github.com/nuvola-labs/tine/internal/failpoint"
 	"github.com/nuvola-labs/tine/internal/pki"
 	"github.com/nuvola-labs/tine/internal/supervisor"
 )
+
+// credentialsFileName, in the runtime directory, holds the last usable certificates and key.
+const credentialsFileName = "credentials"
 
 // RunWorker is the process that RunSupervisor starts. The process must exit when it returns: until then it keeps
 // serving the lower filesystem, whose pending requests pass to the next worker.
@@ -29,7 +33,11 @@ func RunWorker(ctx context.Context, config Config) error {
 	if err != nil {
 		return err
 	}
-	credentials, err := pki.Load(config.CAPath, config.CertificatePath, config.Logger)
+	fallbackPath := config.getRuntimePath(credentialsFileName)
+	if worker.Generation == 1 {
+		_ = os.Remove(fallbackPath) // A restart of the daemon may change the host's name.
+	}
+	credentials, err := pki.LoadWithFallback(config.CAPath, config.CertificatePath, fallbackPath, config.Logger)
 	if err != nil {
 		return err
 	}
@@ -37,7 +45,7 @@ func RunWorker(ctx context.Context, config Config) error {
 	defer stop(nil)
 	d := &daemon{
 		config: config, logger: config.Logger, credentials: credentials, worker: worker, lifetime: lifetime,
-		stop: stop, registry: prometheus.NewRegistry(),
+		stop: stop, registry: prometheus.NewRegistry(), missingPacks: make(chan []*controlv1.Pack, 1),
 	}
 	if err := d.openDataPath(); err != nil {
 		return err
@@ -64,11 +72,13 @@ func RunWorker(ctx context.Context, config Config) error {
 	background.Go(func() { d.runStoreVerifier(lifetime) })
 	background.Go(func() { d.unconfirmed.Run(lifetime) })
 	background.Go(func() { d.staging.Run(lifetime) })
+	background.Go(func() { d.runMissingPackStaging(lifetime) })
 	background.Go(func() { d.hedger.Run(lifetime) })
 	err = d.serveAPI(ctx)
 	d.service.ShutDown(untilExit)
 	if _, statErr := os.Stat(config.getRuntimePath(stoppingFileName)); statErr == nil {
 		err = errors.Join(err, d.service.Mounts.DetachAll(untilExit))
+		_ = os.Remove(fallbackPath) // The next start tries again.
 		failpoint.Pause("stop-after-detach")
 	}
 	stop(nil)
@@ -110,6 +120,10 @@ func (d *daemon) serveAPI(ctx context.Context) error {
 	// The supervisor rejects an upgrade until it has this report, so the first request must come after it.
 	if err := d.worker.ReportReady(); err != nil {
 		return err
+	}
+	// An upgrade can no longer be rolled back, and no call has been served yet.
+	if err := d.host.RaiseFormatVersion(); err != nil {
+		d.logger.Error("an older release could still open the data directory, until the next start", "error", err)
 	}
 	failures := make(chan error, len(servers))
 	for handler, listener := range servers {

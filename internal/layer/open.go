@@ -166,6 +166,11 @@ func (l *Layer) open(ctx context.Context) (err error) {
 	var host *volume.Volume
 	l.imagePath, host = m.findImage(l.id)
 	if l.imagePath != "" {
+		// Release 0.1.0 makes an empty image for a mount whose layer is in the shared volume.
+		if !m.isSealing && unix.Faccessat(l.volume.Root(), l.path, unix.F_OK, 0) == nil {
+			return errcode.Corrupt.Errorf("it exists twice, after a downgrade; move the image %s away, and restart "+
+				"the daemon", l.imagePath)
+		}
 		opened, err := m.openImage(ctx, l.imagePath, host)
 		if err != nil {
 			return err

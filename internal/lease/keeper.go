@@ -59,6 +59,8 @@ type Config struct {
 	OnStoreState func(storeID string, mustConfirmPacks bool)
 	// OnStagingServers reports the list in each renewal, which is nil while the cluster stages no packs.
 	OnStagingServers func(servers *controlv1.StagingServers)
+	// OnMissingPacks reports the packs that a renewal asks this host to stage again.
+	OnMissingPacks func(packs []*controlv1.Pack)
 	// SaveFlushBases may block. A session starts only after it has succeeded.
 	SaveFlushBases func(bases []uint64) error
 	Logger         *slog.Logger

@@ -3,9 +3,11 @@ package lease
 import (
 	"cmp"
 	"context"
+	"errors"
 	"time"
 
 	"github.com/nuvola-labs/tine/api/controlv1"
+	"github.com/nuvola-labs/tine/internal/catalog"
 )
 
 const (
@@ -64,6 +66,9 @@ func (k *Keeper) reportStoreState(response *controlv1.RenewResponse) {
 	if k.config.OnStagingServers != nil {
 		k.config.OnStagingServers(response.GetStagingServers())
 	}
+	if k.config.OnMissingPacks != nil && len(response.GetMissingPacks()) > 0 {
+		k.config.OnMissingPacks(response.GetMissingPacks())
+	}
 	if k.config.OnStoreState != nil {
 		k.config.OnStoreState(response.GetStoreId(), response.GetMustConfirmPacks())
 	}
@@ -87,7 +92,7 @@ func (k *Keeper) renew(ctx context.Context, peerListVersion uint64, backoff time
 	k.mutex.Lock()
 	k.setRenewalError(err)
 	// A lost lease is marked before the deadline moves, so the new deadline never covers it.
-	hasChanged := false
+	hasChanged := errors.Is(err, catalog.ErrHostRemoved) && k.loseAllLeases(err.Error())
 	for _, mountID := range response.GetLostMountIds() {
 		if lost := k.leases[mountID]; lost != nil && lost.state.Phase != Lost {
 			lost.markLost(cmp.Or(response.GetLostReasons()[mountID], "the control service revoked the lease"))
@@ -114,6 +119,17 @@ func (k *Keeper) renew(ctx context.Context, peerListVersion uint64, backoff time
 		k.notifyChange()
 	}
 	return response
+}
+
+// loseAllLeases reports whether any lease was held. It needs k.mutex.
+func (k *Keeper) loseAllLeases(reason string) (hasChanged bool) {
+	for _, l := range k.leases {
+		if l.state.CheckHeld() == nil {
+			l.markLost(reason)
+			hasChanged = true
+		}
+	}
+	return hasChanged
 }
 
 // setRenewalError needs k.mutex.

@@ -124,6 +124,8 @@ func (s *server) interceptCall(next connect.UnaryFunc) connect.UnaryFunc {
 		if _, isNotLeader := errors.AsType[*consensus.NotLeaderError](err); isNotLeader || s.isWrongCatalog(err) {
 			converted.Meta().Set(control.NotLeaderHeader, "1")
 			code = "not_leader"
+		} else if errors.Is(err, catalog.ErrHostRemoved) {
+			converted.Meta().Set(control.HostRemovedHeader, "1")
 		} else if errors.Is(err, errOverloaded) {
 			converted.Meta().Set(control.RetryAfterHeader, strconv.FormatInt(retryAfter.Milliseconds(), 10))
 			code = "overloaded"

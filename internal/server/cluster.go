@@ -135,7 +135,7 @@ func describeMember(member consensus.MemberStatus, leaderName string) string {
 	switch {
 	case member.Name == leaderName:
 		return "leader"
-	case member.IsReceivingSnapshot:
+	case member.IsReceivingSnapshot, member.IsRejoining:
 		return "rejoining"
 	case !member.IsReachable:
 		return "unreachable"

@@ -2,14 +2,22 @@ package server
 
 import (
 	"context"
+	"crypto/rand"
 	"fmt"
 	"slices"
+	"time"
 
 	"connectrpc.com/connect"
 
 	"github.com/nuvola-labs/tine/api/controlv1"
 	"github.com/nuvola-labs/tine/internal/catalog"
 	"github.com/nuvola-labs/tine/internal/catalog/catalogv1"
+	"github.com/nuvola-labs/tine/internal/pki"
+)
+
+const (
+	removalRecordTimeout  = 2 * time.Second
+	removalRecordInterval = 10 * time.Second
 )
 
 func (s *server) RemoveHost(
@@ -30,5 +38,57 @@ func (s *server) RemoveHost(
 				host.GetName()))
 		}
 	}
+	// The caller may have removed itself.
+	recordCtx, cancel := context.WithTimeout(context.WithValue(ctx, identityKey{}, nil), removalRecordTimeout)
+	defer cancel()
+	_ = s.syncRemovedNames(recordCtx) // runRemovalRecording repeats it.
 	return response, nil
+}
+
+func newNameRemoval(name string) *catalogv1.Command {
+	request := &controlv1.RemoveHostRequest{RequestId: rand.Text(), Host: name, AllowUnregistered: true, AllIds: true}
+	return &catalogv1.Command{
+		Time: time.Now().UnixNano(), Operation: &catalogv1.Command_RemoveHost{RemoveHost: request},
+	}
+}
+
+// encodeRemovals returns the commands that reject the removed hosts in a restored or recovered catalog.
+func (c *Config) encodeRemovals(ctx context.Context) (commands [][]byte, err error) {
+	names, err := c.getBackups().ListRemovedHosts(ctx)
+	for name := range names {
+		command, err := catalog.EncodeCommand(newNameRemoval(name))
+		if err != nil {
+			return nil, err
+		}
+		commands = append(commands, command)
+	}
+	return commands, err
+}
+
+func (s *server) runRemovalRecording(ctx context.Context) {
+	s.repeatTask(ctx, "record removed hosts", removalRecordInterval, func() error { return s.syncRemovedNames(ctx) })
+}
+
+// syncRemovedNames gives the store and the catalog the same rejected names. Neither set ever shrinks.
+func (s *server) syncRemovedNames(ctx context.Context) error {
+	names, err := readLocal(ctx, s, (*catalog.Reader).ListRemovedNames)
+	if syncedCount := s.syncedNameCount.Load(); err != nil || (syncedCount != nil && *syncedCount == len(names)) {
+		return err
+	}
+	recorded, err := s.getBackups().ListRemovedHosts(ctx)
+	for _, name := range names {
+		if err == nil && !recorded[name] && pki.ValidateName(name) == nil {
+			err = s.getBackups().RecordRemovedHost(ctx, name)
+		}
+		delete(recorded, name)
+	}
+	for name := range recorded {
+		if err == nil {
+			_, err = s.proposeCommand(ctx, 0, newNameRemoval(name))
+		}
+	}
+	if err == nil {
+		s.syncedNameCount.Store(new(len(names)))
+	}
+	return err
 }

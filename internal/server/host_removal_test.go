@@ -8,6 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/nuvola-labs/tine/api/controlv1"
+	"github.com/nuvola-labs/tine/internal/catalog"
 	"github.com/nuvola-labs/tine/internal/errcode"
 	"github.com/nuvola-labs/tine/internal/server/servertest"
 )
@@ -31,4 +32,16 @@ func TestRemovalByIDRejectsANameThatOnlyAnOlderLapsedIDShares(t *testing.T) {
 	require.NoError(t, err)
 	require.Empty(t, response.GetWarnings())
 	require.ErrorIs(t, join("fourth"), errcode.PermissionDenied)
+}
+
+func TestRemovedHostStaysRejectedAfterARestore(t *testing.T) {
+	cluster, host := startParallel(t, servertest.Options{})
+	removed := cluster.NewHost(t, "removed-host")
+	r := restorer{t, cluster, host}
+	name := r.createBackup()
+	_, err := host.RemoveHost(t.Context(), &controlv1.RemoveHostRequest{Host: "removed-host"})
+	require.NoError(t, err)
+	r.restoreBackup(name)
+	_, err = removed.StartSession(t.Context())
+	require.ErrorIs(t, err, catalog.ErrHostRemoved)
 }

@@ -35,6 +35,7 @@ func (s *server) runLeaderTasks(ctx context.Context) {
 			tasks.Go(func() { s.runBackups(termCtx) })
 			tasks.Go(func() { s.runStoreBinding(termCtx) })
 			tasks.Go(func() { s.runRestoreRecording(termCtx) })
+			tasks.Go(func() { s.runRemovalRecording(termCtx) })
 			tasks.Go(func() { s.runAudits(termCtx) })
 			tasks.Go(func() { s.staging.RunFlusher(termCtx) })
 			tasks.Go(func() { s.runHostExpiry(termCtx) })

@@ -1,11 +1,19 @@
 package server_test
 
 import (
+	"context"
+	"net"
+	"strings"
+	"sync/atomic"
+	"syscall"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/nuvola-labs/tine/api/controlv1"
+	"github.com/nuvola-labs/tine/internal/consensus"
+	"github.com/nuvola-labs/tine/internal/control"
+	"github.com/nuvola-labs/tine/internal/server"
 	"github.com/nuvola-labs/tine/internal/server/servertest"
 )
 
@@ -27,4 +35,39 @@ func TestClientFollowsTheMembership(t *testing.T) {
 	require.False(t, renew(t, host, 0).GetMustReconcile())
 	_, err = newClientWithState(t, cluster, state).GetClusterStatus(t.Context(), &controlv1.GetClusterStatusRequest{})
 	require.NoError(t, err, "the next process starts from the saved state")
+}
+
+func TestClientFollowsALeaderThatHasMoved(t *testing.T) {
+	var peers []consensus.Member
+	cluster, _ := startParallel(t, servertest.Options{
+		Size: 3, Configure: func(_ int, config *server.Config) { config.Peers = peers },
+	})
+	moved := cluster.WaitForLeader()
+	member := cluster.Members[moved]
+	var hasMoved atomic.Bool
+	config := cluster.BuildClientConfig("host1")
+	config.OutageTimeout = waitTimeout / 4
+	config.Dial = func(ctx context.Context, network, address string) (net.Conn, error) {
+		if hasMoved.Load() && address == member.Address {
+			return nil, syscall.ECONNREFUSED
+		}
+		return new(net.Dialer).DialContext(ctx, network, address)
+	}
+	client, err := control.NewClient(config)
+	require.NoError(t, err)
+	defer client.Close()
+	_, err = client.Renew(t.Context(), &controlv1.RenewRequest{HostId: "id"})
+	require.NoError(t, err)
+
+	hasMoved.Store(true)
+	// This is another spelling of the same port.
+	peers = []consensus.Member{{Name: member.Name, Address: strings.Replace(member.Address, ":", ":0", 1)}}
+	for index := range cluster.Members {
+		cluster.Restart(index)
+	}
+	for leader := cluster.WaitForLeader(); leader != moved; leader = cluster.WaitForLeader() {
+		cluster.Restart(leader)
+	}
+	_, err = client.Renew(t.Context(), &controlv1.RenewRequest{HostId: "id"})
+	require.NoError(t, err)
 }

@@ -3,6 +3,7 @@ package server
 import (
 	"context"
 	"errors"
+	"slices"
 	"time"
 
 	"github.com/nuvola-labs/tine/internal/backup"
@@ -54,7 +55,9 @@ func Recover(config Config, members []consensus.Member) error {
 	if err != nil {
 		config.Logger.Warn("the store fails, so only the clock separates this recovery from earlier ones", "error", err)
 	}
-	return config.finishRestore(context.Background(), reservationKey, consensus.Recover(replica, members, fence))
+	removals, _ := config.encodeRemovals(ctx) // After a failure the leader applies them, once the store is back.
+	err = consensus.Recover(replica, members, slices.Insert(removals, 0, fence)...)
+	return config.finishRestore(context.Background(), reservationKey, err)
 }
 
 // reserveRestore also tells replica of the last restore that the store records.
@@ -103,6 +106,10 @@ func Restore(ctx context.Context, config Config, backupName string, members []co
 	if err != nil {
 		return err
 	}
+	removals, err := config.encodeRemovals(ctx)
+	if err != nil {
+		return err
+	}
 	replica := config.buildConsensusConfig()
 	reservationKey, err := config.reserveRestore(ctx, &replica)
 	if err != nil {
@@ -114,7 +121,8 @@ func Restore(ctx context.Context, config Config, backupName string, members []co
 	config.Logger.Info(
 		"restoring the catalog", "backup", manifest.Name, "created_at", manifest.CreatedAt, "bytes", manifest.Size,
 	)
-	return config.finishRestore(ctx, reservationKey, consensus.Restore(replica, contents, members, fence))
+	err = consensus.Restore(replica, contents, members, slices.Insert(removals, 0, fence)...)
+	return config.finishRestore(ctx, reservationKey, err)
 }
 
 // getBackups is for a stopped server, which has no verifier on its store.

@@ -8,6 +8,7 @@ import (
 	"net"
 	"net/http"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"connectrpc.com/connect"
@@ -47,6 +48,8 @@ type server struct {
 	exclusivity *exclusivity
 	leases      leaseClocks
 	peerLists   peerListCache
+	// syncedNameCount is the number of rejected names at the last syncRemovedNames, or nil.
+	syncedNameCount atomic.Pointer[int]
 	// backupSlot admits one backup at a time.
 	backupSlot chan struct{}
 	// removalSlot admits one removal of a server at a time.

@@ -21,7 +21,7 @@ import (
 // Without it, that is firstGeneration.
 const (
 	generationField protowire.Number = 2047
-	firstGeneration                  = 1
+	firstGeneration uint64           = 1
 )
 
 func (s *Service) getCatalogGeneration() uint64 {
@@ -41,7 +41,7 @@ func encodeResponse(response proto.Message, generation uint64) ([]byte, error) {
 func (s *Service) checkStoredResponse(
 	ctx context.Context, c *call.Call, name protoreflect.FullName, stored []byte,
 ) error {
-	generation := uint64(firstGeneration)
+	generation := firstGeneration
 	if rest, hasPrefix := bytes.CutPrefix(stored, protowire.AppendTag(nil, generationField, 0)); hasPrefix {
 		generation, _ = protowire.ConsumeVarint(rest) // Unmarshal reports a malformed number.
 	}

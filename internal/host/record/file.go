@@ -10,8 +10,12 @@ import (
 	"github.com/nuvola-labs/tine/internal/fd"
 )
 
-// formatVersion is the version of every file that this package writes.
-const formatVersion = 1
+const (
+	// formatVersion is the version of every file that this package writes, except host.json.
+	formatVersion = 1
+	// hostFormatVersion stands for the whole data directory. It keeps out the releases that would misread some of it.
+	hostFormatVersion = 2
+)
 
 type envelope struct {
 	Version int             `json:"version"`
@@ -23,7 +27,11 @@ func encode(value any) ([]byte, error) {
 	if err != nil {
 		return nil, err
 	}
-	return json.Marshal(envelope{Version: formatVersion, Value: encoded})
+	version := formatVersion
+	if host, isHost := value.(Host); isHost {
+		version = host.formatVersion
+	}
+	return json.Marshal(envelope{Version: version, Value: encoded})
 }
 
 func readFile(path string, value any) error {
@@ -34,10 +42,15 @@ func readFile(path string, value any) error {
 	var outer envelope
 	err = json.Unmarshal(data, &outer)
 	if err == nil {
-		if outer.Version != formatVersion {
+		maxVersion := formatVersion
+		if host, isHost := value.(*Host); isHost {
+			maxVersion = hostFormatVersion
+			host.formatVersion = outer.Version
+		}
+		if outer.Version < 1 || outer.Version > maxVersion {
 			return errcode.Unsupported.Errorf(
 				"%s has format version %d, and this release reads version %d: upgrade tine",
-				path, outer.Version, formatVersion)
+				path, outer.Version, maxVersion)
 		}
 		err = json.Unmarshal(outer.Value, value)
 	}

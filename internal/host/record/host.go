@@ -20,6 +20,8 @@ type Host struct {
 	IsDraining bool   `json:"draining"`
 	// FlushBases are those of the last reconciliation.
 	FlushBases []uint64 `json:"flush_bases,omitempty"`
+
+	formatVersion int
 }
 
 // Store is the records in one data directory.
@@ -34,7 +36,7 @@ func Open(dataDirectory, clusterID string) (Store, Host, error) {
 	var host Host
 	err := readFile(s.getHostPath(), &host)
 	if errors.Is(err, fs.ErrNotExist) {
-		host = Host{ID: strings.ToLower(rand.Text()), ClusterID: clusterID}
+		host = Host{ID: strings.ToLower(rand.Text()), ClusterID: clusterID, formatVersion: hostFormatVersion}
 		err = errors.Join(s.SaveHost(host), fd.SyncDirectory(filepath.Dir(dataDirectory)))
 	}
 	if err == nil && host.ClusterID != clusterID {

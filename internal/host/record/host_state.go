@@ -55,6 +55,14 @@ func (s *HostState) SetFlushBases(bases []uint64) error {
 	return s.saveChange(func(host *Host) { host.FlushBases = bases })
 }
 
+// RaiseFormatVersion makes earlier releases reject the data directory. Until then they can still replace this one.
+func (s *HostState) RaiseFormatVersion() error {
+	if s.Get().formatVersion == hostFormatVersion {
+		return nil
+	}
+	return s.saveChange(func(host *Host) { host.formatVersion = hostFormatVersion })
+}
+
 func (s *HostState) saveChange(change func(*Host)) error {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()

@@ -71,6 +71,7 @@ type Manager struct {
 	packs    *packstore.Reader
 	failures chan error
 	waiters  *waiters
+	missing  missingPacks
 	// inUse is closed by markInUse, once this server has a staging file or knows of another's.
 	inUse     chan struct{}
 	markInUse func()

@@ -89,7 +89,7 @@ func isExpectedContent(staged *catalogv1.StagedPack, data []byte) bool {
 }
 
 // searchLost records the loss of a pack from before the last restore or recovery, if every member and then the store
-// confirm that they lack it.
+// confirm that they lack it, and its host has not staged it again.
 func (m *Manager) searchLost(ctx context.Context, staged *catalogv1.StagedPack) error {
 	state, err := m.readState()
 	if err != nil || staged.GetIndex() > state.cluster.GetFenceIndex() {
@@ -100,6 +100,9 @@ func (m *Manager) searchLost(ctx context.Context, staged *catalogv1.StagedPack) 
 		if isAbsent, err := m.isAbsentFrom(ctx, state.registry, name, id); !isAbsent {
 			return err
 		}
+	}
+	if hasTimedOut := m.missing.askHost(staged); !hasTimedOut {
+		return nil
 	}
 	if _, err := m.readFromStore(ctx, staged); errcode.Classify(err) != errcode.NotFound {
 		return err

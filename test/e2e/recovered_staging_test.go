@@ -1,0 +1,32 @@
+package e2e
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/nuvola-labs/tine/internal/devcluster"
+)
+
+func TestRecoveryTakesAStagedPackFromItsHost(t *testing.T) {
+	t.Parallel()
+	first, second := startHosts(t, devcluster.Options{ServerCount: 1, Store: devcluster.StoreMinIO})
+	cluster := first.cluster
+	first.importScript("main", "echo base > base")
+	path := first.runTine("fork", "main", "--name", "job").Path
+	first.applyToRole(devcluster.RoleStore, cluster.Kill)
+	first.runScript(path, "seq 20000 > result")
+	saved := first.runTine("checkpoint", "job")
+	require.True(t, saved.Staged)
+	first.runTine("host", "upgrade") // This ends the host's own upload.
+
+	first.applyToRole(devcluster.RoleServer, cluster.Kill)
+	first.applyToRole(devcluster.RoleStore, cluster.Start)
+	serverDirectory := cluster.ListNodes(devcluster.RoleServer)[0].Directory
+	first.runScript(serverDirectory, "rm data/staged-packs; tine cluster recover --config server.toml")
+	first.applyToRole(devcluster.RoleServer, cluster.Start)
+	require.NoError(t, cluster.WaitUntilReady(t.Context()))
+	second.waitUntil("the flush", func() bool { return second.runTine("cluster", "status").StagedPackCount == 0 })
+	require.Equal(t, saved.Digest, second.runTine("fork", "job", "--no-mount").Digest)
+	second.runTine("verify", "job")
+}
