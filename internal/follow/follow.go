@@ -162,7 +162,10 @@ func (f *Follower) importBranch(ctx context.Context, tips []tip) error {
 		return errcode.NotFound.Errorf("%s names no commit", f.getBranchRef())
 	}
 	log, err := f.Client.ListCheckpoints(ctx, &tinev1.ListCheckpointsRequest{Name: f.Name, PageSize: 1})
-	if err != nil && !errors.Is(err, client.NotFound) {
+	if errors.Is(err, client.NotFound) {
+		err = f.resetImported()
+	}
+	if err != nil {
 		return err
 	}
 	if head := log.GetCheckpoints(); len(head) > 0 && head[0].GetGitCommit() == tips[index].commit {
@@ -225,6 +228,12 @@ func (f *Follower) loadImported() error {
 		f.imported[commit] = true
 	}
 	return err
+}
+
+// resetImported starts over as with a new mirror, because the detached imports of a deleted workspace no longer count.
+func (f *Follower) resetImported() error {
+	f.imported = nil
+	return os.RemoveAll(filepath.Join(f.MirrorDirectory, importedFileName))
 }
 
 // saveImported writes no file until there are patterns, so that maxInitialAge applies to their first fetch.

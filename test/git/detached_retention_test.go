@@ -38,3 +38,17 @@ func TestDetachedImportKeepsItsCommitForItsTTL(t *testing.T) {
 		})
 	}
 }
+
+func TestDetachedImportOfADeletedTrunkIsNoCommitOfTheNextOne(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t, gittest.Shell{})
+	f.run(setupScript)
+	f.runCommits(`
+		follow() { tine follow --once author followed --also refs/heads/proposal --mirror mirror; }
+		commit=$(GIT_COMMITTER_DATE=$(date -R) git -C author commit-tree -p HEAD -m proposal HEAD^{tree})
+		git -C author branch proposal $commit; follow; tine fork followed@git:$commit --no-mount
+		git init -q -b main other; git -C other commit -q --allow-empty -m other
+		tine delete followed; tine import --git other followed
+		expect_error not_found 'no checkpoint of git commit' fork followed@git:$commit --no-mount
+		tine delete followed; follow; tine fork followed@git:$commit --no-mount`)
+}

@@ -71,7 +71,8 @@ func (i *Importer) resolveDetached(ctx context.Context, c *call.Call, ref catalo
 	}
 	if len(ref.GitCommit) >= detachedNameDigitCount {
 		found, err := i.resolveShared(ctx, c, newDetachedWorkspace(ref.Name, ref.GitCommit))
-		if !errors.Is(err, errcode.NotFound) {
+		isOfEarlierTrunk := err == nil && found.GetWorkspaceId() < head.GetWorkspaceId()
+		if !errors.Is(err, errcode.NotFound) && !isOfEarlierTrunk {
 			return found, err
 		}
 	}
@@ -191,6 +192,7 @@ func (i *Importer) retainDetached(
 	ctx context.Context, c *call.Call, w *sharedWorkspace, found *controlv1.Checkpoint,
 ) error {
 	if found.GetWorkspace() != w.getName() {
+		w.sourceID = found.GetWorkspaceId()
 		_, err := call.Control(ctx, c, i.Catalog.Control.Fork, &controlv1.ForkRequest{
 			Ref: w.source + "@git:" + w.commit, Name: w.getName(), Options: w.getOptions(),
 		})
@@ -235,6 +237,7 @@ func (i *Importer) ensureDetached(
 		return checkpoint.Outcome{}, err
 	}
 	w := newDetachedWorkspace(trunk, commit)
+	w.sourceID = head.GetWorkspaceId()
 	w.ttl = getDetachedTTL(request)
 	w.listPins = func() ([]*controlv1.Checkpoint, error) {
 		base, err := i.findCheckpoint(ctx, c, trunk, func(candidate *controlv1.Checkpoint) bool {

@@ -32,6 +32,8 @@ type sharedWorkspace struct {
 	source, suffix string
 	commit         string
 	ttl            time.Duration
+	// sourceID may be the id of source. A workspace with a lower id derives from an earlier one of that name.
+	sourceID uint64
 	// listPins returns the checkpoints that publish gets, in that order, as the publication's References.
 	listPins func() ([]*controlv1.Checkpoint, error)
 	publish  func(p *checkpoint.Publication) (checkpoint.Outcome, error)
@@ -49,17 +51,21 @@ func (w *sharedWorkspace) getOptions() *controlv1.WorkspaceOptions {
 	}
 }
 
-// resolveShared returns the checkpoint of w. If that has lost packs in a restore of the catalog, resolveShared deletes
-// the workspace and fails with errcode.NotFound, so that the caller computes the checkpoint again.
+// resolveShared returns the checkpoint of w. If that has lost packs, or precedes w.sourceID,
+// resolveShared deletes the workspace and fails with errcode.NotFound, so that the caller computes it again.
 func (i *Importer) resolveShared(ctx context.Context, c *call.Call, w *sharedWorkspace) (*controlv1.Checkpoint, error) {
 	response, err := call.Control(ctx, c, i.Catalog.Control.Resolve, &controlv1.ResolveRequest{Ref: w.getRef()})
 	found := response.GetCheckpoint()
-	if !found.GetCorrupt() {
+	if err != nil || (!found.GetCorrupt() && found.GetWorkspaceId() > w.sourceID) {
 		return found, err
 	}
 	// A later checkpoint is a user's, and cannot be computed again.
 	isDerived := response.GetWorkspace().GetOptions().GetLabels()[catalog.DerivedFromLabel] != ""
 	if !isDerived || !checkpoint.IsSame(found, response.GetWorkspace().GetHead()) {
+		if !found.GetCorrupt() {
+			return nil, errcode.FailedPrecondition.Errorf("workspace %q derives from an earlier %q; delete it",
+				w.getName(), w.source)
+		}
 		return nil, errcode.Corrupt.Errorf("checkpoint %s has lost packs; delete its workspace",
 			checkpoint.FormatRef(found))
 	}
@@ -67,7 +73,7 @@ func (i *Importer) resolveShared(ctx context.Context, c *call.Call, w *sharedWor
 		RequestId: control.NewRequestID(), Name: w.getName(), WorkspaceId: found.GetWorkspaceId(),
 		Epoch: response.GetWorkspace().GetEpoch(),
 	})
-	return nil, cmp.Or(err, errcode.NotFound.Errorf("checkpoint %s had lost packs", checkpoint.FormatRef(found)))
+	return nil, cmp.Or(err, errcode.NotFound.Errorf("checkpoint %s was unusable", checkpoint.FormatRef(found)))
 }
 
 // ensureShared returns the checkpoint of w, which it publishes unless another call does. Of the calls on one host, only
