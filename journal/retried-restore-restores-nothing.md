@@ -16,9 +16,15 @@ resolved `job` to the state that the caller wanted to leave.
 
 Looking past a head whose message begins with "before restore" was rejected: jobs choose their messages.
 
+The command line retries with a new request id, which that did not cover. So a restore to the workspace's bare name also
+writes its target to the mount's record before the save. The next one uses that target while the head is still such a save:
+the record proves that the restore was tried, and the head's message that nothing has been published since. A checkpoint
+call that publishes nothing clears the record, and an unmount removes it.
+
 ## Cost
 
-The request log's one flush of a restore now comes before the save instead of after it.
+The request log's one flush of a restore now comes before the save instead of after it. A restore to the bare name
+flushes the record once more.
 
 Test: `TestRepeatedRestoreKeepsTheTargetOfItsFirstTry`, which fails on 8467e9d. It needs no outage, because an open file
 fails the restore after the same save. The tester's reproduction passes.

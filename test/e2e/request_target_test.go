@@ -55,6 +55,19 @@ func TestRepeatedRestoreKeepsTheTargetOfItsFirstTry(t *testing.T) {
 
 	h.runTine(restore...)
 	require.Equal(t, "good\n", h.runScript(path, "cat file"))
+
+	// A retry with a new request id has that target too, unless a checkpoint has accepted the head.
+	for _, expected := range []string{"good\n", "broken\n"} {
+		require.Equal(t, "0", run("exec 3> file; echo broken >&3; echo $?"))
+		h.requireError("unsaved_changes", "", "restore", "job", "job")
+		require.Equal(t, "0", run("exec 3>&-; echo $?"))
+		h.killWorker()
+		if expected == "broken\n" {
+			h.runTine("checkpoint", "job")
+		}
+		h.runTine("restore", "job", "job")
+		require.Equal(t, expected, h.runScript(path, "cat file"))
+	}
 }
 
 func TestRepetitionMayUseAMountIDOrAShortRef(t *testing.T) {

@@ -34,7 +34,10 @@ func (g *Manager) CreateCheckpoint(
 			c.MayHaveCommitted = false
 		}
 		result, err = m.saveMount(ctx, c, saveOptions{requestID: c.RequestID, message: request.GetMessage()})
-		return err
+		if err != nil {
+			return err
+		}
+		return m.clearOwnNameTarget()
 	})
 	if errors.Is(err, errcode.Fenced) {
 		_ = m.enforce() // A caller who is told that the mount is fenced finds it read-only. The enforcer retries.

@@ -31,14 +31,18 @@ func (g *Manager) Restore(
 	}
 	return m.runRestoreCall(ctx, c, func(ctx context.Context) (*record.Restore, error) {
 		// The ref is resolved before the save, so restoring a workspace's own name undoes its unsaved changes.
-		target, err := resolveRefOnce(c, request.GetRef(), func(ref string) (*controlv1.Checkpoint, error) {
+		ref := m.expandOwnName(request.GetRef())
+		target, err := resolveRefOnce(c, ref, func(ref string) (*controlv1.Checkpoint, error) {
 			return m.pinRestoreTarget(ctx, c, ref)
 		})
+		if err == nil && request.GetRef() == m.getName() {
+			err = m.saveOwnNameTarget(checkpoint.FormatRef(target))
+		}
 		if err != nil {
 			return nil, err
 		}
-		message := "restore to " + checkpoint.FormatRef(target)
-		before, err := m.saveMount(ctx, c, saveOptions{message: "before " + message})
+		message := restoreMessagePrefix + checkpoint.FormatRef(target)
+		before, err := m.saveMount(ctx, c, saveOptions{message: saveMessagePrefix + message})
 		return &record.Restore{
 			Message: cmp.Or(request.GetMessage(), message),
 			From:    record.Checkpoint{Checkpoint: before.Checkpoint}, To: record.Checkpoint{Checkpoint: target},

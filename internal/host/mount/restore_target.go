@@ -8,6 +8,47 @@ import (
 	"github.com/nuvola-labs/tine/internal/host/checkpoint"
 )
 
+const (
+	restoreMessagePrefix = "restore to "
+	// saveMessagePrefix precedes a restore's message in that of the checkpoint which saves what it overwrites.
+	saveMessagePrefix = "before "
+)
+
+// isHeadOfFailedRestore reports whether the head is the save of a restore to the workspace's bare name that has not
+// succeeded. The message alone is no proof, because a job chooses its own. It needs the operation lock.
+func (m *Mount) isHeadOfFailedRestore() bool {
+	target := m.record.OwnNameTarget
+	return target != "" && m.lease.GetState().Head.GetMessage() == saveMessagePrefix+restoreMessagePrefix+target
+}
+
+// expandOwnName returns ref, unless that names the head which a failed restore to the same ref has saved.
+// A retry must get the target of that restore, whatever its request id.
+func (m *Mount) expandOwnName(ref string) string {
+	if ref == m.getName() && m.isHeadOfFailedRestore() {
+		return m.record.OwnNameTarget
+	}
+	return ref
+}
+
+// saveOwnNameTarget needs the operation lock.
+func (m *Mount) saveOwnNameTarget(ref string) error {
+	updated := *m.record
+	updated.OwnNameTarget = ref
+	if err := m.manager.Records.SaveMount(&updated); err != nil {
+		return err
+	}
+	m.record.OwnNameTarget = ref
+	return nil
+}
+
+// clearOwnNameTarget follows a checkpoint call. Even if that published nothing, its caller has accepted the head.
+func (m *Mount) clearOwnNameTarget() error {
+	if !m.isHeadOfFailedRestore() {
+		return nil
+	}
+	return m.saveOwnNameTarget("")
+}
+
 // pinRestoreTarget resolves and pins ref. A checkpoint of m's own workspace is also exempt from keep_last until
 // releaseRestoreTarget, because the save that precedes the restore could trim it, and no repetition could name it.
 func (m *Mount) pinRestoreTarget(

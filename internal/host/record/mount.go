@@ -80,6 +80,8 @@ type Mount struct {
 	// LayerIntent tells whether a missing layer ever had a durable write. Release 0.1.0 stored none.
 	LayerIntent *layer.CreationIntent `json:"layer_intent,omitempty"`
 	Restore     *Restore              `json:"restore,omitempty"`
+	// OwnNameTarget is the NAME@SEQUENCE that the last restore to the workspace's bare name has resolved.
+	OwnNameTarget string `json:"own_name_target,omitempty"`
 	// EndedRestore is the last intent that was dropped. Its slots may still be in the layer: in a fenced mount, or
 	// on an old disk after a success.
 	EndedRestore *Restore `json:"ended_restore,omitempty"`
