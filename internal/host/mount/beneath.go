@@ -42,6 +42,11 @@ func (m *Mount) findDirectoryBeneath() error {
 // checkNothingBeneath fails if a process that does not see the overlay has created a file at the mount's path.
 // It needs operationLock.
 func (m *Mount) checkNothingBeneath() error {
+	var stat unix.Stat_t
+	if m.beneath != nil && unix.Fstat(int(m.beneath.Fd()), &stat) == nil && stat.Nlink == 0 {
+		_ = m.beneath.Close() // removeUnusedCopies has replaced the directory.
+		m.beneath = nil
+	}
 	if m.beneath == nil && m.findDirectoryBeneath() != nil {
 		return nil // The parent is unbindable, or denies root. Checkpoints matter more than this check.
 	}

@@ -90,7 +90,9 @@ func (g *Manager) Recover(ctx context.Context) error {
 	return nil
 }
 
+// resume follows recoverMount, and releases the operationLock with which that has kept calls away.
 func (m *Mount) resume() {
+	defer m.unlock()
 	if m.getLifecycle().IsAttached {
 		m.reportDatabaseGap("it may have been opened while the daemon's worker restarted")
 		m.watchDatabases(m.lease.GetState().Head)
@@ -143,6 +145,7 @@ func (g *Manager) recoverMount(ctx context.Context, found recovered) error {
 		g.removePlaceholder(m.placeholder)
 		m.lease.ReleaseKeepingPins(ctx)
 	}
+	m.operationLock <- struct{}{}
 	g.mounts.add(m, m.hasPath)
 	return nil
 }
