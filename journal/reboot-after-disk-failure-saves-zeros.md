@@ -13,8 +13,11 @@ The time is included because a boot runs `e2fsck` on a device, which clears the 
 
 **Wrong guess.** The first test of a device used `remount,abort`. That abort stores no error number in the journal, and `e2fsck` called the filesystem clean. The test now uses a real failed write.
 
-**Left.** Linux 6.1 and 6.12 did not abort the journal in that test, so they keep no record, and the bug remains there.
+Linux 6.1 and 6.12 did not abort the journal in that test, so they keep no record. Each seal therefore invalidates the checksum if ext4 has an unexplained warning.
+A daemon that stops makes a seal, and so does the watchdog of one that has crashed.
+
+**Left.** On those kernels the bug remains for a reboot between a crash of the daemon and the end of its grace window.
 A disk that also fails the write of the error looks like a power loss. So does a second failure after which nothing starts a transaction, because the flag is still set and the count stays.
 `e2fsck -f` on a healthy volume counts as a failure. A device now stops at a failed write, as an image does.
 
-Tests: `TestFailureOfAnImageOutlastsItsMount`, `TestFailureOfADeviceOutlastsItsMountAndFsck`. The tester's reproduction passes, with an image and with a device.
+Tests: `TestFailureOfAnImageOutlastsItsMount`, `TestFailureOfADeviceOutlastsItsMountAndFsck`, `TestSealRecordsAFailedWriteThatAbortsNoJournal`. The tester's reproduction passes, with an image and with a device.

@@ -97,7 +97,7 @@ func (w *watchdogProcess) sealIfDue(sealer *layer.Sealer) bool {
 	if pinned, _ := os.ReadDir(w.config.getRuntimePath("bpf")); len(pinned) > 0 {
 		lead = 0
 	}
-	if lease.Instant(saved.SinceBoot).GetRemaining() > lead {
+	if lease.Instant(saved.SinceBoot).GetRemaining() > lead || !w.isResponsible(sealer) {
 		return false
 	}
 	isDue := func() bool { return w.isResponsible(sealer) }

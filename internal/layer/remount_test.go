@@ -63,6 +63,20 @@ func TestFailureOfADeviceOutlastsItsMountAndFsck(t *testing.T) {
 	require.ErrorIs(t, f.layer.CheckVolume(), errcode.Corrupt)
 }
 
+func TestSealRecordsAFailedWriteThatAbortsNoJournal(t *testing.T) {
+	f, outer, device := startThinDeviceFixture(t)
+	require.NoError(t, fd.Reconfigure(f.manager.shared.Root(), "data_err=ignore"))
+	f.loseWrite(outer)
+	f.stopManager()
+	require.NoError(t, (&Sealer{Directory: device.path}).Seal(t.Context()))
+	for _, path := range []string{f.root, device.path} {
+		require.Eventually(t, func() bool { return unix.Unmount(path, 0) == nil }, conditionTimeout, time.Millisecond)
+	}
+	device.mount()
+	f.reopenLayer()
+	require.ErrorIs(t, f.layer.CheckVolume(), errcode.Corrupt)
+}
+
 // getKernelWorkPath returns the directory that the kernel creates at each mount of the overlay.
 func (f *fixture) getKernelWorkPath() string {
 	return f.manager.shared.GetPath(f.layer.path, overlay.WorkDirectory, "work")

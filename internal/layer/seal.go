@@ -141,7 +141,11 @@ func (m *Manager) sealMountedLayers(ctx context.Context) error {
 			case <-ctx.Done():
 			}
 		}
+		if !opened.isShared() {
+			opened.volume.RecordWarnings()
+		}
 		opened.Close()
 	}
+	m.shared.RecordWarnings() // No Manager may follow before a reboot.
 	return errors.Join(err, ctx.Err())
 }

@@ -58,6 +58,10 @@ func (v *Volume) AcknowledgeErrors() error {
 	if checksum == nil {
 		return nil
 	}
+	return v.writeErrorAttribute(checksum)
+}
+
+func (v *Volume) writeErrorAttribute(checksum []byte) error {
 	var visibility byte
 	if v.IsFailedWriteVisible() {
 		visibility = 1
@@ -67,6 +71,17 @@ func (v *Volume) AcknowledgeErrors() error {
 		return nil
 	}
 	return os.NewSyscallError("fsetxattr", err)
+}
+
+// RecordWarnings makes FindNewErrors report a warning that Check has not found harmless. Before Linux 6.15 that is all
+// that a failed write of data leaves. It needs no Configure, and does nothing on a volume whose journal has aborted.
+func (v *Volume) RecordWarnings() {
+	warnings, _ := os.Open(v.getSettingPath("warning_count")) // A nil file reads as 0.
+	defer warnings.Close()                                    //nolint:errcheck // It is only read.
+	if harmlessCount, err := v.readHarmlessCount(); err == nil && readCount(warnings) > harmlessCount &&
+		v.writeErrorAttribute(make([]byte, crc32.Size)) == nil {
+		_ = unix.Fsync(v.root) // If it fails, the journal aborts.
+	}
 }
 
 // EnableAbortOnDataError gives a device the option that every image has. Without it ext4 keeps no record of a failed

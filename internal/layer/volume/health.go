@@ -68,9 +68,7 @@ func (v *Volume) Check() error {
 	if v.GetFailure() != nil || !isFirst && counts == h.checked {
 		return v.GetFailure()
 	}
-	var stored [20]byte
-	_, err := unix.Fgetxattr(v.root, warningAttribute, stored[:])
-	harmlessCount, _ := strconv.ParseInt(string(stored[:]), 10, 64)
+	harmlessCount, err := v.readHarmlessCount()
 	if isFirst && err == nil && counts[0] > harmlessCount {
 		return v.noteFailure(fmt.Errorf("ext4 on %s logged a warning that no sync has followed", v.deviceName))
 	} else if (!isFirst || counts[0] > harmlessCount) && v.Sync() != nil {
@@ -83,6 +81,13 @@ func (v *Volume) Check() error {
 		return nil
 	}
 	return v.noteFailure(os.NewSyscallError("fsetxattr", err))
+}
+
+func (v *Volume) readHarmlessCount() (int64, error) {
+	var stored [20]byte
+	_, err := unix.Fgetxattr(v.root, warningAttribute, stored[:])
+	count, _ := strconv.ParseInt(string(stored[:]), 10, 64) // It is 0 without the attribute.
+	return count, err
 }
 
 // HasWarnings follows Check, and is false if the disk has taken every block of data since the volume was mounted.
