@@ -88,7 +88,7 @@ const (
 	// The checkpoint is the target of a restore, and keep_last must not trim it. A workspace keeps its newest 16 targets,
 	// until SetOptions sets keep_last.
 	RestoreStep_RESTORE_STEP_BEGIN RestoreStep = 1
-	// The restore has succeeded, so keep_last applies to the checkpoint again.
+	// The restore has succeeded with no new checkpoint, so keep_last applies to the checkpoint again.
 	RestoreStep_RESTORE_STEP_END RestoreStep = 2
 )
 
@@ -1684,6 +1684,8 @@ type PublishRequest struct {
 	UnconfirmedPacks []*PackID `protobuf:"bytes,23,rep,name=unconfirmed_packs,json=unconfirmedPacks,proto3" json:"unconfirmed_packs,omitempty"`
 	// Only for a lease with PURPOSE_MOUNT. The call fails with stale_receipt unless enough of the receipts are current.
 	Staging *Staging `protobuf:"bytes,24,opt,name=staging,proto3" json:"staging,omitempty"`
+	// The checkpoint ends a restore to this target, as RESTORE_STEP_END does.
+	RestoreTarget *CheckpointID `protobuf:"bytes,31,opt,name=restore_target,json=restoreTarget,proto3" json:"restore_target,omitempty"`
 	// With staging, the call fails with busy if the workspace is forked often. The leader does not log this field.
 	KeepsForkable bool `protobuf:"varint,25,opt,name=keeps_forkable,json=keepsForkable,proto3" json:"keeps_forkable,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -1842,6 +1844,13 @@ func (x *PublishRequest) GetUnconfirmedPacks() []*PackID {
 func (x *PublishRequest) GetStaging() *Staging {
 	if x != nil {
 		return x.Staging
+	}
+	return nil
+}
+
+func (x *PublishRequest) GetRestoreTarget() *CheckpointID {
+	if x != nil {
+		return x.RestoreTarget
 	}
 	return nil
 }
@@ -2395,7 +2404,7 @@ const file_tine_control_v1_lease_proto_rawDesc = "" +
 	"\frestore_time\x18\x03 \x01(\v2\x1a.google.protobuf.TimestampR\vrestoreTime\x12$\n" +
 	"\x0eis_rolled_back\x18\x04 \x01(\bR\fisRolledBack\x12\"\n" +
 	"\rmay_roll_back\x18\x05 \x01(\bR\vmayRollBack\"\x14\n" +
-	"\x12RetainHeadResponse\"\xcd\x05\n" +
+	"\x12RetainHeadResponse\"\x93\x06\n" +
 	"\x0ePublishRequest\x12\x1d\n" +
 	"\n" +
 	"request_id\x18\x01 \x01(\tR\trequestId\x124\n" +
@@ -2418,7 +2427,8 @@ const file_tine_control_v1_lease_proto_rawDesc = "" +
 	"\vfingerprint\x18\x14 \x01(\x06R\vfingerprint\x12\x14\n" +
 	"\x05nonce\x18\x16 \x01(\x06R\x05nonce\x12D\n" +
 	"\x11unconfirmed_packs\x18\x17 \x03(\v2\x17.tine.control.v1.PackIDR\x10unconfirmedPacks\x122\n" +
-	"\astaging\x18\x18 \x01(\v2\x18.tine.control.v1.StagingR\astaging\x12%\n" +
+	"\astaging\x18\x18 \x01(\v2\x18.tine.control.v1.StagingR\astaging\x12D\n" +
+	"\x0erestore_target\x18\x1f \x01(\v2\x1d.tine.control.v1.CheckpointIDR\rrestoreTarget\x12%\n" +
 	"\x0ekeeps_forkable\x18\x19 \x01(\bR\rkeepsForkable\"\x93\x03\n" +
 	"\x0fPublishResponse\x12;\n" +
 	"\n" +
@@ -2567,18 +2577,19 @@ var file_tine_control_v1_lease_proto_depIdxs = []int32{
 	32, // 32: tine.control.v1.PublishRequest.sources:type_name -> tine.control.v1.CheckpointID
 	40, // 33: tine.control.v1.PublishRequest.unconfirmed_packs:type_name -> tine.control.v1.PackID
 	41, // 34: tine.control.v1.PublishRequest.staging:type_name -> tine.control.v1.Staging
-	34, // 35: tine.control.v1.PublishResponse.checkpoint:type_name -> tine.control.v1.Checkpoint
-	35, // 36: tine.control.v1.PublishResponse.options:type_name -> tine.control.v1.WorkspaceOptions
-	37, // 37: tine.control.v1.PublishResponse.rewrite_hint:type_name -> tine.control.v1.RewriteHint
-	36, // 38: tine.control.v1.ConfirmLeaseRequest.mount:type_name -> tine.control.v1.MountIdentity
-	34, // 39: tine.control.v1.ConfirmLeaseResponse.checkpoint:type_name -> tine.control.v1.Checkpoint
-	35, // 40: tine.control.v1.ConfirmLeaseResponse.options:type_name -> tine.control.v1.WorkspaceOptions
-	34, // 41: tine.control.v1.LookupRequestResponse.checkpoint:type_name -> tine.control.v1.Checkpoint
-	42, // [42:42] is the sub-list for method output_type
-	42, // [42:42] is the sub-list for method input_type
-	42, // [42:42] is the sub-list for extension type_name
-	42, // [42:42] is the sub-list for extension extendee
-	0,  // [0:42] is the sub-list for field type_name
+	32, // 35: tine.control.v1.PublishRequest.restore_target:type_name -> tine.control.v1.CheckpointID
+	34, // 36: tine.control.v1.PublishResponse.checkpoint:type_name -> tine.control.v1.Checkpoint
+	35, // 37: tine.control.v1.PublishResponse.options:type_name -> tine.control.v1.WorkspaceOptions
+	37, // 38: tine.control.v1.PublishResponse.rewrite_hint:type_name -> tine.control.v1.RewriteHint
+	36, // 39: tine.control.v1.ConfirmLeaseRequest.mount:type_name -> tine.control.v1.MountIdentity
+	34, // 40: tine.control.v1.ConfirmLeaseResponse.checkpoint:type_name -> tine.control.v1.Checkpoint
+	35, // 41: tine.control.v1.ConfirmLeaseResponse.options:type_name -> tine.control.v1.WorkspaceOptions
+	34, // 42: tine.control.v1.LookupRequestResponse.checkpoint:type_name -> tine.control.v1.Checkpoint
+	43, // [43:43] is the sub-list for method output_type
+	43, // [43:43] is the sub-list for method input_type
+	43, // [43:43] is the sub-list for extension type_name
+	43, // [43:43] is the sub-list for extension extendee
+	0,  // [0:43] is the sub-list for field type_name
 }
 
 func init() { file_tine_control_v1_lease_proto_init() }

@@ -99,6 +99,16 @@ func TestNamesChosenAfterARecoveryStartAboveLostSequences(t *testing.T) {
 	require.Equal(t, []uint64{fenceIndex, 0, fenceIndex}, listFirstSequences("during"))
 	f.requireApplied("", &controlv1.SetCollectionRequest{Suspended: false})
 	require.Equal(t, []uint64{fenceIndex, 0, fenceIndex}, listFirstSequences("after"))
+}
+
+func TestRecoveryThatAnEarlierReleaseFinishedStaysFinished(t *testing.T) {
+	f := newFixture(t)
 	f.isVersion2 = true
-	require.Equal(t, []uint64{0, 0, 1}, listFirstSequences("version2"))
+	f.newHost("a").createWorkspace("main")
+	f.restoreCatalog()
+	f.finishAudit()
+	f.requireApplied("", &controlv1.SetCollectionRequest{Suspended: false})
+	f.isVersion2 = false
+	f.requireApplied("", &controlv1.ForkRequest{Ref: "main", Name: "job"})
+	require.Equal(t, []uint64{0}, f.listSequences("job"))
 }

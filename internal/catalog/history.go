@@ -69,7 +69,7 @@ func newNotRetainedError(workspace *catalogv1.Workspace, ref Ref) error {
 // startHistory sets the first sequence of a workspace whose name a user chose: normally first. After a recovery
 // the name may be that of a workspace which the catalog has lost, so the sequences start above all of its own.
 func (t *transaction) startHistory(workspace *catalogv1.Workspace, first uint64) {
-	if t.cluster.GetIsRecovering() || (t.cluster.GetAuditIndex() != 0 && !t.isBeforeVersion3()) {
+	if t.cluster.GetIsRecovering() {
 		first = t.cluster.GetAuditIndex()
 	}
 	workspace.FirstRetained = first

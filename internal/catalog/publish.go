@@ -154,6 +154,9 @@ func (t *transaction) appendCheckpoint(
 	mount.ClosedAttempt = request.GetAttempt()
 	mount.PublishedNonce = request.GetNonce()
 	t.putMount(mount)
+	if target := request.GetRestoreTarget(); target.GetWorkspaceId() == workspace.GetId() {
+		workspace.RestoreTargets = removeSequence(workspace.GetRestoreTargets(), target.GetSequence())
+	}
 	t.dropOldRestores(workspace)
 	t.trimHistory(workspace)
 	t.putWorkspace(workspace)

@@ -50,7 +50,7 @@ type Cluster struct {
 	// The first checkpoint that the audit has not reached; absent once the audit is complete.
 	AuditCursor            *controlv1.CheckpointID `protobuf:"bytes,14,opt,name=audit_cursor,json=auditCursor,proto3" json:"audit_cursor,omitempty"`
 	CorruptCheckpointCount uint64                  `protobuf:"varint,15,opt,name=corrupt_checkpoint_count,json=corruptCheckpointCount,proto3" json:"corrupt_checkpoint_count,omitempty"`
-	// Set from a restore or recovery until collection is resumed.
+	// Set by a restore or recovery: a name may belong to a lost workspace. Only a command of version 2 clears it.
 	IsRecovering bool `protobuf:"varint,16,opt,name=is_recovering,json=isRecovering,proto3" json:"is_recovering,omitempty"`
 	// The clock on which ages are measured. It starts at the wall time of the first command that has a clock_id, and
 	// advances only by the difference between two uptimes of one leader.

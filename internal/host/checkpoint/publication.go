@@ -64,6 +64,8 @@ type Publication struct {
 	References []*controlv1.Checkpoint
 	// IsRestore says that the only reference is the target of a restore.
 	IsRestore bool
+	// RestoreTarget is that of the restore which the publication ends, if any, whether or not it is a reference.
+	RestoreTarget *controlv1.Checkpoint
 	// SyncLocalState, if set, runs beside the upload, and must succeed before the checkpoint is published.
 	SyncLocalState func() error
 	// MayStage lets one pack wait on the servers. It needs the lease of a mount.

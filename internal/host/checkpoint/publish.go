@@ -115,6 +115,9 @@ func newPublishRequest(p *Publication, result *snapshot.BuildResult) *controlv1.
 	if p.GetMountPath != nil && catalog.CheckMountPath(p.GetMountPath()) == nil {
 		request.MountPath = p.GetMountPath()
 	}
+	if p.RestoreTarget != nil {
+		request.RestoreTarget = getCheckpointID(p.RestoreTarget)
+	}
 	request.Fingerprint = p.getRequest().GetFingerprint()
 	for _, info := range result.Packs {
 		request.Packs = append(request.Packs, &controlv1.Pack{

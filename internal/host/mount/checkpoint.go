@@ -113,6 +113,7 @@ func (m *Mount) saveLayer(ctx context.Context, c *call.Call, options saveOptions
 			Changes: *capture.Change, ContentBytes: capture.ContentBytes, Git: m.git, Base: m.record.Base.Checkpoint,
 			MayStage:       !m.record.NoStaging,
 			GetMountPath:   m.record.GetJobPath,
+			RestoreTarget:  options.reference,
 			CheckoutCommit: cmp.Or(options.reference, attempt.Head).GetCheckoutCommit(),
 			// A layer that a power loss left older than its head would make the next checkpoint revert this one.
 			SyncLocalState: func() error {

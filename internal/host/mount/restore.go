@@ -139,11 +139,7 @@ func (m *Mount) finishRestore(ctx context.Context, c *call.Call) (checkpoint.Out
 	}
 	intent := m.record.Restore
 	saveErr := m.saveRestoreIntent(nil)
-	switch {
-	case saveErr != nil || intent.HasReplays():
-	case err == nil:
-		m.releaseRestoreTarget(ctx, c, intent.To.Checkpoint)
-	case isRolledBack:
+	if isRolledBack && saveErr == nil && !intent.HasReplays() {
 		m.releaseRetainedHead(c, intent.From.Checkpoint)
 	}
 	return result, errors.Join(err, saveErr)
@@ -181,5 +177,8 @@ func (m *Mount) runRestore(
 	failpoint.Reach("restore-before-checkpoint")
 	options := saveOptions{requestID: intent.RequestID, message: intent.Message, reference: intent.To.Checkpoint}
 	result, err = m.saveLayer(ctx, c, options)
+	if err == nil && checkpoint.IsSame(result.Checkpoint, intent.From.Checkpoint) {
+		err = m.releaseRestoreTarget(ctx, c, intent.To.Checkpoint)
+	}
 	return result, false, err
 }

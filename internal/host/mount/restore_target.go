@@ -2,8 +2,10 @@ package mount
 
 import (
 	"context"
+	"errors"
 
 	"github.com/nuvola-labs/tine/api/controlv1"
+	"github.com/nuvola-labs/tine/internal/errcode"
 	"github.com/nuvola-labs/tine/internal/host/call"
 	"github.com/nuvola-labs/tine/internal/host/checkpoint"
 )
@@ -50,7 +52,7 @@ func (m *Mount) clearOwnNameTarget() error {
 }
 
 // pinRestoreTarget resolves and pins ref. A checkpoint of m's own workspace is also exempt from keep_last until
-// releaseRestoreTarget, because the save that precedes the restore could trim it, and no repetition could name it.
+// the restore succeeds, because the save that precedes the restore could trim it, and no repetition could name it.
 func (m *Mount) pinRestoreTarget(
 	ctx context.Context, c *call.Call, ref string,
 ) (target *controlv1.Checkpoint, err error) {
@@ -62,17 +64,18 @@ func (m *Mount) pinRestoreTarget(
 	return target, err
 }
 
-// releaseRestoreTarget follows a restore that has succeeded. If it fails, the target only stays for longer.
-func (m *Mount) releaseRestoreTarget(ctx context.Context, c *call.Call, target *controlv1.Checkpoint) {
+// releaseRestoreTarget follows a restore that had nothing to publish. Otherwise its checkpoint has the same effect.
+func (m *Mount) releaseRestoreTarget(ctx context.Context, c *call.Call, target *controlv1.Checkpoint) error {
 	if target.GetWorkspaceId() != m.record.Base.GetWorkspaceId() {
-		return
+		return nil
 	}
 	request := &controlv1.PinRequest{
 		Ref: checkpoint.FormatRef(target), RestoreStep: controlv1.RestoreStep_RESTORE_STEP_END,
 	}
-	if _, err := call.Control(ctx, c, m.lease.PinRestoreTarget, request); err != nil {
-		m.manager.Logger.Info("the target of a restore may outlast keep_last", "ref", request.GetRef(), "error", err)
+	if _, err := call.Control(ctx, c, m.lease.PinRestoreTarget, request); !errors.Is(err, errcode.NotFound) {
+		return err
 	}
+	return nil // An earlier try has released it.
 }
 
 // releaseRetainedHead follows a restore that has overwritten nothing, and so must not count among the last restores,

@@ -37,6 +37,18 @@ func (r retention) mayFollow(log []history.Checkpoint, index int) bool {
 	return log[index-1].Sequence == log[index].Sequence+1 || (isExempt && log[index-1].Sequence > log[index].Sequence)
 }
 
+// countFailedTargets returns how many entries of log, beyond keepLast, are the target of a restore that failed.
+func (r retention) countFailedTargets(log []history.Checkpoint) (count int) {
+	for _, listed := range log[min(r.keepLast, len(log)):] {
+		if slices.ContainsFunc(r.restores, func(restore *history.Operation) bool {
+			return !restore.IsAcknowledged() && restore.Ref == history.FormatRef(listed.Workspace, listed.Sequence)
+		}) {
+			count++
+		}
+	}
+	return min(count, maxExemptCount)
+}
+
 // checkCollected requires that retention trimmed each log, and that no fault left a pin or a pack behind.
 func (c *checker) checkCollected() {
 	for _, o := range c.operations {
@@ -50,10 +62,11 @@ func (c *checker) checkCollected() {
 	}
 }
 
-// checkTrimmed requires that finalLog has what each restore overwrote, and no more than that beyond keep-last.
+// checkTrimmed requires that finalLog has what each restore overwrote, and beyond keep-last no more than that and the
+// targets of failed restores.
 func (c *checker) checkTrimmed(fork *history.Operation, finalLog []history.Checkpoint) {
 	r := c.retentions[fork.Workspace]
-	if len(finalLog) > r.keepLast+min(len(r.restores), maxExemptCount) {
+	if len(finalLog) > r.keepLast+min(len(r.restores), maxExemptCount)+r.countFailedTargets(finalLog) {
 		c.fail(Collected, "%v keeps the last %d checkpoints and had %d restores, but its final log has %d",
 			fork, r.keepLast, len(r.restores), len(finalLog))
 	}
