@@ -97,9 +97,28 @@ func (f *fixture) applyCommand(command *catalogv1.Command) (any, error) {
 	if result.Rejection != nil && !command.GetIsInDoubt() && command.RejectionIndex == nil {
 		require.True(f.t, batch.Empty(), "a rejection wrote rows: %v", result.Rejection)
 	}
+	if result.Rejection != nil {
+		f.requireOnlyRequestRows(batch)
+	}
 	require.NoError(f.t, batch.Commit(pebble.NoSync))
 	require.NoError(f.t, batch.Close())
 	return result.Response, result.Rejection
+}
+
+// requireOnlyRequestRows fails if batch changes anything but the rows of request ids and the cluster's clock.
+func (f *fixture) requireOnlyRequestRows(batch *pebble.Batch) {
+	for reader := batch.Reader(); len(reader) > 0; {
+		_, rowKey, _, _, err := reader.Next()
+		require.NoError(f.t, err)
+		require.Contains(f.t, []byte{requestTable, requestExpiryTable, clusterTable}, rowKey[0])
+	}
+	expected := f.newReader().cluster
+	actual := NewReader(batch).cluster
+	expected.FormatVersion = actual.GetFormatVersion()
+	expected.SteadyTime = actual.GetSteadyTime()
+	expected.ClockId = actual.GetClockId()
+	expected.Uptime = actual.GetUptime()
+	require.True(f.t, proto.Equal(expected, actual), "a rejection changed the cluster's row to %v", actual)
 }
 
 // apply sends operation as caller, with a new request id if it needs one.
