@@ -11,4 +11,4 @@ supervisor can still roll back an upgrade that fails to start. A layer that an e
 **Cost.** A host cannot go back to 0.2.0 either, since the two releases check the same number. To downgrade, drain it and empty its data directory. If the disk is too full
 for that one write, the host serves anyway and tries at its next start.
 
-**Test.** `TestEarlierReleasesAreKeptOutOnlyAfterTheUpgrade`. The tester's reproduction passes.
+**Tests.** `TestEarlierReleasesAreKeptOutOnlyAfterTheUpgrade`, `TestImageDoesNotHideALayerOfTheSameID`. The tester's reproduction passes.
