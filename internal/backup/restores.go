@@ -30,12 +30,28 @@ func (r Restore) Compare(other Restore) int {
 func (r Repository) getRestorePrefix() string { return r.ClusterID + "/backups/restores/" }
 
 // FindLastRestore returns the highest Restore that RecordRestore has stored, or the zero value.
-func (r Repository) FindLastRestore(ctx context.Context) (last Restore, err error) {
+func (r Repository) FindLastRestore(ctx context.Context) (Restore, error) {
+	return r.findHighestRestore(ctx, 0)
+}
+
+// FindOwner is FindLastRestore without the records of release 0.2.0, which only reserved numbers: the earlier catalog
+// could stay in service.
+func (r Repository) FindOwner(ctx context.Context) (Restore, error) {
+	return r.findHighestRestore(ctx, 1)
+}
+
+// GetRecordPrefix returns the start of the key of each record of restore.
+func (r Repository) GetRecordPrefix(restore Restore) string {
+	return fmt.Sprintf("%s%d-%d-", r.getRestorePrefix(), restore.CommandIndex, restore.Generation)
+}
+
+func (r Repository) findHighestRestore(ctx context.Context, minGeneration uint64) (last Restore, err error) {
 	for object, err := range r.Store.List(ctx, r.getRestorePrefix(), "") {
 		if err != nil {
 			return Restore{}, fmt.Errorf("list the restores of the catalog: %w", err)
 		}
-		if listed := parseRestore(strings.TrimPrefix(object.Key, r.getRestorePrefix())); listed.Compare(last) > 0 {
+		listed := parseRestore(strings.TrimPrefix(object.Key, r.getRestorePrefix()))
+		if listed.Generation >= minGeneration && listed.Compare(last) > 0 {
 			last = listed
 		}
 	}
@@ -58,6 +74,5 @@ func parseRestore(name string) Restore {
 
 // RecordRestore stores restore. Every call writes a new key.
 func (r Repository) RecordRestore(ctx context.Context, restore Restore) error {
-	key := fmt.Sprintf("%s%d-%d-%s", r.getRestorePrefix(), restore.CommandIndex, restore.Generation, rand.Text()[:8])
-	return r.Store.Put(ctx, key, []byte(restoreRecordText))
+	return r.Store.Put(ctx, r.GetRecordPrefix(restore)+rand.Text()[:8], []byte(restoreRecordText))
 }

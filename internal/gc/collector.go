@@ -55,7 +55,7 @@ type Config struct {
 	// ReadPack is Store.Get for a pack, which may be staged. The default reads only the store.
 	ReadPack func(ctx context.Context, id pack.ID, offset, length int64) ([]byte, error)
 	// PrepareDeletions runs before each cycle's first deletion. An error ends the cycle.
-	PrepareDeletions func(ctx context.Context) error
+	PrepareDeletions func(ctx context.Context) (keepsOrphans bool, err error)
 	// Rate is the number of store reads, deleted objects and deleted catalog rows per second.
 	Rate       int
 	Logger     *slog.Logger

@@ -49,15 +49,17 @@ type cycle struct {
 	attemptedPacks map[pack.ID]bool
 }
 
-func (c *cycle) collectAll(ctx context.Context) error {
+func (c *cycle) collectAll(ctx context.Context) (err error) {
 	if err := c.expireWorkspaces(ctx); err != nil {
 		return err
 	}
 	if err := c.config.Store.Verify(ctx); err != nil {
 		return err
 	}
+	var keepsOrphans bool
 	if c.config.PrepareDeletions != nil && !c.isDryRun {
-		if err := c.config.PrepareDeletions(ctx); err != nil {
+		keepsOrphans, err = c.config.PrepareDeletions(ctx)
+		if err != nil {
 			return err
 		}
 	}
@@ -67,7 +69,7 @@ func (c *cycle) collectAll(ctx context.Context) error {
 	if err := c.collectQueue(ctx); err != nil {
 		return err
 	}
-	if err := c.collectFollowUps(ctx); err != nil {
+	if err := c.collectFollowUps(ctx); err != nil || keepsOrphans {
 		return err
 	}
 	return c.collectOrphans(ctx)

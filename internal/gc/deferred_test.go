@@ -36,6 +36,15 @@ func TestNewestBackupKeepsItsPacks(t *testing.T) {
 	f.requireContents(head, generateContents(1, 20, 500))
 }
 
+func (f *fixture) failBackups() {
+	f.setInterceptor(func(_ context.Context, operation store.Operation, key string, proceed func() error) error {
+		if operation == store.OperationPut && strings.Contains(key, "/manifests/") {
+			return errcode.NoSpace
+		}
+		return proceed()
+	})
+}
+
 func TestNextCompleteBackupReleasesThePacks(t *testing.T) {
 	f, _ := newMemoryFixture(t, servertest.Options{})
 	first := f.importContents("first", generateContents(1, 20, 500))
@@ -43,12 +52,7 @@ func TestNextCompleteBackupReleasesThePacks(t *testing.T) {
 	f.backUpCatalog()
 	first.releaseAndDelete()
 	require.Zero(t, f.collect().GetDeletedPackCount())
-	f.setInterceptor(func(_ context.Context, operation store.Operation, key string, proceed func() error) error {
-		if operation == store.OperationPut && strings.Contains(key, "/manifests/") {
-			return errcode.NoSpace
-		}
-		return proceed()
-	})
+	f.failBackups()
 	_, err := f.host.Backup(t.Context(), &controlv1.BackupRequest{})
 	require.Error(t, err)
 	require.Zero(t, f.collect().GetDeletedPackCount())
@@ -98,6 +102,11 @@ func TestRestoredCatalogIsBackedUpBeforeItCollects(t *testing.T) {
 	f.cluster.Restart(0)
 	_, err = f.host.SetCollection(t.Context(), &controlv1.SetCollectionRequest{})
 	require.NoError(t, err)
+	f.failBackups()
+	for range 2 {
+		require.Zero(t, f.collect().GetOrphanPackCount())
+	}
+	f.interceptor.Store(nil)
 	require.NotZero(t, f.collect().GetOrphanPackCount())
 
 	f.restoreCatalog()

@@ -32,27 +32,34 @@ func (s *server) endBackup(ctx context.Context, beginIndex uint64, isComplete bo
 }
 
 // protectNewestBackup makes the catalog account for the store's newest backup before the collector deletes.
-func (s *server) protectNewestBackup(ctx context.Context) error {
+// keepsOrphans is set while that backup may be of a lost history, whose packs are orphans.
+func (s *server) protectNewestBackup(ctx context.Context) (keepsOrphans bool, err error) {
 	cluster, err := readLatest(ctx, s, (*catalog.Reader).GetCluster)
 	if err != nil {
-		return err
+		return false, err
 	}
-	isPending := cluster.GetBackupCoveredIndex() == math.MaxUint64
-	if cluster.GetBackupBeginIndex() > cluster.GetFenceIndex() {
-		if isPending && len(s.backupSlot) == 0 {
-			return s.endBackup(ctx, cluster.GetBackupBeginIndex(), false) // An earlier leader has abandoned it.
+	// Until this catalog has completed a backup, the newest is of a lost history or of release 0.2.0.
+	var unknownNames []string
+	if cluster.GetBackupReleasedIndex() <= cluster.GetFenceIndex() {
+		unknownNames, err = s.getBackups().ListNames(ctx)
+	}
+	switch {
+	case err != nil:
+	case len(unknownNames) > 0 && cluster.GetFenceIndex() != 0:
+		if _, err := s.createBackup(ctx); err != nil {
+			s.config.Logger.Warn("no orphan is deleted until the restored catalog has a backup", "error", err)
+			return true, s.coverAllPacks(ctx)
 		}
-		return nil
+	case len(unknownNames) > 0 && cluster.GetBackupCoveredIndex() == 0:
+		err = s.coverAllPacks(ctx)
+	case cluster.GetBackupCoveredIndex() == math.MaxUint64 && len(s.backupSlot) == 0:
+		err = s.endBackup(ctx, cluster.GetBackupBeginIndex(), false) // An earlier leader has abandoned it.
 	}
-	// This catalog has made no backup, so the newest is of a lost history or of release 0.2.0.
-	names, err := s.getBackups().ListNames(ctx)
-	if err != nil || (len(names) == 0 && !isPending) {
-		return err
-	}
-	if cluster.GetFenceIndex() != 0 {
-		_, err := s.createBackup(ctx) // The lost history's packs are about to go as orphans.
-		return err
-	}
+	return false, err
+}
+
+// coverAllPacks keeps every registered pack until the next complete backup.
+func (s *server) coverAllPacks(ctx context.Context) error {
 	release, err := s.acquireBackupSlot(ctx)
 	if err != nil {
 		return err

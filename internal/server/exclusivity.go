@@ -113,14 +113,15 @@ func (s *server) checkRestores(ctx context.Context) error {
 	if cluster.GetFenceIndex() != 0 {
 		own = backup.Restore{CommandIndex: cluster.GetFenceIndex(), Generation: version.Generation}
 	}
-	last, err := s.getBackups().FindLastRestore(ctx)
+	last, err := s.getBackups().FindOwner(ctx)
 	if err != nil {
 		return err
 	}
 	if last.Compare(own) > 0 {
 		return s.stopServing(fmt.Sprintf("the store records a restore or recovery at command %d, and its catalog "+
-			"began at command %d; restart it on an empty data directory to join the newer catalog, or stop that one "+
-			"and run `tine cluster recover` here", last.CommandIndex, own.CommandIndex))
+			"began at command %d. If the newer catalog is abandoned and has never collected, delete the objects %s* "+
+			"and restart the servers. Only if it is in service, join it on an empty data directory",
+			last.CommandIndex, own.CommandIndex, s.getBackups().GetRecordPrefix(last)))
 	}
 	if last != own {
 		if leadership, _ := s.node.GetLeadership(); !leadership.IsLeader {

@@ -3,6 +3,7 @@ package server_test
 import (
 	"fmt"
 	"os"
+	"strings"
 	"testing"
 	"time"
 
@@ -112,6 +113,14 @@ func TestCatalogStopsAfterARestoreOnOtherServers(t *testing.T) {
 	require.NoError(t, err)
 	waitForRejection(t, client, "the store records a restore")
 	require.Equal(t, added, cluster.WaitForLeader())
+
+	// The operator abandons the restore, as the error describes.
+	cluster.Stop(added)
+	records := r.listRestoreRecords()
+	waitForRejection(t, client, records[0][:strings.LastIndexByte(records[0], '-')])
+	require.NoError(t, cluster.Store.Delete(t.Context(), records))
+	cluster.Restart(0)
+	require.Zero(t, cluster.WaitForLeader())
 }
 
 func TestClientOfANewerGenerationIsRejectedAlone(t *testing.T) {
@@ -163,4 +172,13 @@ func TestRestoreSucceedsOnOnlyOneServer(t *testing.T) {
 		cluster.Restart(index)
 	}
 	require.Eventually(t, func() bool { return countServers(t, host, "follower") == 2 }, waitTimeout, pollInterval)
+}
+
+func TestRestoreRecordOfAnEarlierReleaseStopsNoCatalog(t *testing.T) {
+	cluster, host := startParallel(t, servertest.Options{})
+	key := cluster.ClusterID + "/backups/restores/1800000000000000-ABCDEFGH"
+	require.NoError(t, cluster.Store.Put(t.Context(), key, []byte("record")))
+	// A backup checks the records before its manifest.
+	restorer{t, cluster, host}.createBackup()
+	createWorkspace(t, host, "main")
 }
