@@ -14,6 +14,11 @@ sleeps only before its first byte, so the kernel restarts it with the same argum
 
 Not freezing while such a call exists was rejected, because `pv` is nearly always in one, so no busy writer of that host could be saved.
 
-Such a freeze takes 150 ms longer. The search does not see a splice that io_uring or a 32-bit program makes, or a process outside the daemon's PID namespace; a freeze waits for those until their pipe gets data.
+Such a freeze takes 150 ms longer. The other sleepers of this kind:
 
-`TestFreezeDoesNotWaitForSpliceFromEmptyPipe` shows it. The tester's reproduction passes.
+| Sleeper | Result |
+|---|---|
+| A splice or write of io_uring or a 32-bit program | The kernel's stack shows it, and it counts as [a stalled write](freeze-waits-for-store.md). A splice that begins after that check is interrupted after 5 s, which io_uring reports as an error |
+| A process outside the daemon's PID namespace | It cannot be examined. So a volume is not frozen once fanotify has reported a write of one, and a writer with no gaps gets `unavailable`. Linux 6.1 has no such reports |
+
+`TestFreezeDoesNotWaitForSpliceFromEmptyPipe` shows it, and `TestFreezeDoesNotStartBehindRingSplice` the first row. The tester's reproduction passes.

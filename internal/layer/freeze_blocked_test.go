@@ -1,9 +1,11 @@
 package layer
 
 import (
+	"encoding/binary"
 	"errors"
 	"fmt"
 	"io"
+	"math"
 	"os"
 	"os/exec"
 	"runtime"
@@ -94,13 +96,58 @@ func TestFreezeDoesNotStartBehindStalledWrite(t *testing.T) {
 	waitForBlockedCall(t, <-threadID, unix.SYS_WRITE)
 
 	defer time.AfterFunc(4*conditionTimeout, endStall).Stop()
-	resume, err := f.layer.startPause(t.Context(), true)
-	if err == nil {
-		resume()
-	}
-	require.ErrorIs(t, err, errcode.Unavailable)
-	f.writeFile("other", "data")
+	f.requireFreezeRejected()
 	endStall()
 	require.NoError(t, <-written)
 	f.freezeVolume()()
+}
+
+// submitRingSplice makes a worker of io_uring splice from input to output. The calling thread must stay.
+func submitRingSplice(t *testing.T, input, output *os.File) {
+	const spliceOpcode, entriesOffset, noOffset = 30, 0x10000000, math.MaxUint64
+	var parameters [30]uint32 // struct io_uring_params
+	ring, _, errno := unix.Syscall(unix.SYS_IO_URING_SETUP, 1, uintptr(unsafe.Pointer(&parameters)), 0)
+	require.Zero(t, errno)
+	queues, queueErr := unix.Mmap(int(ring), 0, 4096, unix.PROT_READ|unix.PROT_WRITE, unix.MAP_SHARED)
+	entry, entryErr := unix.Mmap(int(ring), entriesOffset, 64, unix.PROT_READ|unix.PROT_WRITE, unix.MAP_SHARED)
+	require.NoError(t, errors.Join(queueErr, entryErr))
+	t.Cleanup(func() {
+		require.NoError(t, errors.Join(unix.Munmap(queues), unix.Munmap(entry), unix.Close(int(ring))))
+	})
+	order := binary.NativeEndian
+	entry[0] = spliceOpcode
+	order.PutUint32(entry[4:], uint32(output.Fd()))
+	order.PutUint64(entry[8:], noOffset)
+	order.PutUint64(entry[16:], noOffset)
+	order.PutUint32(entry[24:], 4096)
+	order.PutUint32(entry[44:], uint32(input.Fd()))
+	order.PutUint32(queues[parameters[11]:], 1)
+	_, _, errno = unix.Syscall6(unix.SYS_IO_URING_ENTER, ring, 1, 0, 0, 0, 0)
+	require.Zero(t, errno)
+}
+
+func TestFreezeDoesNotStartBehindRingSplice(t *testing.T) {
+	f := startMemoryFixture(t, nil)
+	input, producer, err := os.Pipe()
+	require.NoError(t, err)
+	closePipe := sync.OnceFunc(func() { _ = errors.Join(producer.Close(), input.Close()) }) // Neither has data.
+	defer closePipe()
+	runtime.LockOSThread() // The worker ends with this thread, at the end of the test.
+	submitRingSplice(t, input, f.openFile("log", os.O_WRONLY|os.O_CREATE))
+	require.Eventually(t, func() bool {
+		return exec.Command("sh", "-c", "grep -qs pipe_wait /proc/$PPID/task/*/stack").Run() == nil
+	}, conditionTimeout, 10*time.Millisecond)
+
+	defer time.AfterFunc(4*conditionTimeout, closePipe).Stop()
+	f.requireFreezeRejected()
+}
+
+// requireFreezeRejected also checks that the attempt leaves the volume writable.
+func (f *fixture) requireFreezeRejected() {
+	resume, err := f.layer.startPause(f.Context(), true)
+	if err == nil {
+		resume()
+	}
+	require.ErrorIs(f, err, errcode.Unavailable)
+	f.writeFile("other", "data")
 }

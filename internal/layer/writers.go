@@ -73,7 +73,8 @@ func (l *Layer) startPause(ctx context.Context, isFreezing bool) (resume func(),
 	})
 	defer fd.Close(overlayRoot)
 	thaw := func() {}
-	if isFreezing {
+	// A hidden thread that sleeps inside a write would hold the freeze, and with it every writer.
+	if isFreezing && !l.subscription.HasHiddenWriter() {
 		thaw, err = l.volume.freezer.Freeze(ctx, l.root)
 		if err != nil && ctx.Err() != nil {
 			return nil, err

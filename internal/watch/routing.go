@@ -22,6 +22,8 @@ type filesystem struct {
 	subscriptions map[Inode]*Subscription
 	// layers caches that inode, or 0, for directories. No directory ever moves between layers.
 	layers map[Inode]Inode
+	// hasHiddenWriter is true once a thread outside the daemon's PID namespace has written.
+	hasHiddenWriter bool
 }
 
 // threadState links the events of one system call. A change of a link count has an event with no directory, next to
@@ -79,6 +81,7 @@ func (g *Group) routeEvent(current *event) {
 	if owner == nil {
 		return
 	}
+	owner.hasHiddenWriter = owner.hasHiddenWriter || current.thread == 0 && current.mask&unix.FAN_MODIFY != 0
 	thread := g.getThread(current.thread)
 	if current.directory == 0 {
 		thread.relinked = current.object

@@ -32,3 +32,14 @@ func TestLinkCountChangeSurvivesEvictionOfItsThread(t *testing.T) {
 	}
 	require.Contains(t, subscription.hints.Inodes, Inode(13))
 }
+
+func TestWriterOutsidePIDNamespaceIsNoticed(t *testing.T) {
+	t.Parallel()
+	group, _ := newTestGroup()
+	id := filesystemID{7, 0}
+	group.routeEvent(&event{mask: unix.FAN_MODIFY, thread: 1, filesystem: id, directory: 12, object: 13})
+	group.routeEvent(&event{mask: unix.FAN_CLOSE_WRITE, filesystem: id, directory: 12, object: 13})
+	require.False(t, group.filesystems[id].hasHiddenWriter)
+	group.routeEvent(&event{mask: unix.FAN_MODIFY, filesystem: id, directory: 12, object: 13})
+	require.True(t, group.filesystems[id].hasHiddenWriter)
+}

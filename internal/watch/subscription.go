@@ -113,6 +113,15 @@ func (s *Subscription) AddInode(inode Inode) {
 	}
 }
 
+// HasHiddenWriter reports whether a thread outside the daemon's PID namespace has written to the layer's filesystem.
+func (s *Subscription) HasHiddenWriter() bool {
+	if s == nil {
+		return false
+	}
+	defer s.drain()()
+	return s.owner.hasHiddenWriter
+}
+
 // Counts compares two states of a layer. Those of a nil Subscription never repeat.
 type Counts struct{ Changes, Removals uint64 }
 

@@ -16,27 +16,30 @@ const restartInterval = 150 * time.Millisecond
 //
 // A splice from an empty pipe counts as a running write, so FIFREEZE waits for it, while it holds the pipe's producer.
 // The call sleeps only if it has moved no byte. So an interrupt makes the kernel restart it with no effect on its
-// result, and it then waits for the thaw.
+// result, and it then waits for the thaw. io_uring fails its splice instead, so that is interrupted only to end a
+// deadlock, which takes one that began after waitForBlockedWrites.
 func restartSplices(root int, isFrozen <-chan struct{}) {
-	for {
+	for startTime := time.Now(); ; {
 		select {
 		case <-isFrozen:
 			return
 		case <-time.After(restartInterval):
 		}
-		calls, _ := listBlockedCalls(root, map[int]int{unix.SYS_SPLICE: 2}) // The next round tries again.
+		calls, _ := listBlockedCalls(root) // The next round tries again.
 		for _, call := range calls {
-			go fd.RunOnDisposableThread(call.interrupt) //nolint:errcheck // The next round tries again.
+			if call.isSplice && (!call.isForeign || time.Since(startTime) > maxDuration/2) {
+				go fd.RunOnDisposableThread(call.interrupt) //nolint:errcheck // The next round tries again.
+			}
 		}
 	}
 }
 
 // isInterruptible is false once the call waits for the thaw.
-func (c blockedCall) isInterruptible() bool {
+func (c *blockedCall) isInterruptible() bool {
 	return c.readField("status", "State") == "S" && c.readFile("syscall") == c.description
 }
 
-func (c blockedCall) interrupt() error {
+func (c *blockedCall) interrupt() error {
 	if !c.isInterruptible() {
 		return nil
 	}
@@ -52,7 +55,7 @@ func (c blockedCall) interrupt() error {
 }
 
 // sendIgnoredSignal interrupts a thread that has a tracer. The kernel wakes it even for a signal that has no effect.
-func (c blockedCall) sendIgnoredSignal() error {
+func (c *blockedCall) sendIgnoredSignal() error {
 	caught, _ := strconv.ParseUint(c.readField("status", "SigCgt"), 16, 64) // The thread may have exited.
 	blocked, _ := strconv.ParseUint(c.readField("status", "SigBlk"), 16, 64)
 	groupID, _ := strconv.Atoi(c.readField("status", "Tgid"))
