@@ -92,8 +92,8 @@ func TestReadOnlySwitchEndsFreeze(t *testing.T) {
 	require.ErrorIs(t, err, unix.EPERM)
 }
 
-// killFreezeHelper kills the helper among the children of the process parentPID.
-func killFreezeHelper(t *testing.T, parentPID int) {
+// findFreezeHelper returns the pid of the helper among the children of the process parentPID.
+func findFreezeHelper(t *testing.T, parentPID int) int {
 	paths, err := filepath.Glob("/proc/[0-9]*")
 	require.NoError(t, err)
 	for _, path := range paths {
@@ -103,20 +103,32 @@ func killFreezeHelper(t *testing.T, parentPID int) {
 		isChild := strings.Contains(string(status), fmt.Sprintf("PPid:\t%d\n", parentPID))
 		if isChild && string(arguments) == "layer-freezer\x00" {
 			pid, err := strconv.Atoi(filepath.Base(path))
-			require.NoError(t, errors.Join(err, unix.Kill(pid, unix.SIGKILL)))
-			return
+			require.NoError(t, err)
+			return pid
 		}
 	}
 	require.Fail(t, "no helper is running")
+	panic("unreachable")
 }
 
 func TestVolumeIsThawedAfterHelperIsKilled(t *testing.T) {
 	f := startMemoryFixture(t, nil)
 	file := f.openFile("log", os.O_WRONLY|os.O_CREATE)
 	defer f.freezeVolume()()
-	killFreezeHelper(t, os.Getpid())
+	require.NoError(t, unix.Kill(findFreezeHelper(t, os.Getpid()), unix.SIGKILL))
 	_, err := file.WriteString("data")
 	require.NoError(t, err)
+}
+
+func TestVolumeIsThawedAfterHelperIsStopped(t *testing.T) {
+	f := startMemoryFixture(t, nil)
+	resume := f.freezeVolume()
+	pid := findFreezeHelper(t, os.Getpid())
+	require.NoError(t, unix.Kill(pid, unix.SIGSTOP))
+	timer := time.AfterFunc(conditionTimeout, func() { _ = unix.Kill(pid, unix.SIGCONT) }) // The test then fails.
+	resume()
+	require.True(t, timer.Stop(), "the freeze outlasted its last user")
+	f.writeFile("file", "data")
 }
 
 func TestNextManagerThawsVolumeAfterWorkerAndHelperAreKilled(t *testing.T) {
@@ -137,7 +149,7 @@ func TestNextManagerThawsVolumeAfterWorkerAndHelperAreKilled(t *testing.T) {
 			pid := worker.command.Process.Pid
 			require.NoError(t, errors.Join(unix.Kill(pid, unix.SIGSTOP),
 				unix.Waitid(unix.P_PID, pid, &unix.Siginfo{}, unix.WSTOPPED, nil)))
-			killFreezeHelper(t, pid)
+			require.NoError(t, unix.Kill(findFreezeHelper(t, pid), unix.SIGKILL))
 			worker.kill()
 			f.reopenLayer()
 			f.writeFile("file", "data")

@@ -200,7 +200,10 @@ func holdFreeze(ctx context.Context, root *os.File, reportFrozen func()) error {
 	if err := helper.Start(); err != nil {
 		return fmt.Errorf("start %s: %w", helperName, err)
 	}
-	defer context.AfterFunc(ctx, func() { _ = input.Close() })() // Wait may have closed it.
+	defer context.AfterFunc(ctx, func() {
+		// Somebody may have stopped the helper. Both calls fail once it has exited.
+		_ = errors.Join(input.Close(), helper.Process.Signal(unix.SIGCONT))
+	})()
 	if length, _ := output.Read(make([]byte, 1)); length == 1 {
 		reportFrozen()
 	}
