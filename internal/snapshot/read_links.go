@@ -2,7 +2,6 @@ package snapshot
 
 import (
 	"context"
-	"slices"
 
 	"github.com/nuvola-labs/tine/internal/tree"
 )
@@ -34,56 +33,29 @@ type LinkedName struct {
 }
 
 // ListLinkedNames returns all names in root of each file that names has one name of.
-// It follows Link.Next. The files for which that does not reach every name share one search of all hard links.
+// It searches all hard links. The cycle of Link.Next can be whole and still lack names, because a checkpoint can have
+// an excluded entry both at its old path and at the one that it was moved to.
 func (r *Reader) ListLinkedNames(
 	ctx context.Context, root tree.Entry, names []LinkedName,
 ) (map[tree.FileID][]LinkedName, error) {
 	files := map[tree.FileID][]LinkedName{}
-	isIncomplete := map[tree.FileID]bool{}
-	for _, name := range names {
-		id := name.Entry.ComputeFileID()
-		if files[id] != nil || isIncomplete[id] {
-			continue
-		}
-		cycle, err := r.followLinks(ctx, root, name, id)
-		if err != nil {
-			return nil, err
-		}
-		if cycle == nil {
-			isIncomplete[id] = true
-		} else {
-			files[id] = cycle
-		}
-	}
-	if len(isIncomplete) == 0 {
+	if len(names) == 0 {
 		return files, nil
 	}
+	linkIDs := map[tree.LinkID]bool{}
+	for _, name := range names {
+		files[name.Entry.ComputeFileID()] = nil
+		linkIDs[name.Entry.Link.ID] = true
+	}
 	err := r.VisitLinks(ctx, &root, "", func(path string, entry *tree.Entry) error {
-		if id := entry.ComputeFileID(); isIncomplete[id] {
-			files[id] = append(files[id], LinkedName{path, entry})
+		if !linkIDs[entry.Link.ID] {
+			return nil
+		}
+		id := entry.ComputeFileID()
+		if found, isRequested := files[id]; isRequested {
+			files[id] = append(found, LinkedName{path, entry})
 		}
 		return nil
 	})
 	return files, err
-}
-
-// followLinks returns the names on the cycle through first, or nil unless those are Link.Count names of the file id.
-func (r *Reader) followLinks(
-	ctx context.Context, root tree.Entry, first LinkedName, id tree.FileID,
-) ([]LinkedName, error) {
-	cycle := []LinkedName{first}
-	isVisited := map[string]bool{first.Path: true}
-	for path := first.Entry.Link.Next; !isVisited[path]; {
-		entry, err := r.ResolvePath(ctx, root, path)
-		if entry == nil || entry.Link == nil || entry.ComputeFileID() != id {
-			return nil, err
-		}
-		cycle = append(cycle, LinkedName{path, entry})
-		isVisited[path] = true
-		path = entry.Link.Next
-	}
-	if len(cycle) != int(first.Entry.Link.Count) {
-		return nil, nil
-	}
-	return slices.Clip(cycle), nil
 }
