@@ -17,3 +17,6 @@ Two unit tests and one case of `TestOutputThatCanLookFreshIsReported` asserted t
 
 Test: `TestStaleOutputStaysStaleWhateverTheNamesAre`, and two cases of `TestNoBuildIsStaleAfterARestore`. The tester's
 reproduction passes.
+
+The case "only what a restored source affects is rebuilt" relied on the second guess too, but only when its sources were written in different
+ticks of the clock, so it failed now and then under load. Its sources now share an mtime, and it expects the same two outputs.

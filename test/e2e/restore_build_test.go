@@ -164,7 +164,9 @@ func TestNoBuildIsStaleAfterARestore(t *testing.T) {
 	t.Run("only what a restored source affects is rebuilt", func(t *testing.T) {
 		t.Parallel()
 		h := first.withTest(t)
-		h.importScript("minimal", makeProject+"make -s value.h; touch -d yesterday VALUE value.h")
+		// The sources share an mtime, as in a git import. A newer one could be the generator of a.c.
+		h.importScript("minimal",
+			makeProject+"make -s value.h; touch -d yesterday VALUE value.h; touch -r a.c b.c main.c")
 		path := h.runTine("fork", "minimal", "--exclude", "build/").Path
 		output := h.runBuildScript(path, "build", mountFunctions+`build; save; edit a.c 'int a = 2;'; build; roll_back
 			make OUT=build | grep -o -- '-o [^ ]*'`)
