@@ -6,7 +6,8 @@ A model tester recovered from a server that had missed the last commits, repeate
 
 **Fix.** A stored response carries the generation of its call. If the host has seen a later one, it replays the response only if the catalog has that
 checkpoint with that digest, or that request id. Otherwise the call fails with `failed_precondition`. Running the call again was rejected: its mount or
-name may by then be another. From catalog version 3, every chosen name starts above the last restore, for good.
+name may by then be another. From catalog version 3, every chosen name starts above the last restore, for good;
+[`NAME@0`](sequence-zero-missing-after-recovery.md) still selects the start of a fork.
 
 The fault suite then found that this error is wrong for an unmount, whose mount is gone. That gives `not_found`, and says so; the validator learns from that reply that
 the mount is gone.

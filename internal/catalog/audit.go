@@ -259,6 +259,7 @@ func (t *transaction) fenceCluster(command *catalogv1.Fence) {
 	t.cluster.AuditIndex = t.index
 	t.cluster.AuditCursor = &controlv1.CheckpointID{}
 	t.cluster.IsRecovering = true
+	t.cluster.HasResumed = false
 	t.inheritStagedPacks()
 	t.cluster.StoreId = cmp.Or(command.GetStoreId(), t.cluster.GetStoreId())
 }

@@ -30,6 +30,9 @@ func (t *transaction) setCollection(request *controlv1.SetCollectionRequest) (*c
 	_, _, err := t.executeOnce(c, func() (*catalogv1.Request, error) {
 		t.cluster.CollectionSuspended = request.GetSuspended()
 		t.cluster.IsRecovering = t.cluster.GetIsRecovering() && (request.GetSuspended() || !t.isBeforeVersion3())
+		if t.cluster.GetIsRecovering() && !request.GetSuspended() {
+			t.cluster.HasResumed = true
+		}
 		return &catalogv1.Request{}, nil
 	})
 	return &controlv1.SetCollectionResponse{}, err

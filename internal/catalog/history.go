@@ -70,6 +70,10 @@ func newNotRetainedError(workspace *catalogv1.Workspace, ref Ref) error {
 // the name may be that of a workspace which the catalog has lost, so the sequences start above all of its own.
 func (t *transaction) startHistory(workspace *catalogv1.Workspace, first uint64) {
 	if t.cluster.GetIsRecovering() {
+		// Programs use NAME@0 for a fork's start. The lost workspaces count as deleted once their packs are collected.
+		if first == 0 && t.cluster.GetHasResumed() {
+			workspace.ForkSequence = t.cluster.GetAuditIndex()
+		}
 		first = t.cluster.GetAuditIndex()
 	}
 	workspace.FirstRetained = first

@@ -113,7 +113,7 @@ func (r *Reader) resolveRef(text string) (*catalogv1.Workspace, *controlv1.Check
 	case ref.GitCommit != "":
 		sequence, err = r.findCommit(workspace, ref.GitCommit)
 	case ref.Sequence != nil:
-		sequence = *ref.Sequence
+		sequence = cmp.Or(*ref.Sequence, workspace.GetForkSequence())
 		if !isRetained(workspace, sequence) {
 			err = newNotRetainedError(workspace, ref)
 		}

@@ -153,7 +153,13 @@ func TestNoRefGetsASecondMeaning(t *testing.T) {
 		require.Len(t, second.runTine("log", "job").Checkpoints, 3)
 		require.Equal(t, []change{{"file", "modified"}}, second.runTine("diff", "job").Changes)
 
+		second.requireError("not_found", "", "fork", "late@0")
 		second.runTine("cluster", "resume-gc")
-		require.NotZero(t, second.runTine("fork", "main", "--name", "later").Sequence)
+		later := second.runTine("fork", "main", "--name", "later")
+		require.NotZero(t, later.Sequence)
+		save(second, later.Path, "new")
+		second.requireError("not_found", "", "fork", "later@1")
+		require.Equal(t, []change{{"file", "added"}}, second.runTine("diff", "later@0", "later").Changes)
+		require.Equal(t, later.Digest, second.runTine("restore", "later", "@0").Digest)
 	})
 }

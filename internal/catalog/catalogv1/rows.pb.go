@@ -52,6 +52,8 @@ type Cluster struct {
 	CorruptCheckpointCount uint64                  `protobuf:"varint,15,opt,name=corrupt_checkpoint_count,json=corruptCheckpointCount,proto3" json:"corrupt_checkpoint_count,omitempty"`
 	// Set by a restore or recovery: a name may belong to a lost workspace. Only a command of version 2 clears it.
 	IsRecovering bool `protobuf:"varint,16,opt,name=is_recovering,json=isRecovering,proto3" json:"is_recovering,omitempty"`
+	// Set if collection has been resumed while is_recovering, until the next restore or recovery.
+	HasResumed bool `protobuf:"varint,40,opt,name=has_resumed,json=hasResumed,proto3" json:"has_resumed,omitempty"`
 	// The clock on which ages are measured. It starts at the wall time of the first command that has a clock_id, and
 	// advances only by the difference between two uptimes of one leader.
 	SteadyTime int64 `protobuf:"varint,17,opt,name=steady_time,json=steadyTime,proto3" json:"steady_time,omitempty"`
@@ -210,6 +212,13 @@ func (x *Cluster) GetCorruptCheckpointCount() uint64 {
 func (x *Cluster) GetIsRecovering() bool {
 	if x != nil {
 		return x.IsRecovering
+	}
+	return false
+}
+
+func (x *Cluster) GetHasResumed() bool {
+	if x != nil {
+		return x.HasResumed
 	}
 	return false
 }
@@ -770,7 +779,9 @@ type Workspace struct {
 	// The last checkpoint before the first one with a staged or lost pack; absent if there is no such pack.
 	CompleteSequence *uint64 `protobuf:"varint,30,opt,name=complete_sequence,json=completeSequence,proto3,oneof" json:"complete_sequence,omitempty"`
 	// Set from RecordLost until RollBack. complete_sequence does not advance meanwhile.
-	HasLostPack   bool `protobuf:"varint,31,opt,name=has_lost_pack,json=hasLostPack,proto3" json:"has_lost_pack,omitempty"`
+	HasLostPack bool `protobuf:"varint,31,opt,name=has_lost_pack,json=hasLostPack,proto3" json:"has_lost_pack,omitempty"`
+	// The sequence that NAME@0 selects. It is not 0 in a fork that began above a restore after collection was resumed.
+	ForkSequence  uint64 `protobuf:"varint,40,opt,name=fork_sequence,json=forkSequence,proto3" json:"fork_sequence,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -978,6 +989,13 @@ func (x *Workspace) GetHasLostPack() bool {
 		return x.HasLostPack
 	}
 	return false
+}
+
+func (x *Workspace) GetForkSequence() uint64 {
+	if x != nil {
+		return x.ForkSequence
+	}
+	return 0
 }
 
 // SequenceGap says that the checkpoint after previous is next.
@@ -1808,7 +1826,7 @@ var File_tine_catalog_v1_rows_proto protoreflect.FileDescriptor
 
 const file_tine_catalog_v1_rows_proto_rawDesc = "" +
 	"\n" +
-	"\x1atine/catalog/v1/rows.proto\x12\x0ftine.catalog.v1\x1a\x1btine/control/v1/types.proto\x1a\x1ftine/control/v1/workspace.proto\"\x86\b\n" +
+	"\x1atine/catalog/v1/rows.proto\x12\x0ftine.catalog.v1\x1a\x1btine/control/v1/types.proto\x1a\x1ftine/control/v1/workspace.proto\"\xa7\b\n" +
 	"\aCluster\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12\x1f\n" +
 	"\vfence_index\x18\x02 \x01(\x04R\n" +
@@ -1831,6 +1849,8 @@ const file_tine_catalog_v1_rows_proto_rawDesc = "" +
 	"\faudit_cursor\x18\x0e \x01(\v2\x1d.tine.control.v1.CheckpointIDR\vauditCursor\x128\n" +
 	"\x18corrupt_checkpoint_count\x18\x0f \x01(\x04R\x16corruptCheckpointCount\x12#\n" +
 	"\ris_recovering\x18\x10 \x01(\bR\fisRecovering\x12\x1f\n" +
+	"\vhas_resumed\x18( \x01(\bR\n" +
+	"hasResumed\x12\x1f\n" +
 	"\vsteady_time\x18\x11 \x01(\x03R\n" +
 	"steadyTime\x12\x19\n" +
 	"\bclock_id\x18\x12 \x01(\x06R\aclockId\x12\x16\n" +
@@ -1890,7 +1910,7 @@ const file_tine_catalog_v1_rows_proto_rawDesc = "" +
 	"\ahost_id\x18\x01 \x01(\tR\x06hostId\x12\x19\n" +
 	"\bmount_id\x18\x02 \x01(\tR\amountId\x122\n" +
 	"\apurpose\x18\x03 \x01(\x0e2\x18.tine.control.v1.PurposeR\apurpose\x12\x14\n" +
-	"\x05index\x18\x04 \x01(\x04R\x05index\"\x89\b\n" +
+	"\x05index\x18\x04 \x01(\x04R\x05index\"\xae\b\n" +
 	"\tWorkspace\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x14\n" +
@@ -1923,7 +1943,8 @@ const file_tine_catalog_v1_rows_proto_rawDesc = "" +
 	"\x0frestore_targets\x18\x16 \x03(\x04R\x0erestoreTargets\x12=\n" +
 	"\x0ereplaced_lease\x18\x17 \x01(\v2\x16.tine.catalog.v1.LeaseR\rreplacedLease\x120\n" +
 	"\x11complete_sequence\x18\x1e \x01(\x04H\x01R\x10completeSequence\x88\x01\x01\x12\"\n" +
-	"\rhas_lost_pack\x18\x1f \x01(\bR\vhasLostPackB\x10\n" +
+	"\rhas_lost_pack\x18\x1f \x01(\bR\vhasLostPack\x12#\n" +
+	"\rfork_sequence\x18( \x01(\x04R\fforkSequenceB\x10\n" +
 	"\x0e_head_sequenceB\x14\n" +
 	"\x12_complete_sequence\"=\n" +
 	"\vSequenceGap\x12\x1a\n" +
