@@ -8,7 +8,7 @@
 The last scan of an unmounted layer had the same gap, and now keeps the layer.
 
 **What failed.** With the first version, `TestCatalogRestoreUnderLoad` found a mount whose head was lost during its replay of earlier restores. It could neither become ready nor be removed, so each repetition of the call gave `outcome_unknown`.
-The repetition now returns it as fenced.
+Returning it as fenced was wrong too: the same test then saw the replay's `.tine-restore-…` directory in it. Such a mount has published nothing, so it is now removed unless a process has written to it, and the call gives `fenced`.
 
 **Cost.** The unmount of a fenced mount needs the control service, and a server of this release. A mount whose pins are gone, and whose head was then deleted or trimmed, needs `discard` too.
 

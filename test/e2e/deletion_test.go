@@ -105,8 +105,8 @@ func TestMountWhoseHeadIsLostDuringItsReplayEndsFenced(t *testing.T) {
 	step.waitUntilReached()
 	rollBack()
 	step.resume()
-	require.Equal(t, "outcome_unknown", waitForReply().Error.Code)
-	require.Equal(t, "fenced", h.runTine("mount", "job", "--request-id", "mount").State)
+	require.Equal(t, "fenced", waitForReply().Error.Code)
+	require.Empty(t, h.runTine("list", "--local").Workspaces)
 }
 
 func TestRejectedRestoresTrimNothingThatARestoreOverwrote(t *testing.T) {

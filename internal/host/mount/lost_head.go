@@ -15,8 +15,6 @@ import (
 // statusConfirmationTimeout keeps a status prompt in an outage that the host has not detected yet.
 const statusConfirmationTimeout = time.Second
 
-var errLostHead = errors.New("this mount may hold its last copy")
-
 // confirmHeadIntact returns errcode.UnsavedChanges if the cluster has lost the head of a mount that has no lease, as
 // in a restore of the catalog. A layer that equals that head may be its last copy. A lease proves its head by itself.
 func (m *Mount) confirmHeadIntact(ctx context.Context, c *call.Call) error {
@@ -32,8 +30,9 @@ func (m *Mount) confirmHeadIntact(ctx context.Context, c *call.Call) error {
 	if err != nil || response.GetIsIntact() {
 		return err
 	}
-	return errcode.UnsavedChanges.Errorf("the cluster no longer has all of checkpoint %s, so %w: "+
-		"keep it with `tine rescue`, or remove it with `tine discard`", checkpoint.FormatRef(head), errLostHead)
+	return errcode.UnsavedChanges.Errorf("the cluster no longer has all of checkpoint %s, "+
+		"so this mount may hold its last copy: keep it with `tine rescue`, or remove it with `tine discard`",
+		checkpoint.FormatRef(head))
 }
 
 // describeLostHead returns what a status adds to its reason if the head is known to be lost, and otherwise "".

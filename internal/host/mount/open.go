@@ -117,8 +117,7 @@ func (g *Manager) openMount(ctx context.Context, c *call.Call, request openReque
 }
 
 // finishRepeated lets a restarted worker confirm the lease first, so that the retry of a fork gets a writable mount.
-// A mount that was fenced after it had become ready is a result. One that was fenced during its replay is not,
-// unless it has to stay because the cluster has lost its head.
+// A mount that was fenced after it had become ready is a result. One that was fenced during its replay is not.
 func (m *Mount) finishRepeated(ctx context.Context, c *call.Call) (Info, error) {
 	if m.lease.GetState().Phase == lease.Unconfirmed {
 		_, _ = call.Control(ctx, c, m.lease.Confirm, "") // The state says how that went.
@@ -128,7 +127,7 @@ func (m *Mount) finishRepeated(ctx context.Context, c *call.Call) (Info, error) 
 	if errors.Is(err, errcode.Fenced) {
 		err = errors.Join(err, m.removeUnchanged(ctx, c))
 	}
-	if err != nil && !errors.Is(err, errLostHead) {
+	if err != nil {
 		return Info{}, m.classifyOpenError(err)
 	}
 	return m.describe(), nil

@@ -208,8 +208,11 @@ func (m *Mount) abortUnmount() error {
 
 // checkSaved returns errcode.UnsavedChanges if removing the layer would lose anything that request does not give up.
 func (m *Mount) checkSaved(ctx context.Context, c *call.Call, request *tinev1.UnmountRequest, isFullScan bool) error {
-	if err := m.confirmHeadIntact(ctx, c); err != nil {
-		return err
+	// A mount that never was ready has published nothing, so its layer is no copy of a checkpoint.
+	if !m.record.Restore.HasReplays() {
+		if err := m.confirmHeadIntact(ctx, c); err != nil {
+			return err
+		}
 	}
 	page := firstChangePage
 	page.omitsRelinking = m.record.Restore.HasReplays()
