@@ -21,8 +21,9 @@ The counts are computed, for one pack.
 
 A read-back of up to 1 MiB has the class of a demand read. In its upload's class it would queue behind the whole backlog of PUTs, and no checkpoint of a burst would finish before the last PUT.
 
+The first version let the read-back decide if the leader had not replied in 2 s, to keep checkpoints independent of the leader's store.
+That [lost checkpoints](replica-failover-loses-checkpoint.md).
+
 ## What remains
 
-The marker defines the cluster's store. If a host reaches a copy that has the marker while the leader reaches that copy too, or cannot read the original within 2 s,
-the pack is acknowledged in the copy. The first case cannot be told from a move of the store. Rejecting the second would make every checkpoint depend on the leader's
-requests in an overload, so a host does that only after the leader has missed one of its packs.
+A copy that has the marker, and that both a host and the leader reach, cannot be told from a move of the store.

@@ -90,7 +90,8 @@ func (c *Client) FindProbe(
 func (c *Client) ConfirmPack(
 	ctx context.Context, request *controlv1.ConfirmPackRequest,
 ) (*controlv1.ConfirmPackResponse, error) {
-	return invoke(ctx, c, policy{name: "ConfirmPack"}, service.ConfirmPack, request)
+	p := policy{name: "ConfirmPack", isLongRunning: request.GetIsReadBack()} // An upload waits for a slow store.
+	return invoke(ctx, c, p, service.ConfirmPack, request)
 }
 
 // RegisterStaging starts a new incarnation of the calling server.

@@ -11,8 +11,10 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/nuvola-labs/tine/api/controlv1"
+	"github.com/nuvola-labs/tine/internal/catalog"
 	"github.com/nuvola-labs/tine/internal/errcode"
 	"github.com/nuvola-labs/tine/internal/server"
+	"github.com/nuvola-labs/tine/internal/server/servertest"
 	"github.com/nuvola-labs/tine/internal/store"
 	"github.com/nuvola-labs/tine/internal/store/memory"
 	"github.com/nuvola-labs/tine/internal/store/storetest"
@@ -110,4 +112,21 @@ func TestLearnerThatNeverStartedDoesNotCountTowardAMajority(t *testing.T) {
 		return len(status.GetServers()) == 4
 	})
 	f.saveStaged(0, 1)
+}
+
+func TestLeaderThatCannotConfirmResignsWithStagingOff(t *testing.T) {
+	t.Parallel()
+	var stores [3]movableStore
+	f := newFixture(t, servertest.Options{Size: len(stores), Configure: func(index int, config *server.Config) {
+		stores[index].Store = config.Store
+		config.Store = &stores[index]
+	}})
+	id := catalog.EncodePackID(f.getRootPack(f.importContents("main", contents{"file": "data"})))
+	failed := memory.New()
+	failed.SetError(errcode.Unavailable)
+	stores[f.cluster.WaitForLeader()].replacement.Store(failed)
+	require.Eventually(t, func() bool {
+		response, _ := f.host.ConfirmPack(t.Context(), &controlv1.ConfirmPackRequest{Id: id, IsReadBack: true})
+		return response.GetState() == controlv1.PackState_PACK_STATE_STORED
+	}, waitTimeout, pollInterval)
 }

@@ -20,7 +20,9 @@ func (s *server) Publish(
 ) (*connect.Response[controlv1.PublishResponse], error) {
 	err := s.confirmUploads(ctx, request.Msg.GetUnconfirmedPacks())
 	request.Msg.UnconfirmedPacks = nil
-	if err != nil {
+	// A host of release 0.2.0 cannot wait for a slow store here. It keeps its copies of unconfirmed packs instead.
+	areConfirmed := err == nil
+	if err != nil && s.confirmer.IsStrict() {
 		return nil, newEarlyRejection(request.Header(), err)
 	}
 	// Only the catalog can reject a call of which an earlier try may still commit.
@@ -38,7 +40,7 @@ func (s *server) Publish(
 		return nil, err
 	}
 	response.Msg.HasWaiter = s.staging.HasWaiter(request.Msg.GetWorkspaceId())
-	response.Msg.ArePacksConfirmed = true
+	response.Msg.ArePacksConfirmed = areConfirmed
 	return response, nil
 }
 
@@ -82,6 +84,10 @@ func (s *server) ConfirmPack(
 		state, err = s.confirmer.CheckReadMiss(ctx, id)
 	case request.Msg.GetIsReadBack():
 		state, err = s.confirmer.ConfirmReadBack(ctx, id)
+		if errors.Is(err, errStoreFailure) || errors.Is(err, storeid.ErrWrongStore) {
+			// For the host that is an outage, whatever its class: the host's own settings may be right.
+			err = errcode.Unavailable.Errorf("%w for the leader: %s", errStoreFailure, err.Error())
+		}
 	default:
 		state, err = s.confirmer.ConfirmPack(ctx, id, request.Msg.GetData())
 	}

@@ -26,8 +26,11 @@ func (s *server) openStaging() (*manager.Manager, error) {
 	config := manager.Config{
 		ClusterID: identity.ClusterID, ServerName: identity.Name,
 		Path: filepath.Join(s.config.Directory, StagingFileName), SizeBytes: s.config.StagingBytes,
-		IsStoreSuspect: func() bool { return s.store.HasFailedCheck() || s.confirmer.IsStrict() },
-		Node:           s.node, Store: s.store.Verifier, Execute: collectedCatalog{s}.Execute,
+		IsStoreSuspect: func() bool {
+			return s.store.HasFailedCheck() || s.confirmer.IsStrict() || s.confirmer.IsLate()
+		},
+		GetConfirmedCount: func() uint64 { return s.confirmer.GetStoredCount() },
+		Node:              s.node, Store: s.store.Verifier, Execute: collectedCatalog{s}.Execute,
 		TLS: s.config.Credentials.NewClientConfig(pki.RoleServer), Logger: s.config.Logger, Dial: s.config.getDialer(),
 	}
 	return manager.Open(config)

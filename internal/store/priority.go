@@ -30,6 +30,7 @@ func (c Class) String() string {
 type (
 	classKey     struct{}
 	mountKey     struct{}
+	pacedKey     struct{}
 	promotionKey struct{}
 )
 
@@ -69,6 +70,15 @@ func GetPromotion(ctx context.Context) <-chan struct{} {
 	promoted, _ := ctx.Value(promotionKey{}).(<-chan struct{})
 	return promoted
 }
+
+// WithRemotePacing returns a context whose requests do not wait for this process's limit. Each must follow a request
+// that another node's limit has admitted, and the caller must bound their concurrency.
+func WithRemotePacing(ctx context.Context) context.Context {
+	return context.WithValue(ctx, pacedKey{}, true)
+}
+
+// HasRemotePacing reports whether ctx is from WithRemotePacing.
+func HasRemotePacing(ctx context.Context) bool { return ctx.Value(pacedKey{}) != nil }
 
 // Pressure reports whether the store, rather than this process, limits the rate of requests.
 type Pressure interface {

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -19,7 +20,7 @@ import (
 const (
 	// MissingPackMessage is what the leader logs for each missing pack.
 	MissingPackMessage = "an uploaded pack is not in the cluster's store"
-	// ConfirmationTimeout is how long an upload or a publication waits for the leader's store.
+	// ConfirmationTimeout bounds the confirmations that no acknowledgement depends on.
 	ConfirmationTimeout = 2 * time.Second
 	// strictDuration covers many renewals, so that every connected host learns of the strict state.
 	strictDuration = time.Minute
@@ -52,6 +53,9 @@ type Confirmer struct {
 	verifier *Verifier
 	catalog  Catalog
 	results  *prometheus.CounterVec
+	// isLate is set by a confirmation that fails or reaches ConfirmationTimeout, and cleared by a successful one.
+	isLate      atomic.Bool
+	storedCount atomic.Uint64
 
 	mutex       sync.Mutex
 	strictUntil time.Time
@@ -127,8 +131,22 @@ const (
 
 // ConfirmReadBack returns the state of the pack id, which its host has uploaded and read back.
 func (c *Confirmer) ConfirmReadBack(ctx context.Context, id pack.ID) (controlv1.PackState, error) {
-	return c.checkPack(ctx, id, reasonReadBack)
+	lateTimer := time.AfterFunc(ConfirmationTimeout, func() { c.isLate.Store(true) })
+	// On a slow store the leader's own limit falls below one request, which the whole fleet would wait for.
+	state, err := c.checkPack(store.WithRemotePacing(ctx), id, reasonReadBack)
+	lateTimer.Stop()
+	c.isLate.Store(err != nil)
+	if state == controlv1.PackState_PACK_STATE_STORED {
+		c.storedCount.Add(1)
+	}
+	return state, err
 }
+
+// IsLate reports whether the last call of ConfirmReadBack failed, or one is overdue.
+func (c *Confirmer) IsLate() bool { return c.isLate.Load() }
+
+// GetStoredCount returns the number of packs that ConfirmReadBack has found.
+func (c *Confirmer) GetStoredCount() uint64 { return c.storedCount.Load() }
 
 // ConfirmPack returns the state of the pack id, whose host's PUT a store has acknowledged.
 // If the pack is missing and data is not empty, it also uploads data.

@@ -88,12 +88,14 @@ func TestServerRejectsAnotherStore(t *testing.T) {
 	first.requireError("failed_precondition", "no marker", "gc")
 	first.requireError("failed_precondition", "no marker", "cluster", "backup")
 	first.waitForHealth(server, "503", "no marker")
-	first.importScript("main", "echo data > file") // A host that has the right store does not depend on the server's.
+	// Without the leader's confirmation, the host's store might be a copy.
+	first.requireError("unavailable", "", "import", first.newDirectoryWithFile(), "main", "--timeout", "3s")
 	require.Empty(t, first.runScript(other, "find . -type f"))
 
 	first.restartWithStore(server, first.getStoreDirectory())
 	first.waitForHealth(server, "200", "")
 	first.waitForHealth(first.node, "200", "")
+	first.importScript("main", "echo data > file")
 	first.runScript("", "tine gc --json | jq -e '.deleted_pack_count > 0'; tine verify main")
 }
 

@@ -13,6 +13,7 @@ import (
 	"github.com/nuvola-labs/tine/internal/failpoint"
 	"github.com/nuvola-labs/tine/internal/gitrepo"
 	"github.com/nuvola-labs/tine/internal/gitrepo/gitmount"
+	"github.com/nuvola-labs/tine/internal/host/unconfirmed"
 	"github.com/nuvola-labs/tine/internal/lease"
 	"github.com/nuvola-labs/tine/internal/pack"
 	"github.com/nuvola-labs/tine/internal/requestlog"
@@ -97,7 +98,7 @@ func sendRequest(
 // uploads.
 func (l *leasePublisher) explainFailedBuild(ctx context.Context, p *Publication, err error) error {
 	if code := errcode.Classify(err); (code == errcode.Unavailable || code == errcode.FailedPrecondition) &&
-		l.keeper.GetStatus().IsReachable {
+		l.keeper.GetStatus().IsReachable && !errors.Is(err, unconfirmed.ErrNoConfirmation) {
 		if _, confirmErr := ConfirmHead(ctx, p.Call, p.Lease, ""); errors.Is(confirmErr, errcode.Fenced) {
 			return confirmErr
 		}

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/nuvola-labs/tine/internal/errcode"
+	"github.com/nuvola-labs/tine/internal/host/unconfirmed"
 	"github.com/nuvola-labs/tine/internal/pack"
 	"github.com/nuvola-labs/tine/internal/store"
 )
@@ -33,7 +34,7 @@ func (u *queueingUploader) Upload(parent context.Context, p *Publication, id pac
 		ctx = store.WithClass(ctx, store.ClassSmallUpload)
 	}
 	err := u.base.Upload(ctx, p, id, data)
-	if err != nil && ctx.Err() != nil && parent.Err() == nil {
+	if err != nil && ctx.Err() != nil && parent.Err() == nil && !errors.Is(err, unconfirmed.ErrNoConfirmation) {
 		return errcode.Unavailable.Errorf("no request to the store advanced for %v: %s", p.Call.IdleTimeout,
 			err.Error())
 	}

@@ -13,6 +13,7 @@ import (
 	"path/filepath"
 	"strings"
 	"sync"
+	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
@@ -20,9 +21,15 @@ import (
 	"github.com/nuvola-labs/tine/api/controlv1"
 	"github.com/nuvola-labs/tine/internal/catalog"
 	"github.com/nuvola-labs/tine/internal/errcode"
+	"github.com/nuvola-labs/tine/internal/host/call"
 	"github.com/nuvola-labs/tine/internal/pack"
 	"github.com/nuvola-labs/tine/internal/storeid"
 )
+
+const confirmationRetryDelay = 500 * time.Millisecond
+
+// ErrNoConfirmation marks an upload that has used its timeout waiting for the leader.
+var ErrNoConfirmation = errors.New("the control service did not find the upload in its store")
 
 // Leader is the part of the control service that Packs calls.
 type Leader interface {
@@ -50,8 +57,6 @@ type Packs struct {
 	copies map[pack.ID]struct{}
 	// isLeaderStrict is the value of the last SetStrict.
 	isLeaderStrict bool
-	// isStoreSuspect is set from a missing pack of this host until its next confirmed upload.
-	isStoreSuspect bool
 }
 
 // Open reads the copies in config.Directory, which need not exist. The caller must call Run.
@@ -82,45 +87,48 @@ func (p *Packs) SetStrict(isStrict bool) {
 	p.isLeaderStrict = isStrict
 }
 
-// Upload calls put, which stores the pack id with Verifier.Put, and then asks the leader for that pack.
-// If the leader cannot tell, the read-back is enough, so that checkpoints do not depend on the leader's store. That
-// does not hold after the leader has missed a pack of this host.
+// Upload calls put, which stores the pack id with Verifier.Put, and then waits until the leader has found that pack.
+// The read-back alone is not enough, since it also passes on a copy of the store.
 func (p *Packs) Upload(ctx context.Context, id pack.ID, put func() error) error {
-	putErr := put()
-	isMissing := errors.Is(putErr, storeid.ErrNotReadBack) && errcode.Classify(putErr) == errcode.FailedPrecondition
-	if putErr != nil && !isMissing {
-		return putErr
+	err := put()
+	if errors.Is(err, storeid.ErrNotReadBack) && errcode.Classify(err) == errcode.FailedPrecondition {
+		return p.explainMissingPack(ctx, id, err)
 	}
+	if err != nil {
+		return err
+	}
+	for {
+		state, err := p.askLeader(ctx, &controlv1.ConfirmPackRequest{Id: catalog.EncodePackID(id), IsReadBack: true})
+		switch {
+		case state == controlv1.PackState_PACK_STATE_MISSING:
+			return fmt.Errorf("nothing was saved: %w", storeid.NewMissingObjectError(id.Key(p.config.ClusterID)))
+		case err == nil:
+			return nil // The pack is stored, or is an orphan, whose publication the catalog rejects.
+		case errcode.Classify(err) != errcode.Unavailable:
+			return fmt.Errorf("nothing was saved, because the leader cannot confirm pack %s: %w", id, err)
+		case !call.Sleep(ctx, confirmationRetryDelay):
+			return errcode.Unavailable.Errorf("nothing was saved, because %w: %s", ErrNoConfirmation, err.Error())
+		}
+	}
+}
+
+// explainMissingPack returns the result of an upload whose read-back has failed with putErr.
+func (p *Packs) explainMissingPack(ctx context.Context, id pack.ID, putErr error) error {
 	ctx, cancel := context.WithTimeout(ctx, storeid.ConfirmationTimeout)
 	defer cancel()
-	state, err := p.askLeader(ctx, &controlv1.ConfirmPackRequest{Id: catalog.EncodePackID(id), IsReadBack: !isMissing})
-	p.mutex.Lock()
-	defer p.mutex.Unlock()
-	switch {
-	case state == controlv1.PackState_PACK_STATE_ORPHANED:
+	state, err := p.askLeader(ctx, &controlv1.ConfirmPackRequest{Id: catalog.EncodePackID(id)})
+	if state == controlv1.PackState_PACK_STATE_ORPHANED {
 		return nil // The collector may have deleted the pack, and the catalog rejects its publication.
-	case isMissing && err != nil && p.config.Store.GetRejection() == nil:
+	}
+	if err != nil && p.config.Store.GetRejection() == nil {
 		return errcode.Unavailable.Errorf("the store lacks pack %s, and the leader does not reply: "+
 			"either the lease has expired and the pack was collected, or %w", id, storeid.ErrWrongStore)
-	case isMissing:
-		return putErr
-	case state == controlv1.PackState_PACK_STATE_MISSING:
-		return fmt.Errorf("nothing was saved: %w", storeid.NewMissingObjectError(id.Key(p.config.ClusterID)))
-	case err != nil && p.isStoreSuspect:
-		return errcode.Unavailable.Errorf("nothing was saved, because the leader has missed an earlier pack of this "+
-			"host, and cannot confirm pack %s: %s", id, err.Error())
 	}
-	p.isStoreSuspect = false
-	return nil
+	return putErr
 }
 
 // askLeader returns the state of one of this host's packs.
 func (p *Packs) askLeader(ctx context.Context, request *controlv1.ConfirmPackRequest) (controlv1.PackState, error) {
 	response, err := p.config.Leader.ConfirmPack(ctx, request)
-	if response.GetState() == controlv1.PackState_PACK_STATE_MISSING {
-		p.mutex.Lock()
-		defer p.mutex.Unlock()
-		p.isStoreSuspect = true
-	}
 	return response.GetState(), err
 }

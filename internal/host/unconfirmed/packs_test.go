@@ -120,8 +120,12 @@ func TestEveryUploadToACopyOfTheStoreFails(t *testing.T) {
 		require.ErrorIs(t, moved.uploadPack(t.Context(), newPackID()), storeid.ErrWrongStore)
 
 		f.isLeaderDown.Store(true)
-		require.Equal(t, errcode.Unavailable, errcode.Classify(moved.uploadPack(t.Context(), newPackID())))
-		require.NoError(t, healthy.uploadPack(t.Context(), newPackID()))
+		ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+		defer cancel()
+		require.Equal(t, errcode.Unavailable, errcode.Classify(healthy.uploadPack(ctx, newPackID())))
+		time.AfterFunc(time.Minute, func() { f.isLeaderDown.Store(false) })
+		moved = f.startHost(f.copied, t.TempDir())
+		require.ErrorIs(t, moved.uploadPack(t.Context(), newPackID()), storeid.ErrWrongStore)
 	})
 }
 

@@ -43,17 +43,17 @@ type flush struct {
 // RunFlusher flushes the overdue packs until ctx ends. It runs on the leader.
 func (m *Manager) RunFlusher(ctx context.Context) {
 	defer m.stuckRefs.Store(new([]string))
-	m.waitUntilInUse(ctx)
 	var poller sync.WaitGroup
 	defer poller.Wait()
+	poller.Go(func() { // Every upload needs the leader's store, with staging off too.
+		for ; ctx.Err() == nil; sleep(ctx, accessCheckInterval) {
+			m.resignIfCutOff(ctx)
+		}
+	})
+	m.waitUntilInUse(ctx)
 	poller.Go(func() {
 		for ; ctx.Err() == nil; sleep(ctx, backlogPollInterval) {
 			m.pollBacklog(ctx)
-		}
-	})
-	poller.Go(func() {
-		for ; ctx.Err() == nil; sleep(ctx, accessCheckInterval) {
-			m.resignIfCutOff(ctx)
 		}
 	})
 	poller.Go(func() { m.repeatTask(ctx, "find the keys of stuck packs", m.recordStuckPacks) })

@@ -50,6 +50,8 @@ type Config struct {
 	Store     *storeid.Verifier
 	// IsStoreSuspect reports a sign that this server may not reach the cluster's store. It must not block.
 	IsStoreSuspect func() bool
+	// GetConfirmedCount returns a number that grows while this server finds the hosts' packs in its store.
+	GetConfirmedCount func() uint64
 	// Execute commits a command, and returns its response or rejection. It fails on a server that is not the leader.
 	Execute func(context.Context, *catalogv1.Command) (any, error)
 	TLS     *tls.Config

@@ -86,17 +86,21 @@ func (m *Manager) refreshState(context.Context) error {
 	if state.registry == nil {
 		return nil
 	}
-	var others []*controlv1.StagingServer
-	for _, member := range m.config.Node.GetStatus().Members {
-		if member.Name != m.config.ServerName {
-			others = append(others, &controlv1.StagingServer{Name: member.Name, Address: member.Address})
-		}
-	}
-	if list := (&controlv1.StagingServers{Servers: others}); !proto.Equal(list, m.peerList) {
+	if list := m.listPeers(); !proto.Equal(list, m.peerList) {
 		m.peerList = list
 		m.peers.SetServers(list)
 	}
 	return nil
+}
+
+func (m *Manager) listPeers() *controlv1.StagingServers {
+	list := &controlv1.StagingServers{}
+	for _, member := range m.config.Node.GetStatus().Members {
+		if member.Name != m.config.ServerName {
+			list.Servers = append(list.Servers, &controlv1.StagingServer{Name: member.Name, Address: member.Address})
+		}
+	}
+	return list
 }
 
 // GetServerName implements staging.Policy.

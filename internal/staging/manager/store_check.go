@@ -71,6 +71,7 @@ func (m *Manager) askVoters(ctx context.Context, key string, requiredCount int) 
 
 // checkAccess returns nil if this server can write an object that a majority of the voters finds.
 func (m *Manager) checkAccess(ctx context.Context, timeout time.Duration) error {
+	m.peers.SetServers(m.listPeers()) // With staging off, nothing else sets them.
 	// The probe must not wait behind this server's own flushes.
 	ctx = store.WithMount(store.WithClass(ctx, store.ClassDemandRead), "access check")
 	ctx, cancel := context.WithTimeout(ctx, timeout)
@@ -88,7 +89,13 @@ func (m *Manager) resignIfCutOff(ctx context.Context) {
 	if m.checkAccess(ctx, leaderAccessTimeout) == nil || m.askVoters(ctx, "", 1) != nil {
 		return
 	}
-	if err := m.checkAccess(ctx, leaderAccessTimeout); err != nil && ctx.Err() == nil {
+	getProgressCount := func() uint64 { return m.flushedCount.Load() + m.config.GetConfirmedCount() }
+	progressCount := getProgressCount()
+	startedAt := time.Now()
+	err := m.checkAccess(ctx, leaderAccessTimeout)
+	// In an overload the leader's queue is longer than a follower's, and its successor's would be too.
+	isOnlyBusy := time.Since(startedAt) >= leaderAccessTimeout && getProgressCount() != progressCount
+	if err != nil && !isOnlyBusy && ctx.Err() == nil {
 		m.config.Node.Resign("another server can use the store, and this one cannot: " + err.Error())
 	}
 }

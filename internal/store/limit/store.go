@@ -59,8 +59,10 @@ func (s *limitedStore) execute(parent context.Context, c call) error {
 		operation: c.operation, class: store.GetClass(ctx, c.defaultClass), mount: store.GetMount(ctx),
 		cost: getCost(c.size),
 	}
-	err := s.limiter.acquire(ctx, r)
-	if err == nil {
+	var err error
+	if store.HasRemotePacing(ctx) {
+		_, err = c.send(ctx)
+	} else if err = s.limiter.acquire(ctx, r); err == nil {
 		err = s.send(ctx, r, c)
 	}
 	if err != nil && errors.Is(context.Cause(ctx), errStalled) {
