@@ -129,10 +129,6 @@ func TestInvalidMembershipChangesAreRejected(t *testing.T) {
 	requireCode(t, cluster.removeServer("other"), errcode.NotFound)
 
 	cluster.Stop(2)
-	// A message that arrives during the call counts as a reply, whenever it was sent.
-	cluster.WaitUntil("the last messages of server 2 have arrived", func() bool {
-		return cluster.CountInboundConnections(0) <= 1 && cluster.CountInboundConnections(1) <= 1
-	})
 	requireCode(t, cluster.removeServer(members[1].Name), errcode.FailedPrecondition)
 
 	single := startCluster(t, consensustest.Options{Size: 1})
