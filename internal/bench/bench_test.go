@@ -275,5 +275,7 @@ func TestMixedLoadFollowsRealMountsThroughAnOutage(t *testing.T) {
 	outage := summary.FindSeries("outage.checkpoint")
 	require.Equal(t, 14, outage.Count)
 	require.GreaterOrEqual(t, outage.MaxMilliseconds, 3000.0)
+	// Eight of the turns begin at least 3 s before the end of the outage.
+	require.GreaterOrEqual(t, outage.P50Milliseconds, 1500.0)
 	require.Zero(t, summary.FindSeries("read_back").ErrorCount)
 }
