@@ -42,3 +42,10 @@ func TestCatalogRestoreUnderLoad(t *testing.T) {
 	require.Equal(t, 1, report.FaultCounts["catalog-restore"])
 	require.Positive(t, report.OutcomeCounts["rescue ok"])
 }
+
+func TestRestoreOfTheNewestBackupCorruptsNoCheckpoint(t *testing.T) {
+	t.Parallel()
+	schedule := scenario.NewRandomSchedule(6*time.Second, "worker-kill", "newest-backup-restore")
+	report := requireNoViolation(t, scenario.Config{Seed: 40, HostCount: 2, Schedule: schedule})
+	require.Equal(t, 1, report.FaultCounts["newest-backup-restore"])
+}

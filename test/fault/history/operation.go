@@ -151,6 +151,8 @@ type FaultDetails struct {
 	// RestoresCatalog is true if the interval covers a backup of the catalog and its restore.
 	// A history has at most one.
 	RestoresCatalog bool `json:"restores_catalog,omitempty"`
+	// IsNewestBackup is true if no other backup followed the restored one, which has therefore kept its packs.
+	IsNewestBackup bool `json:"is_newest_backup,omitempty"`
 }
 
 // Result is the final reply to an Operation.

@@ -14,9 +14,15 @@ import (
 
 // NewCatalogRestore returns the fault that takes the catalog back by some seconds, in which collections ran.
 // It leaves collection suspended, so it must be the last fault of a run.
-func NewCatalogRestore() Fault {
-	return Fault{Name: "catalog-restore", affectsAll: true, inject: func(i *injection) error {
-		return i.recordDetails(history.FaultDetails{RestoresCatalog: true}, i.Servers, i.restoreCatalog)
+func NewCatalogRestore() Fault { return newCatalogRestore("catalog-restore", false) }
+
+// NewNewestBackupRestore is like NewCatalogRestore, but no second backup releases the packs of the restored one.
+func NewNewestBackupRestore() Fault { return newCatalogRestore("newest-backup-restore", true) }
+
+func newCatalogRestore(name string, isNewestBackup bool) Fault {
+	details := history.FaultDetails{RestoresCatalog: true, IsNewestBackup: isNewestBackup}
+	return Fault{Name: name, affectsAll: true, inject: func(i *injection) error {
+		return i.recordDetails(details, i.Servers, func() error { return i.restoreCatalog(isNewestBackup) })
 	}}
 }
 
@@ -36,7 +42,7 @@ func (i *injection) createBackup() (name string, err error) {
 	return backup.Name, err
 }
 
-func (i *injection) restoreCatalog() error {
+func (i *injection) restoreCatalog(isNewestBackup bool) error {
 	name, err := i.createBackup()
 	if err != nil {
 		return err
@@ -44,8 +50,10 @@ func (i *injection) restoreCatalog() error {
 	// Only the newest backup keeps its packs, so a second one lets the collector delete those of the first.
 	duration := i.drawDuration(2*time.Second, 4*time.Second)
 	time.Sleep(duration / 2)
-	if _, err := i.createBackup(); err != nil {
-		return err
+	if !isNewestBackup {
+		if _, err := i.createBackup(); err != nil {
+			return err
+		}
 	}
 	time.Sleep(duration / 2)
 	err = i.killNodes(i.Servers...)

@@ -38,20 +38,23 @@ func NewRandomSchedule(duration time.Duration, names ...string) Schedule {
 		if err := newOverlappingSchedule(duration, names)(ctx, cluster, seed); err != nil {
 			return err
 		}
+		if restore := inject.NewNewestBackupRestore(); slices.Contains(names, restore.Name) {
+			return restoreCatalog(ctx, cluster, restore, seed)
+		}
 		restore := inject.NewCatalogRestore()
 		if !slices.Contains(names, restore.Name) && (len(names) > 0 || seed%catalogRestoreSeed != 0) {
 			return nil
 		}
-		return restoreCatalog(ctx, cluster, seed)
+		return restoreCatalog(ctx, cluster, restore, seed)
 	}
 }
 
-func restoreCatalog(ctx context.Context, cluster *inject.Cluster, seed uint64) error {
+func restoreCatalog(ctx context.Context, cluster *inject.Cluster, restore inject.Fault, seed uint64) error {
 	if err := checkNoKeptLayer(ctx, cluster); err != nil {
 		return err
 	}
 	random := rand.New(rand.NewPCG(seed, 0))
-	err := cluster.Inject(inject.NewCatalogRestore(), cluster.Servers[random.IntN(len(cluster.Servers))], random)
+	err := cluster.Inject(restore, cluster.Servers[random.IntN(len(cluster.Servers))], random)
 	time.Sleep(restoredLoadDuration)
 	return err
 }
@@ -73,7 +76,7 @@ func newOverlappingSchedule(duration time.Duration, names []string) Schedule {
 			serverFaults = append(serverFaults, inject.ListStagingFaults(func() error { return nil })...)
 		}
 		all := slices.Concat(inject.ListHostFaults(), serverFaults, storeFaults)
-		all = append(all, inject.NewCatalogRestore())
+		all = append(all, inject.NewCatalogRestore(), inject.NewNewestBackupRestore())
 		for _, name := range names {
 			if _, err := findFault(all, name); err != nil {
 				return err

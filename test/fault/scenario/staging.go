@@ -25,8 +25,8 @@ func NewStagingSchedule(names ...string) Schedule {
 		search := &leftoverSearch{cluster: cluster, timeout: stagedPackTimeout}
 		faults := inject.ListStagingFaults(func() error { return search.retry(ctx, search.requireStagedPack) })
 		for index, name := range names {
-			if name == inject.NewCatalogRestore().Name {
-				return restoreCatalog(ctx, cluster, seed)
+			if restore := inject.NewCatalogRestore(); name == restore.Name {
+				return restoreCatalog(ctx, cluster, restore, seed)
 			}
 			fault, err := findFault(faults, name)
 			if err != nil {

@@ -31,12 +31,16 @@ func deleteRestoreFiles(files history.Files) {
 	maps.DeleteFunc(files, func(path, _ string) bool { return restoreTemporaryPattern.MatchString(path) })
 }
 
+// mayHaveWritten reports whether the failed restore o can have left its mount changed. Any other is rolled back.
+func (m *mountModel) mayHaveWritten(o *history.Operation) bool {
+	// A repetition gets this code if a restore of the catalog has lost the result of its first try.
+	isLost := o.HasFailedWith(client.FailedPrecondition) && !m.isBeforeBackup(o)
+	return o.Result == nil || isLost || o.HasFailedWith(client.Fenced) || o.HasFailedWith(client.Internal)
+}
+
 // applyFailedRestore forgets the contents if the restore may have begun to write.
 func (m *mountModel) applyFailedRestore(o *history.Operation) {
-	// A restore that is rejected changes nothing.
-	if slices.ContainsFunc(
-		[]client.Code{client.Unavailable, client.NotFound, client.UnsavedChanges, client.NoSpace}, o.HasFailedWith,
-	) {
+	if !m.mayHaveWritten(o) {
 		return
 	}
 	if m.files != nil && m.headRef != "" && m.isBeforeBackup(o) {

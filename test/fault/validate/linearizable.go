@@ -31,7 +31,7 @@ const (
 // their exact intervals, and the others' are widened by what is unknown about the clocks.
 func (c *checker) checkLinearizable() {
 	byWorkspace := map[string][]*history.Operation{}
-	for _, o := range c.cutAtBackup() {
+	for _, o := range slices.Concat(c.cutAtBackup(), c.listNewWorkspaceOperations()) {
 		if len(c.getSteps(o)) > 0 {
 			byWorkspace[o.Workspace] = append(byWorkspace[o.Workspace], o)
 		}

@@ -38,7 +38,7 @@ type mountModel struct {
 	mayResumeReplay bool
 	// startIndex is the last start of the recorder that has been applied.
 	startIndex int
-	// mayBeGone is true after a discard was sent, or the host lost its disk.
+	// mayBeGone is true after a discard that was not rejected, or after the host lost its disk.
 	mayBeGone bool
 	// savedFiles is set after a return on an old disk. A mount that then lacks them must be fenced.
 	savedFiles      history.Files
@@ -131,12 +131,12 @@ func (m *mountModel) isLostUnmount(o *history.Operation) bool {
 }
 
 func (m *mountModel) apply(o *history.Operation) {
-	m.mayBeGone = m.mayBeGone || o.Kind == history.Discard || m.isLostUnmount(o)
+	m.mayBeGone = m.mayBeGone || o.Kind == history.Discard && !m.isRejected(o) || m.isLostUnmount(o)
 	if o.Kind == history.Status && o.HasFailedWith(client.NotFound) && !m.mayBeGone {
 		m.fail(LocalChanges, "the mount of %v vanished before %v: %s", m.opening, o, o.Result.Message)
 	}
 	// The target of a restore may have been collected after the backup to which the catalog returned.
-	if o.HasFailedWith(client.Corrupt) && (o.Kind != history.Restore || m.isBeforeBackup(o)) {
+	if o.HasFailedWith(client.Corrupt) && (o.Kind != history.Restore || m.isBeforeBackup(o) || !m.mayLackPacks()) {
 		m.fail(LocalChanges, "%v found its layer or its snapshot corrupt: %s", o, o.Result.Message)
 	}
 	if m.isBehindItsHead && o.IsAcknowledged() && (o.Kind == history.Save || o.Kind == history.Restore) {

@@ -8,9 +8,10 @@ import (
 
 // A restore of the catalog loses what happened since the backup, so each rule applies to some of the operations.
 //
-//	before the backup   Every rule. A checkpoint may be corrupt only if a deletion or retention could free its packs.
+//	before the backup   Every rule. A checkpoint may be corrupt only if a deletion or retention could free its packs,
+//	                    which needs a newer backup.
 //	until the restore   An acknowledged call may be lost. Its contents are still checked, and its ref is not reused.
-//	after the restore   Every rule but linearizable, whose model has no jump in the sequences.
+//	after the restore   Every rule, but linearizable only for new workspaces: its model has no jump in the sequences.
 
 // isBeforeBackup reports whether o ended before the backup of a catalog restore began. It is true if there was none.
 func (c *checker) isBeforeBackup(o *history.Operation) bool {
@@ -38,10 +39,29 @@ func (c *checker) cutAtBackup() (operations []*history.Operation) {
 	return operations
 }
 
+// listNewWorkspaceOperations returns the operations of the workspaces that were created after a catalog restore.
+func (c *checker) listNewWorkspaceOperations() []*history.Operation {
+	isNew := map[string]bool{}
+	for _, o := range c.operations {
+		isCreation := o.Kind == history.Fork || o.Kind == history.Rescue
+		// The reply to a repeated fork may describe a later head than the first.
+		if isCreation && o.IsAcknowledged() && !o.Result.WasUnknown && c.isAfterCatalogRestore(o) {
+			isNew[o.Workspace] = true
+		}
+	}
+	return slices.DeleteFunc(slices.Clone(c.operations), func(o *history.Operation) bool { return !isNew[o.Workspace] })
+}
+
+// mayLackPacks reports whether the catalog returned to a backup whose packs a newer backup had released.
+func (c *checker) mayLackPacks() bool {
+	return c.catalogRestore != nil && !c.catalogRestore.Fault.IsNewestBackup
+}
+
 // mustSurviveCatalogRestore reports whether the checkpoints that o saw are promised to be readable.
 func (c *checker) mustSurviveCatalogRestore(o *history.Operation, mayBeCollected bool) bool {
-	if c.catalogRestore == nil {
-		return true
+	if !c.mayLackPacks() {
+		// The status of a mount from before the restore may still name a lost checkpoint.
+		return c.isBeforeBackup(o) || c.isAfterCatalogRestore(o) && o.Kind != history.Status
 	}
 	if c.isBeforeBackup(o) {
 		return !mayBeCollected
@@ -55,10 +75,16 @@ func (c *checker) checkFencedByCatalogRestore() {
 	for _, o := range c.operations {
 		opening := c.byID[o.MountID]
 		isSaved := o.IsAcknowledged() && (o.Kind == history.Save || o.Kind == history.Restore)
-		if isSaved && opening != nil && c.isAfterCatalogRestore(o) && c.isBeforeBackup(opening) {
+		if isSaved && opening != nil && c.isAfterCatalogRestore(o) && !hasRestoredLease(opening) {
 			c.fail(RestoredCatalog, "%v succeeded in a mount from before the restore of the catalog", o)
 		}
 	}
+}
+
+// hasRestoredLease reports whether a restored catalog granted the lease of opening, which is a fork or a mount.
+func hasRestoredLease(opening *history.Operation) bool {
+	head, _ := opening.GetCheckpoint()
+	return max(head.Epoch, head.Sequence) >= history.MinRestoredSequence
 }
 
 // isJumpOfRestore reports whether newer is the first checkpoint after a restore of the catalog to older.
@@ -80,7 +106,8 @@ func (c *checker) checkCorruptWorkspaces(keepLast map[string]uint64, mayBeDelete
 			continue
 		}
 		// The suite does not record the deletions of service mounts' workspaces, nor their forks.
-		if keptCount, isForked := keepLast[o.Workspace]; isForked && keptCount == 0 && !mayBeDeleted[o.Workspace] {
+		keptCount, isForked := keepLast[o.Workspace]
+		if !c.mayLackPacks() || isForked && keptCount == 0 && !mayBeDeleted[o.Workspace] {
 			c.fail(RestoredCatalog, "workspace %q is corrupt, although nothing could free its packs", o.Workspace)
 		}
 		mayBeDeleted[o.Workspace] = true

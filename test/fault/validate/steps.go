@@ -70,6 +70,9 @@ func getAcknowledgedSteps(o *history.Operation) []model.Step {
 	}
 	switch o.Kind {
 	case history.Fork:
+		if checkpoint.Sequence >= history.MinRestoredSequence {
+			return []model.Step{newStep(model.Create), newStep(model.Acquire)}
+		}
 		return []model.Step{{Action: model.Create}, newStep(model.Acquire)}
 	case history.Mount:
 		return []model.Step{newStep(model.Acquire)}

@@ -1,0 +1,79 @@
+package validate
+
+import (
+	"testing"
+
+	"github.com/nuvola-labs/tine/client"
+	"github.com/nuvola-labs/tine/test/fault/history"
+)
+
+// corruptHeadOfBackup makes the head unreadable, in a workspace whose retention can free packs.
+func (s script) corruptHeadOfBackup(isNewestBackup bool) {
+	s.restoreCatalog("synced", "synced")
+	s["isolation"].Fault.IsNewestBackup = isNewestBackup
+	s["fork"].KeepLast = 2
+	s.fail("read1", client.Corrupt)
+}
+
+// startAfterCatalogRestore moves the whole script after a restore, and the sequences above the lost ones.
+func (s script) startAfterCatalogRestore() {
+	s["isolation"].Fault = &history.FaultDetails{RestoresCatalog: true}
+	s["isolation"].Time = s["start0"].Time
+	s["isolation"].Result.Time = s["start1"].Time
+	for _, o := range s {
+		if o.Result == nil {
+			continue
+		}
+		var checkpoints []history.Checkpoint
+		for _, checkpoint := range o.Result.Checkpoints {
+			checkpoint.Sequence += history.MinRestoredSequence
+			checkpoints = append(checkpoints, checkpoint)
+		}
+		o.Result.Checkpoints = checkpoints
+	}
+	s["read0"].Ref = history.FormatRef("job", history.MinRestoredSequence)
+	s["read1"].Ref = history.FormatRef("job", history.MinRestoredSequence+1)
+}
+
+// vanishAfterDiscard lets a status miss the mount after a discard that ended with code.
+func (s script) vanishAfterDiscard(code client.Code) {
+	s["unsynced"].Kind = history.Discard
+	s.fail("unsynced", code)
+	s["rescan"].Kind = history.Status
+	s.fail("rescan", client.NotFound)
+}
+
+// changeInFailedRestore lets a restore that failed with code change a file.
+func (s script) changeInFailedRestore(code client.Code) {
+	s["synced"].Files = nil
+	s["unsynced"].Kind = history.Restore
+	s.fail("unsynced", code)
+	s["rescan"].Result.Files = history.Files{"a": "old"}
+}
+
+func TestExemptionsCoverOnlyTheirCases(t *testing.T) {
+	runScripts(t, map[string]scriptTest{
+		"corrupt head of an older backup":   {func(s script) { s.corruptHeadOfBackup(false) }, nil},
+		"corrupt head of the newest backup": {func(s script) { s.corruptHeadOfBackup(true) }, []Rule{Durable}},
+		"corrupt workspace of the newest backup": {func(s script) {
+			s.deleteAsCorrupt(1)
+			s["isolation"].Fault.IsNewestBackup = true
+		}, []Rule{RestoredCatalog}},
+		"mount from after the backup is not fenced": {func(s script) {
+			s.restoreCatalog("fork", "scan")
+		}, []Rule{RestoredCatalog}},
+		"workspace from after a restore": {script.startAfterCatalogRestore, nil},
+		"stale head after a restore": {func(s script) {
+			s.readStaleHead()
+			s.startAfterCatalogRestore()
+		}, []Rule{Linearizable}},
+		"discard removes its mount": {func(s script) { s.vanishAfterDiscard("") }, nil},
+		"rejected discard removes its mount": {
+			func(s script) { s.vanishAfterDiscard(client.Unavailable) }, []Rule{LocalChanges},
+		},
+		"fenced restore is not rolled back": {func(s script) { s.changeInFailedRestore(client.Fenced) }, nil},
+		"busy restore is not rolled back": {
+			func(s script) { s.changeInFailedRestore(client.Busy) }, []Rule{LocalChanges},
+		},
+	})
+}
