@@ -1,0 +1,54 @@
+# Tests that were loosened after a failure, and the validator's exemptions, could hide faults
+
+A model reviewer listed the tests that became weaker between 0.1.0 and 0.2.0, and the exemptions of the fault suite's validator. Another model, which
+had written none of those tests and none of the fixes, checked each against the code of 0.3.0. No stricter check showed a new fault.
+
+## Made stricter
+
+| Check | What could pass | Now |
+|---|---|---|
+| Writes while the daemon is stopped | Any write past the grace window | The exemption went with [its fault](stopped-daemon-writes-past-grace.md) |
+| Checkpoints from before a backup | A corrupt head under `--keep-last`. This **did hide** [a fault](known-restored-backup-is-corrupt.md) | The new fault `newest-backup-restore` allows no corrupt checkpoint and no report of a missing pack. `catalog-restore` restores an older backup on purpose and keeps the exemption: 5 of 5 such rounds had corrupt workspaces |
+| Stale leases after a restore of the catalog | A checkpoint of a mount that began between the backup and the restore | Only a lease that the restored catalog granted may save |
+| Linearizability after that restore | Anything | It holds for new workspaces. For older ones the model still lacks the jump in sequences |
+| A failed restore | Any contents, after all codes but four | The mount must be unchanged, except after `fenced`, `internal`, no reply, or a result that the catalog has lost |
+| A rejected discard | A mount that vanished | The mount must stay |
+| `TestInvalidMembershipChangesAreRejected` (e4c4ffb) | Its wait **did hide** [a fault](remove-server-counts-dead-voter.md) | The wait is gone. 100 of 100 runs pass, 40 of them with the race detector |
+| `TestMixedLoadFollowsRealMountsThroughAnOutage` (fd4b275) | 13 quick successes in 14 turns | The median turn must fail or wait. In six runs 10 to 12 turns failed. A turn may rightly wait, so no failure is required |
+
+Six cases of `TestExemptionsCoverOnlyTheirCases` fail with the earlier rules. With the new ones, 35 rounds with 457 faults and 48,912 acknowledged
+checkpoints had no violation; 15 of the rounds restored the newest backup. They had no rejected discard, and no restore that failed with `busy` or `internal`,
+so only scripted histories have exercised those branches.
+
+My first attempt removed the exemption for backups altogether. That would have ended the only test under load of a catalog that has lost packs.
+
+## Left as they are
+
+| Check | Why |
+|---|---|
+| Two tests of mapped files do not run on Linux 6.1 (4cc7d6e) | **Both still fail there.** Ordinary mapped files are now stopped on 6.1 too. What remains is a write through an open descriptor to a database's mapped lock table or to an unlinked file, without the BPF deadline. The manual named only the latter |
+| BPF guests have one processor (287f690), and other tests have no BPF (d6a79d6) | **Not settled.** I did not try to reproduce the lockup, and this machine may load BPF only in guests. No test runs the programs on several processors |
+| A read may fail at once when a store outage is 12.5 s old (e0f6d2c) | A read [shares the timeout](lookup-waiters-unkillable.md) of one that has just failed, so its own duration proves nothing. The history does not say what was cached |
+| Reads may fail for 5 s after a daemon's restart; reads and outages are unchecked without fault records | Mounts return after the daemon does, and without records the validator cannot tell an outage from a fault |
+| `outage` requires no rejection | An isolation lasts about 6 s, and a call may wait for its end. `test/e2e/lease_test.go` requires `unavailable` |
+| Temporary files of a restore (79e9042, 8ef79b1) | They are ignored only in a fenced mount or after an old disk, and never in a checkpoint |
+| The suite discards kept layers after a restore of the catalog (519bd95) | Such a layer can be the last copy of a lost checkpoint, so the host must keep it |
+| `cluster restore` is retried (540ab8e) | Only after `unavailable`, which changes nothing |
+| Each restore call allows one entry beyond `--keep-last`, and over 16 end the check of overwritten checkpoints | A failed restore saves first. The first half can hide only surplus retention, and the traffic retires a workspace at 24 checkpoints |
+| `TestChecksCatchBugs` has no staging (4b4acb1) | With staging it caught each of its five bugs too, in two runs of two |
+| Four end-to-end tests have no staging (20ba66a) | They test checkpoints that wait for the store. Staging has its own tests of an outage and a replaced bucket |
+| `TestOverlayShowsSnapshot` (27e630d) | It passed 40 of 40 runs with no request in any later fork, but the cause of its rare failure is still unknown. It counts requests; contents are checked as before |
+| `TestStatusShowsEachMountsOwnReadsBySource` (53f5c36) | The first try read from the peer in 20 of 20 runs. A slow peer is rightly skipped, so the retry stays |
+| `TestCloneOfARunningHostIsFenced` (20b95c7) | `TestStalledOriginalIsFencedByItsClone` covers the other outcome |
+| Bounds of reads from peers and S3 (4ae4449, 5938620) | They follow timeouts that were raised on purpose |
+| The sweep in `TestConcurrentAttachAndDetach`, the fleet cache's disk and waits, repeated captures (27e630d, eefd9fb, a4aca3e, edcea9f) | They set up the tested state, and each try keeps its assertions |
+
+## Tests of 0.2.0 that changed since
+
+Two changes had lost strictness, and both are repaired. The supervisor's test of a freeze went with its code, and nothing showed that a freeze ends while
+the worker hangs: `TestVolumeIsThawedAfterFreezeTimeout` does, and fails without the helper's timeout. The catalog's fixture let some rejected commands
+write any row; it now allows only those of the request id.
+
+The validator has two new exemptions, each for behaviour that a fix requires: the target of a failed restore may stay beyond `--keep-last`, and a mount is gone
+after a repeated unmount that reports its checkpoint as lost. Two bounds on cost went with fixes: the count of GETs in a storm of checkpoints
+([read-back](read-back.md)), and the mtimes of newer, unchanged files [after a restore](restore-stale-build.md).
