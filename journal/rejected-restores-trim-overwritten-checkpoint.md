@@ -7,6 +7,8 @@
 **Fix.** The eviction waits for the next checkpoint, and a restore that is rolled back withdraws its exemption before that. The list of restores that a new mount replays had the same fault, and has the same fix.
 Exempting the head only after the exchange would leave it unprotected if the rollback fails.
 
-**Cost.** One more commit for a rejected restore. If an outage or a crash prevents that, the try still counts.
+**Cost.** One more commit for a rejected restore. At first the try still counted if an outage or a crash prevented that commit.
+The mount's record has the ended restore, so the next save now sends the withdrawal again. The try counts only if that fails too and the same save then publishes.
 
 **Test.** `TestRejectedRestoresTrimNothingThatARestoreOverwrote`. The tester's reproduction passes.
+`TestCrashAfterARollBackTrimsNothingThatARestoreOverwrote` loses the checkpoint without the repetition.

@@ -26,11 +26,8 @@ another, which was then kept as a job's write. Whatever the concurrent pass leav
 
 ## What remains
 
-These are from reading; nobody has shown them.
-
-- A file of the base is not moved, because that would copy it up. A lease keeps writers out during its deletion, but a `rename` over
-  it between the last `lstat` and the `unlink`, two consecutive system calls, would be lost.
-- If the clean-up itself fails, or the mount is fenced during it, a late write stays in the slot, where no checkpoint sees it.
+Reading showed two gaps, and tests then confirmed both. [A rename over a file of the base](restore-unlinks-renamed-file.md) can still be lost.
+[A clean-up that failed or was fenced](failed-clean-up-hides-write.md) is fixed.
 
 ## Cost
 

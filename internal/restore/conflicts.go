@@ -5,6 +5,8 @@ import (
 	"errors"
 	"strings"
 
+	"golang.org/x/sys/unix"
+
 	"github.com/nuvola-labs/tine/internal/caller"
 	"github.com/nuvola-labs/tine/internal/errcode"
 	"github.com/nuvola-labs/tine/internal/exclude"
@@ -12,8 +14,8 @@ import (
 	"github.com/nuvola-labs/tine/internal/snapshot"
 )
 
-// Conflicts are the writes of a job that an interrupted restore has moved into its slots. RollBack puts such a write
-// back. A fenced mount is read-only, so its rescue adds them to the capture instead.
+// Conflicts are the writes of a job that an interrupted restore has in its staging directory. RollBack and CleanUp
+// put such a write back. A fenced mount is read-only, so its rescue adds them to the capture instead.
 type Conflicts struct {
 	scans   []*localdir.Scan
 	changes []snapshot.Change
@@ -31,6 +33,13 @@ func FindConflicts(ctx context.Context, config Config) (*Conflicts, error) {
 
 func (c *Conflicts) addSlots(ctx context.Context, s *staging) error {
 	planned, err := s.readJournal()
+	if err == nil && planned.Version == 0 {
+		planned, err = s.readJournalFile(finalJournalName)
+	}
+	if err != nil {
+		return err
+	}
+	isJobEntry, err := s.findJobEntries()
 	if err != nil {
 		return err
 	}
@@ -47,7 +56,7 @@ func (c *Conflicts) addSlots(ctx context.Context, s *staging) error {
 		slotName, _, _ := strings.Cut(path, "/")
 		index, hasWrite := indexes[slotName]
 		if !hasWrite {
-			return true
+			return !isJobEntry[slotName] || s.config.Classify(path, isDirectory) != exclude.Saved
 		}
 		return s.config.Classify(string(planned.Moves[index].Path)+path[len(slotName):], isDirectory) != exclude.Saved
 	}
@@ -57,11 +66,35 @@ func (c *Conflicts) addSlots(ctx context.Context, s *staging) error {
 	}
 	c.scans = append(c.scans, scan)
 	slots, err := scan.Root.List()
-	for _, slot := range slots {
-		slot.Name = s.getConflictName(indexes[slot.Name])
+	for index, slot := range slots {
+		name := s.getConflictName(indexes[slot.Name])
+		if isJobEntry[slot.Name] {
+			name = s.getConflictName(index) + "-" + slot.Name
+		}
+		slot.Name = name[:min(len(name), unix.NAME_MAX)]
 		c.changes = append(c.changes, slot)
 	}
 	return err
+}
+
+// findJobEntries returns the names beside the slots that a job has created, or has written since their verification.
+func (s *staging) findJobEntries() (map[string]bool, error) {
+	names, err := s.config.Layer.ListUpper(s.name)
+	if err != nil {
+		return nil, err
+	}
+	isJobEntry := map[string]bool{}
+	for _, name := range names {
+		isJobEntry[name] = name != journalName && !ownName.MatchString(name)
+		if strings.HasPrefix(name, verifiedPrefix) {
+			status, err := readStatus(s.directory, name)
+			if err != nil {
+				return nil, err
+			}
+			isJobEntry[name] = status != nil && !strings.HasPrefix(name, formatVerifiedName(status))
+		}
+	}
+	return isJobEntry, nil
 }
 
 // AddTo returns root with each write as a further entry. It may be used for one build. A nil Conflicts adds nothing.

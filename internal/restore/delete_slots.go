@@ -174,6 +174,7 @@ func deleteBaseFile(directory *os.File, name string, baseStatus *unix.Stat_t) bo
 		defer closeLeasedFile(leased)
 	}
 	status, _ := readStatus(directory, name)
+	failpoint.Pause("restore-before-base-unlink")
 	return status != nil && status.Ino == baseStatus.Ino && status.Ctim == baseStatus.Ctim &&
 		unlinkAt(directory, name, 0) == nil
 }

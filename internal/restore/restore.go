@@ -183,6 +183,14 @@ func CleanUp(ctx context.Context, config Config) error {
 	})
 }
 
+// RemoveLeftovers deletes the staging directory that an ended restore could not delete, and moves a job's writes from
+// there back into the mount. From and To must be those of that restore.
+func RemoveLeftovers(ctx context.Context, config Config) error {
+	return forEachStaging(config, func(s *staging) error {
+		return config.withExtraSpace(deletionSpace, func() error { return s.remove(ctx) })
+	})
+}
+
 func (s *staging) abort(ctx context.Context) error {
 	if err := s.rollBack(ctx); err != nil {
 		return err

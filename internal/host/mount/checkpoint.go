@@ -80,6 +80,8 @@ func (m *Mount) saveMount(ctx context.Context, c *call.Call, options saveOptions
 			return checkpoint.Outcome{}, err
 		}
 	}
+	m.removeRestoreLeftovers(ctx, c)
+	m.releaseRetainedHead(ctx, c) // An outage or a crash may have prevented that after the rollback.
 	return m.saveLayer(ctx, c, options)
 }
 

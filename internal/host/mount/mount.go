@@ -66,6 +66,8 @@ type Mount struct {
 	stopServices func()
 	// hasPath is true until the mount's path and control socket are given up.
 	hasPath bool
+	// isRetentionReleased is true once releaseRetainedHead has succeeded for record.EndedRestore.
+	isRetentionReleased bool
 	// beneath is the directory that the overlay covers, or nil if it has not been opened.
 	beneath *os.File
 

@@ -89,6 +89,10 @@ func (m *Mount) restore(ctx context.Context, c *call.Call, plan planRestoreFunc)
 	if intent == nil {
 		return checkpoint.ConfirmHead(ctx, c, m.lease, c.RequestID)
 	}
+	// The new intent replaces the checkpoints that tell a job's write in a leftover from an old file.
+	if err := m.checkNoRestoreConflict(ctx, c); err != nil {
+		return checkpoint.Outcome{}, err
+	}
 	// Otherwise keep_last could trim what the restore overwrites as soon as the restore publishes.
 	retention := &controlv1.RetainHeadRequest{Sequence: intent.From.GetSequence(), MayRollBack: true}
 	if intent.HasOldTimes {
@@ -121,6 +125,7 @@ func (m *Mount) saveRestoreIntent(intent *record.Restore) error {
 	}
 	m.record.Restore = intent
 	m.record.EndedRestore = updated.EndedRestore
+	m.isRetentionReleased = false
 	return nil
 }
 
@@ -137,10 +142,10 @@ func (m *Mount) finishRestore(ctx context.Context, c *call.Call) (checkpoint.Out
 	if (isTransient || mayBeMixed) && !isRolledBack || code == errcode.Fenced && m.record.Restore.HasReplays() {
 		return checkpoint.Outcome{}, err
 	}
-	intent := m.record.Restore
 	saveErr := m.saveRestoreIntent(nil)
-	if isRolledBack && saveErr == nil && !intent.HasReplays() {
-		m.releaseRetainedHead(c, intent.From.Checkpoint)
+	if isRolledBack {
+		failpoint.Pause("restore-after-rollback")
+		m.releaseRetainedHead(m.lifetime, c)
 	}
 	return result, errors.Join(err, saveErr)
 }

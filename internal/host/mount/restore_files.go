@@ -146,8 +146,8 @@ func (m *Mount) applyRestore(ctx context.Context, c *call.Call, config restore.C
 	return m.git.FinishRestore(ctx, config.To, result.SkippedPaths)
 }
 
-// ignoreLeftover returns an error of the clean-up only while the mount is not writable. Otherwise a leftover takes
-// space and nothing else: captures leave it out, and the next restore deletes it.
+// ignoreLeftover returns an error of the clean-up only while the mount is not writable. Otherwise captures omit the
+// leftover, and removeRestoreLeftovers tries again.
 func (m *Mount) ignoreLeftover(err error) error {
 	if err != nil && m.mayWrite() && !wasReadOnly(err) {
 		m.manager.Logger.Warn("cannot delete what a restore has replaced", "workspace", m.getName(), "error", err)
@@ -156,11 +156,25 @@ func (m *Mount) ignoreLeftover(err error) error {
 	return err
 }
 
+// removeRestoreLeftovers repeats the clean-up of the last restore, if that has failed. It does not wait for the store.
+func (m *Mount) removeRestoreLeftovers(ctx context.Context, c *call.Call) {
+	if m.record.EndedRestore == nil || !m.mayWrite() || !m.layer.IsMounted() {
+		return
+	}
+	config, err := m.openRestore(c, m.record.EndedRestore)
+	if err == nil {
+		defer closeRoot(config.Root)
+		config.Reader = config.Reader.WithRetryTimeout(0)
+		err = restore.RemoveLeftovers(ctx, config)
+	}
+	_ = m.ignoreLeftover(err) // checkNoRestoreConflict precedes everything that would delete a leftover unchecked.
+}
+
 // findRestoreConflicts returns the writes that the mount's last restore has left in its slots, or nil.
 // The caller closes the result.
 func (m *Mount) findRestoreConflicts(ctx context.Context, c *call.Call) (*restore.Conflicts, error) {
 	intent := cmp.Or(m.record.Restore, m.record.EndedRestore)
-	if intent == nil || intent.IsApplied || !m.layer.IsMounted() {
+	if intent == nil || !m.layer.IsMounted() {
 		return nil, nil
 	}
 	config, err := m.openRestore(c, intent)
@@ -181,6 +195,10 @@ func (m *Mount) checkNoRestoreConflict(ctx context.Context, c *call.Call) error 
 	if conflicts.IsEmpty() {
 		return nil
 	}
+	remediation := "move them out of its directory " + exclude.StagingPrefix + "*"
+	if m.getState() == stateFenced || m.record.Restore != nil {
+		remediation = "keep them with `tine rescue`"
+	}
 	return errcode.UnsavedChanges.Errorf("workspace %q has unsaved changes that an interrupted restore has moved: "+
-		"keep them with `tine rescue`, or remove them with `tine discard`", m.getName())
+		"%s, or remove them with `tine discard`", m.getName(), remediation)
 }

@@ -78,11 +78,21 @@ func (m *Mount) releaseRestoreTarget(ctx context.Context, c *call.Call, target *
 	return nil // An earlier try has released it.
 }
 
-// releaseRetainedHead follows a restore that has overwritten nothing, and so must not count among the last restores,
+// releaseRetainedHead acts if the last restore has overwritten nothing, and so must not count among the last restores,
 // whose checkpoints keep_last retains.
-func (m *Mount) releaseRetainedHead(c *call.Call, head *controlv1.Checkpoint) {
-	request := &controlv1.RetainHeadRequest{Sequence: head.GetSequence(), IsRolledBack: true}
-	if _, err := call.Control(m.lifetime, c, m.lease.RetainHead, request); err != nil {
+func (m *Mount) releaseRetainedHead(ctx context.Context, c *call.Call) {
+	ended := m.record.EndedRestore
+	if ended == nil || ended.IsApplied || ended.HasReplays() || m.isRetentionReleased {
+		return
+	}
+	state := m.lease.GetState()
+	if state.CheckHeld() != nil || !checkpoint.IsSame(state.Head, ended.From.Checkpoint) {
+		return
+	}
+	request := &controlv1.RetainHeadRequest{Sequence: state.Head.GetSequence(), IsRolledBack: true}
+	_, err := call.Control(ctx, c, m.lease.RetainHead, request)
+	m.isRetentionReleased = err == nil
+	if err != nil {
 		m.manager.Logger.Info("a restore that was rolled back still counts", "workspace", m.getName(), "error", err)
 	}
 }
