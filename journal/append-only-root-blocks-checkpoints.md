@@ -7,4 +7,4 @@ root's flags too.
 By reading, a flag on an unchanged file that only needs a new mtime would have failed every restore. Such a file now keeps its
 mtime, with a warning.
 
-Test: `TestRestoreHandlesFlagsOnEntriesThatStay`. The tester's reproduction passes.
+Test: `TestRestoreHandlesFlagsOnEntriesThatStay`, which fails without either check. The tester's reproduction passes.

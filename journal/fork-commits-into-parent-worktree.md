@@ -14,7 +14,7 @@ A container sees the mount at another path, so the daemon compares no prefix. It
 `gitdir` file there points back. That file stays absolute, because git 2.39 would resolve a relative one from its working
 directory. So `git worktree list` in a fork shows the original path, as in a copy of a clone. A read-only mount cannot be
 rewritten, so a rescue saves a new worktree's path as it is, and checkpoints of earlier releases keep theirs. The cost is a copy
-of each changed directory's listing in a checkpoint.
+of each changed directory's listing in a checkpoint, and that [moving a worktree](checkpoint-breaks-worktree-move.md) can break it.
 
 Test: `TestLinkedWorktreeOfAForkCommitsIntoThatFork`, from a container and with a nested repository. The tester's reproduction
 passes.

@@ -10,9 +10,11 @@ content. Filters are still not run.
 
 A wrong guess was that `git apply` reads `.gitattributes` everywhere. A fuzzer showed that it ignores them outside a repository, so no
 patch of such a file suits both. This one is for a checkout, as `git diff` is. The fuzzer also found an empty section, which git rejects,
-for two files with one blob.
+for two files with one blob. One more rejected patch replaced a directory that had an empty subdirectory by a file. `git apply`
+fails in the same way on the output of `git diff`, because no patch can name an empty directory.
 
 The cost is a lookup of the attributes for each changed file, and up to three more passes over a converted one, which is streamed.
 
-Test: `TestPatchOfConvertedFilesGivesTheNextCheckout`, forwards and in reverse with both versions of git. The tester's
+Test: `TestPatchOfConvertedFilesGivesTheNextCheckout`, forwards and in reverse with both versions of git, and
+`TestPatchNamesAFileThatGitWouldCorrupt`. Both fail with the fix undone. The tester's
 reproduction passes.

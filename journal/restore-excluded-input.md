@@ -1,9 +1,9 @@
-# After a restore, an output whose input was excluded looked fresh, with no warning
+# After a restore, an output whose input is excluded can look fresh, and the restore only warns
 
 Found by a model tester: `bundle.js` was restored with a new mtime, while the excluded `node_modules/library.js` stayed at its
 later version.
 
-No choice of mtimes fixes this. Take a restored file R and an excluded file E that was written after the checkpoint. If R is a
+**Open.** No choice of mtimes fixes this. Take a restored file R and an excluded file E that was written after the checkpoint. If R is a
 source and E its output, R must end up newer. If E is the input and R its output, R must end up older. Both histories can leave
 the same metadata, and equal mtimes rebuild neither. The tester's other proposal, to leave R old, would make every excluded
 `build/` stale, which is the commoner case.
@@ -12,4 +12,5 @@ So the restore keeps that order, and now warns, with both paths, if an excluded 
 does not look inside excluded directories, so most restores beside one warn. The cost is a listing of the excluded changes.
 
 Test: `TestOutputThatCanLookFreshIsReported`. Its first version had only an excluded file, and passed while the tester's directory
-still gave no warning. The tester's reproduction passes.
+still gave no warning. The tester's reproduction accepts the warning, and passes.
+`TestRestoredOutputOfAnExcludedInputIsRebuilt` shows the stale output, and is expected to fail.

@@ -16,7 +16,8 @@ mtime, and are spared.
 Two unit tests and one case of `TestOutputThatCanLookFreshIsReported` asserted the guesses. They now assert the order itself.
 
 Test: `TestStaleOutputStaysStaleWhateverTheNamesAre`, and two cases of `TestNoBuildIsStaleAfterARestore`. The tester's
-reproduction passes.
+reproduction passes. With the search limited to build files, and sources not renewed after sources, all five cases of the first have the wrong order.
+`TestUnchangedFilesThatAreNotNewerKeepTheirTimes` passes then: it guards against renewing too much, and fails if equal mtimes are renewed.
 
 The case "only what a restored source affects is rebuilt" relied on the second guess too, but only when its sources were written in different
 ticks of the clock, so it failed now and then under load. Its sources now share an mtime, and it expects the same two outputs.

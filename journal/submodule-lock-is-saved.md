@@ -4,4 +4,4 @@ Found by a model tester: `git commit` failed there in a fork. Below `.git/module
 taken as a repository's own directories, but a submodule's name can contain them. Every directory there now counts as a possible
 repository.
 
-Test: `TestOnlyLocksOfGitAreTransient`. The tester's reproduction passes.
+Test: `TestOnlyLocksOfGitAreTransient`, whose new cases fail with the fix undone. The tester's reproduction passes.

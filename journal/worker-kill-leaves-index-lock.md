@@ -9,4 +9,4 @@ a git command starts. A hard link to the draft would also mark it, but captures 
 
 The cost is an open and a `readlink` at each of those points.
 
-Test: `TestKilledWorkerLeavesNoIndexLock`. The tester's reproduction passes.
+Test: `TestKilledWorkerLeavesNoIndexLock`. Without the removal, its last commit fails on `index.lock`. The tester's reproduction passes.
