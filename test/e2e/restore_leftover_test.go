@@ -57,8 +57,10 @@ func TestWriteOutlastsAFailedCleanUp(t *testing.T) {
 	step.resume()
 	require.Zero(t, waitForReply().Error)
 	h.requireError("unsaved_changes", "restore has moved", "restore", "job", "main")
+	h.requireError("unsaved_changes", "restore has moved", "unmount", "job", "--checkpoint")
 
 	h.runScript(slotPath, "umount volume")
+	h.requireError("unsaved_changes", "such as to", "unmount", "job")
 	h.runTine("unmount", "job", "--checkpoint")
 	require.Equal(t, "out/new:job\n", h.runScript(h.runTine("fork", "job").Path, "grep -r ."))
 }

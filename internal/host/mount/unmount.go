@@ -78,7 +78,11 @@ func (m *Mount) unmount(ctx context.Context, c *call.Call, request *tinev1.Unmou
 			}
 		}
 		options := saveOptions{requestID: request.GetRequestId(), message: request.GetMessage()}
+		m.removeRestoreLeftovers(ctx, c)
 		result.UploadedBytes, err = m.saveForUnmount(ctx, c, request, options)
+		if err == nil {
+			err = m.checkNoRestoreConflict(ctx, c)
+		}
 		if err != nil {
 			return err
 		}
