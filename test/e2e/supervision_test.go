@@ -15,7 +15,7 @@ import (
 func TestGraceDeadlineHoldsWhileNoWorkerCanStart(t *testing.T) {
 	t.Parallel()
 	for name, scripts := range map[string]struct{ inject, repair string }{
-		"error":  {"mv host.pem moved.pem", "mv moved.pem host.pem"},
+		"error":  {"mv host.pem moved.pem; rm run/credentials", "mv moved.pem host.pem"},
 		"panic":  {"touch panic-before-recovery", "rm panic-before-recovery"},
 		"signal": {"touch worker-before-recovery.pause", "rm worker-before-recovery.pause"},
 		"hang":   {"touch worker-before-recovery.pause", "rm worker-before-recovery.pause"},
