@@ -9,6 +9,6 @@ Reading found a third case: a copy below another mount, as `tine run` makes of o
 The new directory already has a placeholder, and the rename runs in an empty namespace, where neither is a mount point. So the host's path is never bare, as it would be with `rmdir` and `mkdir`.
 It is not done while the path is a running job's job path.
 
-**Cost.** The directory has a new inode and loses its extended attributes. Private namespaces see it empty; a file that they write there fails the next checkpoint.
+**Cost.** The directory has a new inode and loses its extended attributes. Private namespaces [saw it empty at first](sandbox-sees-bare-path-after-restart.md).
 
 Test: `TestIdleCopyKeepsNoMountFromReturning`. The tester's reproduction passes.

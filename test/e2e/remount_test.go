@@ -43,6 +43,8 @@ func TestIdleCopyKeepsNoMountFromReturning(t *testing.T) {
 		}
 		require.Equal(t, "0", run("cd /; echo $?"))
 		h.waitForFile(path+"/unsaved", "work")
+		require.Contains(t, run("cat "+path+"/unsaved 2>&1"), "not connected", "setup: %v", setup)
+		require.Equal(t, "1", run("touch "+path+"/stray 2> /dev/null; echo $?"), "setup: %v", setup)
 		stop()
 	}
 	h.runTine("unmount", "job", "--checkpoint")

@@ -14,6 +14,7 @@ import (
 
 // ReplaceDirectory replaces the directory beneath p, which is at path, by an equal one with a placeholder of its own.
 // The kernel then detaches every mount on the old directory in every namespace, also one that is locked or covered.
+// Those namespaces get placeholders too, so that none of them sees the bare directory.
 // It returns the placeholder that is at path afterwards, which is p on a failure.
 func (p Placeholder) ReplaceDirectory(mountID, path string) (Placeholder, error) {
 	parent, err := OpenPath(filepath.Dir(path))
@@ -71,7 +72,11 @@ func installOnCopy(mountID string, parent int, name, copyName string) (Placehold
 	if err != nil {
 		return 0, err
 	}
-	return Install(mountID, directory)
+	installed, err := Install(mountID, directory)
+	if err != nil {
+		return 0, err
+	}
+	return installed, installInOtherNamespaces(mountID, directory)
 }
 
 // renameMountPoint runs in an empty mount namespace, because the kernel protects only the mount points of the caller's.
