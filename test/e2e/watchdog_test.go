@@ -3,10 +3,12 @@ package e2e
 import (
 	"context"
 	"os"
+	"os/exec"
 	"syscall"
 	"testing"
 	"time"
 
+	"github.com/prometheus/procfs"
 	"github.com/stretchr/testify/require"
 
 	"github.com/nuvola-labs/tine/internal/devcluster"
@@ -51,4 +53,45 @@ func TestDatabaseReaderOutlastsTheGraceWindow(t *testing.T) {
 	require.NoError(t, h.cluster.Kill(t.Context(), "server0"))
 	h.waitForState("job", "read_only")
 	require.Equal(t, "2", run("select count(*) from rows;"))
+}
+
+func TestWatchdogStopsWritesWhileACreationLocksTheRoot(t *testing.T) {
+	t.Parallel()
+	const grace = 8 * time.Second
+	h, _ := startHosts(t, devcluster.Options{ServerCount: 1, Grace: grace})
+	h.importScript("main", "touch file")
+	path := h.runTine("fork", "main", "--name", "job").Path
+	log, err := os.Create(path + "/log")
+	require.NoError(t, err)
+	defer func() { require.NoError(t, log.Close()) }()
+	require.NoError(t, h.cluster.Pause(t.Context(), h.node.Name))
+	creator := exec.CommandContext(t.Context(), "touch", path+"/new")
+	require.NoError(t, creator.Start())
+	time.Sleep(grace)
+	_, err = log.WriteString("line\n")
+	require.NoError(t, h.cluster.Resume(h.node.Name))
+	_ = creator.Wait() // The mount may be writable again by then.
+	require.ErrorIs(t, err, syscall.EPERM)
+	h.waitUntil("an accepted write", func() bool { return os.WriteFile(path+"/later", nil, 0o644) == nil })
+}
+
+func TestWatchdogKeepsTheRunningWorkerOfAStoppedSupervisor(t *testing.T) {
+	t.Parallel()
+	const grace = 8 * time.Second
+	h, _ := startHosts(t, devcluster.Options{ServerCount: 1, Grace: grace})
+	h.importScript("main", "printf base > file")
+	path := h.runTine("fork", "main", "--name", "job").Path
+	worker, err := procfs.NewProc(h.getWorkerPID())
+	require.NoError(t, err)
+	before, err := worker.Stat()
+	require.NoError(t, err)
+	require.NoError(t, syscall.Kill(before.PPID, syscall.SIGSTOP))
+	defer func() { require.NoError(t, syscall.Kill(before.PPID, syscall.SIGCONT)) }()
+	require.NoError(t, h.cluster.Kill(t.Context(), "server0"))
+	time.Sleep(grace)
+	after, err := worker.Stat()
+	require.NoError(t, err)
+	require.NotEqual(t, "Z", after.State, "the worker was killed")
+	require.ErrorIs(t, os.WriteFile(path+"/new", nil, 0o644), syscall.EROFS)
+	h.waitForFile(path+"/file", "base")
 }

@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
-	"strings"
 
 	"golang.org/x/sys/unix"
 
@@ -100,9 +99,10 @@ func (m *Mount) SetReadOnly(readOnly bool) error {
 const absentAttribute = "trusted.tine.absent"
 
 // RejectsWrites is true from the start of a SetReadOnly that will succeed. IsReadOnly is true only from its end.
-// It ignores the BPF deadline, which the kernel consults only after the lookup that fails here.
+// The kernel rejects the malformed value after it has taken write access to the mount, but before it consults the BPF
+// deadline or locks the root directory. A job can hold that lock while it waits for the lower filesystem.
 func (m *Mount) RejectsWrites() bool {
-	return errors.Is(unix.Unlinkat(m.root, strings.Repeat("x", unix.NAME_MAX+1), 0), unix.EROFS)
+	return errors.Is(unix.Setxattr(fd.GetPath(m.root), "security.capability", []byte{0}, 0), unix.EROFS)
 }
 
 // IsFailed reports whether the upper filesystem has been shut down.
