@@ -9,6 +9,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/nuvola-labs/tine/internal/errcode"
+	"github.com/nuvola-labs/tine/internal/failpoint"
 	"github.com/nuvola-labs/tine/internal/fd"
 	"github.com/nuvola-labs/tine/internal/tree"
 )
@@ -125,7 +126,25 @@ func keepModTime(file *os.File, change func() error) error {
 	if err := change(); err != nil {
 		return err
 	}
+	failpoint.Pause("restore-directory-mtime")
 	return setModTime(file, getModTime(&status))
+}
+
+// repairRootModTime undoes what an earlier process left if it died in keepModTime, while it created or removed the
+// staging directory. No journal exists at those times.
+func (c *Config) repairRootModTime(storedTime tree.Timestamp) error {
+	if !c.NotBefore.IsZero() {
+		return nil
+	}
+	status, err := readStatus(c.Root, ".")
+	if status == nil || c.Views.GetStoredTime(getModTime(status)) == storedTime {
+		return err
+	}
+	// A root that a job has made immutable must not keep the restore pending.
+	if err := setModTime(c.Root, storedTime); !errors.Is(err, unix.EPERM) {
+		return err
+	}
+	return nil
 }
 
 // removeEmptyDirectory keeps the mtime of parent.

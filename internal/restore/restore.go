@@ -81,6 +81,7 @@ type Config struct {
 	// IsContentDerived selects files whose content the daemon adapts to the mount. Their metadata shows a job's write.
 	IsContentDerived func(path string) bool
 	// NotBefore is when the caller asked. Restored files look newer than anything that was written before then.
+	// It is zero if an earlier process may have begun the restore.
 	NotBefore time.Time
 	// HasOldTimes is true if the changed files of To can be older than unchanged ones, so that their order matters.
 	HasOldTimes bool
@@ -170,6 +171,9 @@ func RollBack(ctx context.Context, config Config) error {
 	err := forEachStaging(config, func(s *staging) error {
 		return config.withExtraSpace(deletionSpace, func() error { return s.abort(ctx) })
 	})
+	if err == nil {
+		err = config.repairRootModTime(config.From.ModTime)
+	}
 	if err != nil {
 		return fmt.Errorf("%w: %w", ErrInterrupted, err)
 	}
@@ -178,9 +182,13 @@ func RollBack(ctx context.Context, config Config) error {
 
 // CleanUp deletes what a committed restore has replaced. It may be repeated.
 func CleanUp(ctx context.Context, config Config) error {
-	return forEachStaging(config, func(s *staging) error {
+	err := forEachStaging(config, func(s *staging) error {
 		return config.withExtraSpace(deletionSpace, func() error { return s.cleanUp(ctx) })
 	})
+	if err != nil {
+		return err
+	}
+	return config.repairRootModTime(config.To.ModTime)
 }
 
 // RemoveLeftovers deletes the staging directory that an ended restore could not delete, and moves a job's writes from
