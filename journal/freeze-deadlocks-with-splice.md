@@ -21,4 +21,5 @@ Such a freeze takes 150 ms longer. The other sleepers of this kind:
 | A splice or write of io_uring or a 32-bit program | The kernel's stack shows it, and it counts as [a stalled write](freeze-waits-for-store.md). A splice that begins after that check is interrupted after 5 s, which io_uring reports as an error |
 | A process outside the daemon's PID namespace | It cannot be examined. So a volume is not frozen once fanotify has reported a write of one, and a writer with no gaps gets `unavailable`. Linux 6.1 has no such reports |
 
-`TestFreezeDoesNotWaitForSpliceFromEmptyPipe` shows it, and `TestFreezeDoesNotStartBehindRingSplice` the first row. The tester's reproduction passes.
+`TestFreezeDoesNotWaitForSpliceFromEmptyPipe` shows it, and `TestFreezeDoesNotStartBehindRingSplice` the first row. `TestWriterOutsidePIDNamespaceIsNoticed` covers the second, and fails without its fix. The tester's reproduction passes.
+This fix missed [a pipe that another splice feeds](freeze-deadlocks-with-socket-splice.md).

@@ -4,6 +4,6 @@ A model tester found this in the new [freeze](pause-truncates-dd-output.md), bef
 
 An interrupt would shorten such a write. So the worker first looks in `/proc` for blocked writes to the volume, and waits for them with nothing held. After 10 s the checkpoint gives `unavailable` and names the process.
 
-It costs two reads of `/proc` for each thread of the machine before a freeze. A write that stalls between that search and the freeze still delays the host until it ends: for good if it waits for a job's own FUSE server that writes to the volume. So does a copy-up that waits for the store before Linux 6.7.
+It costs two reads of `/proc` for each thread of the machine before a freeze. Two faults stay open: [that `unavailable`](stalled-write-fails-busy-checkpoints.md), and [a write that stalls after the search](late-stall-holds-freeze.md).
 
 `TestFreezeDoesNotStartBehindStalledWrite` shows it. The tester's reproduction passes.

@@ -67,9 +67,10 @@ func TestFreezeDoesNotWaitForSpliceFromEmptyPipe(t *testing.T) {
 	}
 }
 
-func TestFreezeDoesNotStartBehindStalledWrite(t *testing.T) {
+// startStalledWrite returns once a write to the layer is blocked. It stays so until endWrite, or a long timeout.
+func (f *fixture) startStalledWrite() (endWrite func()) {
 	const setAPI, register, apiVersion, missingMode = 0xc018aa3f, 0xc020aa00, 0xaa, 1 // From linux/userfaultfd.h.
-	f := startMemoryFixture(t, nil)
+	t := f.TB
 	file := f.openFile("copy", os.O_WRONLY|os.O_CREATE)
 	// A fault in buffer waits until faults is closed, as one in a mapped file of the snapshot waits for the store.
 	buffer, err := unix.Mmap(-1, 0, os.Getpagesize(), unix.PROT_READ|unix.PROT_WRITE, unix.MAP_PRIVATE|unix.MAP_ANON)
@@ -77,7 +78,7 @@ func TestFreezeDoesNotStartBehindStalledWrite(t *testing.T) {
 	faults, _, errno := unix.Syscall(unix.SYS_USERFAULTFD, unix.O_CLOEXEC, 0, 0)
 	require.Zero(t, errno)
 	endStall := sync.OnceFunc(func() { fd.Close(int(faults)) })
-	defer endStall()
+	t.Cleanup(endStall)
 	sendRequest := func(request uintptr, words [4]uint64) {
 		_, _, errno := unix.Syscall(unix.SYS_IOCTL, faults, request, uintptr(unsafe.Pointer(&words)))
 		require.Zero(t, errno)
@@ -94,12 +95,27 @@ func TestFreezeDoesNotStartBehindStalledWrite(t *testing.T) {
 		written <- errors.Join(err, unix.Munmap(buffer))
 	}()
 	waitForBlockedCall(t, <-threadID, unix.SYS_WRITE)
+	timer := time.AfterFunc(4*conditionTimeout, endStall)
+	return func() {
+		timer.Stop()
+		endStall()
+		require.NoError(t, <-written)
+	}
+}
 
-	defer time.AfterFunc(4*conditionTimeout, endStall).Stop()
+func TestFreezeDoesNotStartBehindStalledWrite(t *testing.T) {
+	f := startMemoryFixture(t, nil)
+	endWrite := f.startStalledWrite()
 	f.requireFreezeRejected()
-	endStall()
-	require.NoError(t, <-written)
+	endWrite()
 	f.freezeVolume()()
+}
+
+func TestStalledWritePreventsOnlyTheFreezeOfItsOwnVolume(t *testing.T) {
+	fixtures := startMemoryFixture(t, nil).addLayers(2, CreateOptions{MaxBytes: 16 << 20})
+	defer fixtures[0].startStalledWrite()()
+	fixtures[1].freezeVolume()()
+	fixtures[0].requireFreezeRejected()
 }
 
 // submitRingSplice makes a worker of io_uring splice from input to output. The calling thread must stay.

@@ -9,6 +9,7 @@ import (
 	"github.com/nuvola-labs/tine/internal/errcode"
 	"github.com/nuvola-labs/tine/internal/fd"
 	"github.com/nuvola-labs/tine/internal/layer/overlay"
+	"github.com/nuvola-labs/tine/internal/writers/freeze"
 	"github.com/nuvola-labs/tine/internal/writers/gate"
 	"github.com/nuvola-labs/tine/internal/writers/handles"
 )
@@ -68,14 +69,18 @@ func (l *Layer) findHandles() []handles.Handle {
 // startPause is capture.Config.StartPause. During a freeze it takes no lock, whose holder could be waiting to write.
 func (l *Layer) startPause(ctx context.Context, isFreezing bool) (resume func(), err error) {
 	overlayRoot := -1
+	target := freeze.Target{Root: l.root}
 	l.useOverlay(func(mount *overlay.Mount) {
 		overlayRoot, _ = unix.FcntlInt(uintptr(mount.GetDescriptor()), unix.F_DUPFD_CLOEXEC, 0) // A failure gives -1.
+		if !l.isShared() {
+			target.OverlayDevice = uint64(mount.GetSuperblock())
+		}
 	})
 	defer fd.Close(overlayRoot)
 	thaw := func() {}
 	// A hidden thread that sleeps inside a write would hold the freeze, and with it every writer.
 	if isFreezing && !l.subscription.HasHiddenWriter() {
-		thaw, err = l.volume.freezer.Freeze(ctx, l.root)
+		thaw, err = l.volume.freezer.Freeze(ctx, target)
 		if err != nil && ctx.Err() != nil {
 			return nil, err
 		} else if err != nil {

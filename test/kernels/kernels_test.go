@@ -28,6 +28,7 @@ const (
 var slowLayerTests = []string{
 	"TestAcceptedWritesSurviveFullDiskWithNoManager",
 	"TestBusyLayerSurvivesDiskFilledByAnotherProgram",
+	"TestBusyWriterIsSavedBesideStalledWrite",
 	"TestChangedSinceCoversRandomOperations",
 	"TestCheckpointsConvergeAfterConcurrentOperations",
 	"TestCheckpointsEqualMountUnderRandomOperations",
@@ -44,6 +45,7 @@ var slowLayerTests = []string{
 	"TestRepeatedRewritesSurviveStalledAllocator",
 	"TestReplacedFileSurvivesStalledAllocator",
 	"TestSyncedLayerSurvivesPowerLoss",
+	"TestWriteThatStallsAsFreezeStartsHoldsNoNeighbour",
 }
 
 // notificationTests need fanotify to report opens through an overlay, which Linux 6.1 does not do.

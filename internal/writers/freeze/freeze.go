@@ -26,6 +26,14 @@ const (
 	runtimeFailureStatus = 2
 )
 
+// Target describes the filesystem to freeze.
+type Target struct {
+	// Root is a directory in it.
+	Root int
+	// OverlayDevice is the device number of its only overlay, or 0 if that is unknown or there can be several.
+	OverlayDevice uint64
+}
+
 // Freezer serves one filesystem. Concurrent callers share a freeze, and each freeze is followed by at least as much
 // time without one, so that writers always advance. The zero value is ready.
 type Freezer struct {
@@ -43,6 +51,8 @@ type Freezer struct {
 type interval struct {
 	cancel    context.CancelFunc
 	userCount int
+	// overlayDevice is Target.OverlayDevice.
+	overlayDevice uint64
 	// started is closed once the filesystem is frozen.
 	started chan struct{}
 	// ended is closed after the thaw or a failure, once err and nextStartTime are set.
@@ -51,10 +61,10 @@ type interval struct {
 	nextStartTime time.Time
 }
 
-// Freeze returns once the filesystem of the directory root is frozen. It stays so until release is called, for at most
-// 10 s, unless Suspend ends or prevents the freeze. The caller must not write to the filesystem meanwhile.
-func (f *Freezer) Freeze(ctx context.Context, root int) (release func(), err error) {
-	joined, err := f.joinInterval(ctx, root)
+// Freeze returns once target is frozen. It stays so until release is called, for at most 10 s,
+// unless Suspend ends or prevents the freeze. The caller must not write to the filesystem meanwhile.
+func (f *Freezer) Freeze(ctx context.Context, target Target) (release func(), err error) {
+	joined, err := f.joinInterval(ctx, target)
 	if err != nil {
 		return nil, err
 	}
@@ -96,17 +106,18 @@ func (f *Freezer) RunThawed(write func() error) error {
 	return write()
 }
 
-func (f *Freezer) joinInterval(ctx context.Context, root int) (*interval, error) {
+func (f *Freezer) joinInterval(ctx context.Context, target Target) (*interval, error) {
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
 	if f.pending == nil {
 		// syncfs reports a failed write once to each open file, so root's own must not consume the error.
-		descriptor, err := fd.OpenDirectory(root, ".")
+		descriptor, err := fd.OpenDirectory(target.Root, ".")
 		if err != nil {
 			return nil, os.NewSyscallError("openat", err)
 		}
 		ctx, cancel := context.WithCancel(context.WithoutCancel(ctx))
 		f.pending = &interval{cancel: cancel, started: make(chan struct{}), ended: make(chan struct{})}
+		f.pending.overlayDevice = target.OverlayDevice
 		go f.runInterval(ctx, os.NewFile(uintptr(descriptor), "volume"), f.latest, f.pending)
 		f.latest = f.pending
 	}
@@ -155,7 +166,7 @@ func (f *Freezer) runInterval(ctx context.Context, root *os.File, previous, curr
 		// The freeze then has less to write while it holds the writers. The volume's own sync reports a failure.
 		_ = unix.Syncfs(int(root.Fd()))
 	}
-	current.err = waitForBlockedWrites(ctx, int(root.Fd()))
+	current.err = waitForBlockedWrites(ctx, Target{Root: int(root.Fd()), OverlayDevice: current.overlayDevice})
 	for ; ctx.Err() == nil && current.err == nil; sleep(ctx, pollInterval) {
 		f.thawed.Lock()
 		if f.tryActivate(current) {

@@ -1,12 +1,14 @@
 package freeze
 
 import (
+	"slices"
 	"strconv"
 	"time"
 
 	"golang.org/x/sys/unix"
 
 	"github.com/nuvola-labs/tine/internal/fd"
+	"github.com/nuvola-labs/tine/internal/writers/pause"
 )
 
 // restartInterval is longer than most freezes take to start.
@@ -25,9 +27,10 @@ func restartSplices(root int, isFrozen <-chan struct{}) {
 			return
 		case <-time.After(restartInterval):
 		}
-		calls, _ := listBlockedCalls(root) // The next round tries again.
-		for _, call := range calls {
-			if call.isSplice && (!call.isForeign || time.Since(startTime) > maxDuration/2) {
+		calls, _ := listBlockedCalls(Target{Root: root}) // The next round tries again.
+		calls = slices.DeleteFunc(calls, func(call blockedCall) bool { return !call.isSplice })
+		for _, call := range append(calls, listPipeLockHolders(calls)...) {
+			if !call.isForeign || time.Since(startTime) > maxDuration/2 {
 				go fd.RunOnDisposableThread(call.interrupt) //nolint:errcheck // The next round tries again.
 			}
 		}
@@ -51,7 +54,9 @@ func (c *blockedCall) interrupt() error {
 	}
 	// A stop that is not consumed keeps the signal that caused it.
 	const options = unix.WEXITED | unix.WSTOPPED | unix.WNOWAIT | unix.WALL
-	return fd.Retry(func() error { return unix.Waitid(unix.P_PID, c.threadID, &unix.Siginfo{}, options, nil) })
+	err := fd.Retry(func() error { return unix.Waitid(unix.P_PID, c.threadID, &unix.Siginfo{}, options, nil) })
+	pause.RestartInterruptedCall(c.threadID) // A socket with a timeout gives EINTR.
+	return err
 }
 
 // sendIgnoredSignal interrupts a thread that has a tracer. The kernel wakes it even for a signal that has no effect.

@@ -2,9 +2,9 @@ package pause
 
 import "golang.org/x/sys/unix"
 
-// restartInterruptedCall makes a stopped thread repeat a system call, such as epoll_wait, that any stop fails with
+// RestartInterruptedCall makes a stopped thread repeat a system call, such as epoll_wait, that any stop fails with
 // EINTR. If a signal handler runs next, the kernel still returns EINTR.
-func restartInterruptedCall(tid int) {
+func RestartInterruptedCall(tid int) {
 	const codeSegment64, restartUnlessHandled = 0x33, 514 // __USER_CS and ERESTARTNOHAND
 	var registers unix.PtraceRegs
 	if unix.PtraceGetRegs(tid, &registers) != nil || registers.Cs != codeSegment64 {

@@ -2,5 +2,5 @@
 
 package pause
 
-// restartInterruptedCall does nothing where the result of a system call overwrites its first argument.
-func restartInterruptedCall(int) {}
+// RestartInterruptedCall does nothing where the result of a system call overwrites its first argument.
+func RestartInterruptedCall(int) {}

@@ -88,7 +88,7 @@ func (t *thread) poll() {
 		_ = unix.Waitid(unix.P_PID, t.id, &info, options, nil) // This passes the exit status on to the parent.
 		t.state = stateIgnored
 	case t.state == stateInterrupted:
-		restartInterruptedCall(t.id)
+		RestartInterruptedCall(t.id)
 		t.state = stateStopped
 	}
 }

@@ -1,0 +1,10 @@
+# A write that stalls just as a checkpoint's freeze starts holds every writer of its volume until it ends, which can take more than 10 s.
+
+The model that wrote [the search for stalled writes](freeze-waits-for-store.md) found this by reading. Nobody has seen it outside its test.
+
+`FIFREEZE` holds new writes and then waits for the running ones, and neither a signal nor `FITHAW` ends that wait. The search precedes it, so it misses a write that stalls in between. Before Linux 6.7 it also misses a copy-up that waits for the store.
+A wait for the store ends after about 30 s. One for a job's own FUSE server that writes to the volume ends only when that server is killed. A slow disk lengthens the freeze's flush in the same way.
+
+**Open.** Another search in the helper would shorten the interval and not close it. Interrupting the write would shorten it, and a page fault yields only to a fatal signal. It needs [another way to hold writers](stalled-write-fails-busy-checkpoints.md).
+
+`TestWriteThatStallsAsFreezeStartsHoldsNoNeighbour` starts the helper behind a stalled write, and is marked as expected to fail.
