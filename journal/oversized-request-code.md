@@ -10,8 +10,9 @@ Connect rejects it before any interceptor runs, with a code of its own.
 
 ## Fix
 
-The body's reader fails first, with an error that Connect passes on. A unary gRPC request, and a
-compressed body that expands past the limit, still get Connect's `resource_exhausted`.
+The body's reader fails first, with an error that Connect passes on. The gzip decoder has the same
+limit, and Connect's own is off. The first fix kept that, so a unary gRPC request and a compressed body that expands
+past the limit still got `resource_exhausted`.
 
 ## Alternatives and wrong guesses
 

@@ -48,6 +48,12 @@ func TestOversizedRequestAndUnknownFieldAreRejected(t *testing.T) {
 	h, _ := startHosts(t, devcluster.Options{ServerCount: 1})
 	require.Equal(t, "invalid_argument\n", h.runScript("", `printf '{"ref": "%2000000s"}' '' |
 		curl -s --unix-socket "$TINE_SOCKET" http://tine/tine.v1.HostService/Fork --json @- | jq -r .code`))
+	require.Equal(t, "invalid_argument: the request exceeds its limit of 1048576 bytes\n", h.runScript("",
+		`printf '{%2000000s}' '' | gzip | curl -s --unix-socket "$TINE_SOCKET" -H 'Content-Encoding: gzip' --json @- \
+			http://tine/tine.v1.HostService/ListWorkspaces | jq -r '"\(.code): \(.message)"'`))
+	require.Equal(t, "grpc-status: 3\r\n", h.runScript("", `printf '\0\0\40\0\0%2097152s' '' |
+		curl -si --unix-socket "$TINE_SOCKET" -H 'Content-Type: application/grpc-web' --data-binary @- \
+			http://tine/tine.v1.HostService/ListWorkspaces | tr A-Z a-z | grep -a '^grpc-status:'`))
 	daemon := h.cluster.NewClient(0)
 	long := strings.Repeat("a", 1<<20)
 	_, err := daemon.Fork(t.Context(), &tinev1.ForkRequest{Ref: long})
@@ -89,8 +95,10 @@ func TestStalledJobPathBlocksNoOtherWorkspace(t *testing.T) {
 	require.Zero(t, waitForReply().exitStatus)
 }
 
-func TestCallerOutsideThePIDNamespaceOfTheDaemonUsesSharedPaths(t *testing.T) {
-	h, _ := startHosts(t, devcluster.Options{ServerCount: 1})
+// startHostInPIDNamespace returns a host whose daemon sees none of the test's processes.
+// Its mounts are in the mount namespace of the process namespacePID.
+func startHostInPIDNamespace(t *testing.T) (h host, namespacePID int) {
+	h, _ = startHosts(t, devcluster.Options{ServerCount: 1})
 	h.stopDaemon()
 	daemon := h.newCommand("/", "unshare", "--pid", "--fork", "--kill-child", "--mount-proc",
 		devclustertest.GetBinary(), "host", "--config", h.node.ConfigPath)
@@ -98,6 +106,11 @@ func TestCallerOutsideThePIDNamespaceOfTheDaemonUsesSharedPaths(t *testing.T) {
 	require.NoError(t, daemon.Start())
 	t.Cleanup(func() { _ = daemon.Wait() }) // The end of the test kills it.
 	h.waitUntil("the daemon", func() bool { return h.tryTine("list").exitStatus == 0 })
+	return h, daemon.Process.Pid
+}
+
+func TestCallerOutsideThePIDNamespaceOfTheDaemonUsesSharedPaths(t *testing.T) {
+	h, _ := startHostInPIDNamespace(t)
 	source := h.importScript("main", "echo data > file")
 	h.runTine("export", "main", source+"/copy")
 	require.FileExists(t, source+"/copy/file")

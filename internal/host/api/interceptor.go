@@ -72,7 +72,7 @@ func newSocketServer(handler http.Handler) *http.Server {
 
 func (s *Service) newAPIHandler(requests *requestlog.Log, authorize authorizeFunc) (string, http.Handler) {
 	// Compressing for a local socket costs more than it saves.
-	prefix, handler := tinev1connect.NewHostServiceHandler(s, connect.WithReadMaxBytes(maxRequestBytes),
+	prefix, handler := tinev1connect.NewHostServiceHandler(s, limitDecompressedBytes(maxRequestBytes),
 		connect.WithCompressMinBytes(1<<30),
 		connect.WithCodec(jsonCodec("json")), connect.WithCodec(jsonCodec("json; charset=utf-8")),
 		connect.WithInterceptors(&interceptor{service: s, requests: requests, authorize: authorize}))
@@ -179,8 +179,8 @@ type authorizedStream struct {
 }
 
 func (s *authorizedStream) Receive(message any) error {
-	if err := s.StreamingHandlerConn.Receive(message); connect.CodeOf(err) == connect.CodeResourceExhausted {
-		return errcode.InvalidArgument.Errorf("the request exceeds its limit of %d bytes", maxRequestBytes)
+	if err := s.StreamingHandlerConn.Receive(message); connect.CodeOf(err) == connect.CodeInvalidArgument {
+		return errcode.InvalidArgument.Errorf("%w", errors.Unwrap(err))
 	} else if err != nil {
 		return err
 	}

@@ -1,9 +1,12 @@
 package api
 
 import (
+	"compress/gzip"
 	"errors"
 	"io"
 	"net/http"
+
+	"connectrpc.com/connect"
 
 	"github.com/nuvola-labs/tine/internal/errcode"
 )
@@ -28,4 +31,22 @@ func (b limitedBody) Read(buffer []byte) (int, error) {
 			errcode.InvalidArgument.Errorf("the request exceeds its limit of %d bytes", exceeded.Limit))
 	}
 	return count, err
+}
+
+// limitDecompressedBytes is limitRequestBytes for a message's content in gzip, which is Connect's only compression.
+func limitDecompressedBytes(maxBytes int64) connect.HandlerOption {
+	return connect.WithCompression("gzip",
+		func() connect.Decompressor { return &limitedDecompressor{maxBytes: maxBytes} },
+		func() connect.Compressor { return gzip.NewWriter(io.Discard) })
+}
+
+type limitedDecompressor struct {
+	limitedBody
+	decoder  gzip.Reader
+	maxBytes int64
+}
+
+func (d *limitedDecompressor) Reset(compressed io.Reader) error {
+	d.limitedBody = limitedBody{http.MaxBytesReader(nil, &d.decoder, d.maxBytes)}
+	return d.decoder.Reset(compressed)
 }
