@@ -18,3 +18,5 @@ Only the flags of a read-only switch still compare numbers, of files that are op
 It costs one system call for each examined name, and two more for each file that is opened.
 
 `TestCheckpointContents/a_copy-up_takes_the_inode_number…` shows it. The tester's reproduction passes.
+
+Against any other fault of the tracker, `unmount` compares the layer with the head without the tracker's memory. `TestUnmountFindsChangeThatTheTrackerHasLost` fails if it makes only a full scan.

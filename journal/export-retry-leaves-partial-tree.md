@@ -32,3 +32,4 @@ One more flush of the request log for each export.
 
 `TestExportSurvivesTheDeathOfItsWorker` in `test/e2e` kills the worker at three steps. The tester's reproduction passes
 when it waits for its first directory in the private subdirectory.
+Without any one of the three ways to resume, the test fails with `already_exists`.

@@ -36,3 +36,6 @@ One rename for each top-level entry. Files appear only at the end.
 `TestCancelledExportRemovesOnlyItsOwnFiles`, `TestExportReplacesNoFileThatAppearedMeanwhile` and
 `TestRemoveTreeEntersNoMount` in `internal/localdir`. The tester's reproduction waits for a directory that now appears
 only at the end. It passes when it waits for that directory in the private subdirectory instead.
+
+`TestFailedExportOfAUserRemovesReadOnlyDirectories` at first passed without the `chmod` in `removeTree`, because it
+cancelled the export before any directory had its mode. It now also fails an export whose tree is whole.

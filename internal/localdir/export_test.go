@@ -92,6 +92,11 @@ func TestFailedExportOfAUserRemovesReadOnlyDirectories(t *testing.T) {
 		"a": {Type: tree.Directory, Mode: 0o555}, "a/b": {Type: tree.Directory, Mode: 0o555}, "a/b/file": newFile(""),
 	})
 	path := newSharedDirectory(t)
+	// Only a tree that is whole has its modes.
+	failing := Retry{RecordWritten: func() error { return unix.ENOSPC }}
+	require.ErrorIs(t, Export(t.Context(), f.reader, root, path+"/export", failing, nobody, ignoreProgress),
+		unix.ENOSPC)
+	requireNames(t, path)
 	ctx, cancel := context.WithCancel(t.Context())
 	require.ErrorIs(t, Export(ctx, f.reader, root, path+"/export", Retry{}, nobody, func(int64, int64) { cancel() }),
 		context.Canceled)

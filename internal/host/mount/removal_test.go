@@ -8,7 +8,9 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/nuvola-labs/tine/internal/errcode"
 	"github.com/nuvola-labs/tine/internal/host/record"
+	"github.com/nuvola-labs/tine/internal/layer"
 )
 
 func TestDiscardReturnsBeforeTheLayersCommitAndKeepsTheRecordUntilThen(t *testing.T) {
@@ -32,4 +34,20 @@ func TestDiscardReturnsBeforeTheLayersCommitAndKeepsTheRecordUntilThen(t *testin
 	allowCommit()
 	f.waitForCleanup()
 	require.Empty(t, listStages())
+}
+
+func TestUnmountFindsChangeThatTheTrackerHasLost(t *testing.T) {
+	t.Parallel()
+	f := startFixture(t)
+	f.forkWithWork("job")
+	require.NoError(t, f.saveMount("job"))
+	f.writeWork(f.getPath("job"), "edited")
+	captured, err := f.mounts.list()[0].layer.Capture(t.Context(), layer.CaptureOptions{})
+	require.NoError(t, err)
+	captured.Commit() // The head does not move.
+	captured.Close()
+
+	require.ErrorIs(t, runUnmount(false)(f, f.newCall("plain"), "job"), errcode.UnsavedChanges)
+	require.NoError(t, runUnmount(true)(f, f.newCall("saving"), "job"))
+	require.Equal(t, "edited", f.readHead("job"))
 }
