@@ -8,5 +8,6 @@ Each scanned node now has its height, which covers the layer's own directories a
 So the build reads a stored tree's directories if it moves them deeper, and below level 16. Reading them for every move was rejected: `mv src lib/src` would fetch the whole tree, and fail in a store outage.
 
 An unchecked move adds at most 15 levels, and only once for each new base. Passing the readers' bound that way takes over 900 rounds of move, unmount and mount on one tree.
+A loop of such builds did not show that: the seventh was rejected with `limit_exceeded`, at a depth of 2,138. Why it read the moved tree was not found out.
 
 `TestMoveBeyondMaximumDepthIsRejected` and `TestMoveOfStoredDirectoryBeyondMaximumDepthIsRejected` show it. The tester's reproduction passes.

@@ -12,6 +12,7 @@ import (
 
 	"github.com/nuvola-labs/tine/internal/caller"
 	"github.com/nuvola-labs/tine/internal/errcode"
+	"github.com/nuvola-labs/tine/internal/failpoint"
 	"github.com/nuvola-labs/tine/internal/host/mount/placeholder"
 	"github.com/nuvola-labs/tine/internal/host/record"
 	"github.com/nuvola-labs/tine/internal/localdir"
@@ -143,6 +144,7 @@ func (m *Mount) attachNewMount(ctx context.Context, target *os.File, beforeAttac
 	if err := m.attach(ctx, target, m.mayWrite(), beforeAttach); err != nil {
 		return err
 	}
+	failpoint.Pause("mount-before-hiding")
 	waitUntilHidden := m.hideFromJobs()
 	waitUntilHidden()
 	return nil

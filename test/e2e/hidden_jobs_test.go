@@ -1,0 +1,46 @@
+package e2e
+
+import (
+	"fmt"
+	"os"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/nuvola-labs/tine/internal/knownbug"
+)
+
+func TestDrainLeavesJobOutsideThePIDNamespaceOfTheDaemon(t *testing.T) {
+	t.Parallel()
+	if knownbug.ExpectFailure(t, "hidden-run-is-unprotected", "the drain has unmounted a running job") {
+		return
+	}
+	h, namespacePID := startHostInPIDNamespace(t)
+	h.importScript("main", "echo data > file")
+	mountCount := h.runScript("", fmt.Sprint("nsenter --mount --target ", namespacePID, " unshare --mount-proc ")+
+		`tine run main -- sh -c 'cd /; tine host drain --unmount --json | jq .mount_count' || true`)
+	require.NotEmpty(t, mountCount)
+	require.Equal(t, "1\n", mountCount, "the drain has unmounted a running job")
+}
+
+func TestBusyWriterOutsideThePIDNamespaceOfTheDaemonIsSaved(t *testing.T) {
+	t.Parallel()
+	if knownbug.ExpectFailure(t, "hidden-writer-fails-busy-checkpoints", "pauses of its writers") {
+		return
+	}
+	h, namespacePID := startHostInPIDNamespace(t)
+	h.importScript("main", "echo data > file")
+	path := fmt.Sprint("/proc/", namespacePID, "/root", h.runTine("fork", "main", "--name", "job").Path)
+	writer := h.newCommand(path, "python3", "-c", `import os
+table = os.open("table", os.O_WRONLY | os.O_CREAT)
+os.write(table, os.urandom(32 << 20))
+os.mkdir("started")
+while True: os.pwrite(table, os.urandom(8), 0)`)
+	require.NoError(t, writer.Start())
+	t.Cleanup(func() { _ = writer.Wait() }) // The end of the test kills it.
+	h.waitUntil("the writer", func() bool { return os.Remove(path+"/started") == nil })
+	// A checkpoint finds a gap in the writes if the writer is not scheduled.
+	for range 100 {
+		h.runTine("checkpoint", "job")
+	}
+}
