@@ -184,6 +184,9 @@ func (m *Mount) runRestore(
 	result, err = m.saveLayer(ctx, c, options)
 	if err == nil && checkpoint.IsSame(result.Checkpoint, intent.From.Checkpoint) {
 		err = m.releaseRestoreTarget(ctx, c, intent.To.Checkpoint)
+		if err == nil {
+			err = m.clearOwnNameTarget()
+		}
 	}
 	return result, false, err
 }

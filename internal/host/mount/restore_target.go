@@ -43,7 +43,7 @@ func (m *Mount) saveOwnNameTarget(ref string) error {
 	return nil
 }
 
-// clearOwnNameTarget follows a checkpoint call. Even if that published nothing, its caller has accepted the head.
+// clearOwnNameTarget follows a checkpoint or a restore. Even if that published nothing, its caller accepts the head.
 func (m *Mount) clearOwnNameTarget() error {
 	if !m.isHeadOfFailedRestore() {
 		return nil
