@@ -61,7 +61,9 @@ func (t *transaction) removeNamedHost(
 		}
 		// A machine that lost its disk returns with a new id under the same name, and must keep working.
 		isNameShared := slices.ContainsFunc(hosts, func(other HostState) bool {
-			isSuperseded := !t.isBeforeVersion3() && !other.IsLive && other.GetSession() <= host.GetSession()
+			// An id with mounts may be another machine that is rebooting.
+			isSuperseded := !t.isBeforeVersion3() && !other.IsLive && other.GetMountCount() == 0 &&
+				other.GetSession() <= host.GetSession()
 			return other.GetName() == host.GetName() && !isMatch(other) && !isSuperseded
 		})
 		if !isNameShared {

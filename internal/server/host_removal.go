@@ -34,7 +34,7 @@ func (s *server) RemoveHost(
 	for _, host := range hosts {
 		if host.GetId() == request.Msg.GetHost() && listErr == nil && !slices.Contains(removedNames, host.GetName()) {
 			response.Msg.Warnings = append(response.Msg.Warnings, fmt.Sprintf("the certificate %[1]q is still "+
-				"accepted, because a live or newer host id uses it; `tine cluster remove-host %[1]s` rejects it",
+				"accepted, because another host id uses it; `tine cluster remove-host %[1]s` rejects it",
 				host.GetName()))
 		}
 	}

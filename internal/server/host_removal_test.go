@@ -45,3 +45,23 @@ func TestRemovedHostStaysRejectedAfterARestore(t *testing.T) {
 	_, err = removed.StartSession(t.Context())
 	require.ErrorIs(t, err, catalog.ErrHostRemoved)
 }
+
+func TestRemovalByIDKeepsTheNameOfALapsedIDWithMounts(t *testing.T) {
+	cluster, older := startParallel(t, servertest.Options{Grace: 4 * time.Second})
+	mount, err := older.StartImport(t.Context(), "job")
+	require.NoError(t, err)
+	_, err = mount.Publish(t.Context(), mount.StartAttempt())
+	require.NoError(t, err)
+	cluster.WaitForStatus(func(status *controlv1.GetClusterStatusResponse) bool {
+		return status.GetHosts()[0].GetLapsed()
+	})
+	_, err = older.Reconcile(t.Context(), &controlv1.ReconcileRequest{HostId: "second"})
+	require.NoError(t, err)
+
+	response, err := cluster.NewClient(t, "operator").RemoveHost(
+		t.Context(), &controlv1.RemoveHostRequest{Host: "second"})
+	require.NoError(t, err)
+	_, err = older.StartSession(t.Context())
+	require.NoError(t, err)
+	require.Len(t, response.GetWarnings(), 1)
+}
