@@ -18,6 +18,6 @@ A daemon that stops makes a seal, and so does the watchdog of one that has crash
 
 **Left.** On those kernels the bug remains for a reboot between a crash of the daemon and the end of its grace window.
 A disk that also fails the write of the error looks like a power loss. So does a second failure after which nothing starts a transaction, because the flag is still set and the count stays.
-`e2fsck -f` on a healthy volume counts as a failure. A device now stops at a failed write, as an image does.
+`e2fsck -f` on a healthy volume counts as a failure, [unless the daemon had stopped cleanly](clean-fsck-fails-healthy-layer.md). A device now stops at a failed write, as an image does.
 
 Tests: `TestFailureOfAnImageOutlastsItsMount`, `TestFailureOfADeviceOutlastsItsMountAndFsck`, `TestSealRecordsAFailedWriteThatAbortsNoJournal`. The tester's reproduction passes, with an image and with a device.

@@ -13,6 +13,7 @@ import (
 
 	"github.com/nuvola-labs/tine/internal/errcode"
 	"github.com/nuvola-labs/tine/internal/fd"
+	"github.com/nuvola-labs/tine/internal/knownbug"
 	"github.com/nuvola-labs/tine/internal/layer/overlay"
 	"github.com/nuvola-labs/tine/internal/layer/volume"
 )
@@ -75,6 +76,33 @@ func TestSealRecordsAFailedWriteThatAbortsNoJournal(t *testing.T) {
 	device.mount()
 	f.reopenLayer()
 	require.ErrorIs(t, f.layer.CheckVolume(), errcode.Corrupt)
+}
+
+func TestFsckAfterASealFailsNoLayer(t *testing.T) { requireHealthyAfterFsck(t, true) }
+
+func TestFsckWithoutASealFailsNoLayer(t *testing.T) {
+	if knownbug.ExpectFailure(t, "fsck-after-power-loss-fails-layer", "failed to store data") {
+		return
+	}
+	requireHealthyAfterFsck(t, false)
+}
+
+func requireHealthyAfterFsck(t *testing.T, isSealed bool) {
+	t.Setenv("E2FSPROGS_FAKE_TIME", "1600000000") // mkfs and e2fsck must not run in the same second.
+	f, _, device := startThinDeviceFixture(t)
+	f.runShell("fallocate -l 1M preallocated")
+	f.unmount()
+	f.stopManager()
+	if isSealed {
+		require.NoError(t, (&Sealer{Directory: device.path}).Seal(t.Context()))
+	}
+	require.Eventually(
+		t, func() bool { return unix.Unmount(device.path, 0) == nil }, conditionTimeout, time.Millisecond,
+	)
+	runCommand(t, "e2fsck", "-f", "-p", device.image)
+	device.mount()
+	f.reopenLayer()
+	require.NoError(t, f.layer.CheckVolume())
 }
 
 // getKernelWorkPath returns the directory that the kernel creates at each mount of the overlay.

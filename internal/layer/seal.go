@@ -134,6 +134,10 @@ func (m *Manager) sealMountedLayers(ctx context.Context) error {
 		}
 	}
 	err := group.Wait()
+	recordHealth := (*volume.Volume).RecordSync
+	if err != nil { // A layer may still take writes.
+		recordHealth = (*volume.Volume).RecordWarnings
+	}
 	for _, opened := range m.listOpenLayers() {
 		if opened.task != nil {
 			select {
@@ -142,10 +146,10 @@ func (m *Manager) sealMountedLayers(ctx context.Context) error {
 			}
 		}
 		if !opened.isShared() {
-			opened.volume.RecordWarnings()
+			recordHealth(opened.volume.Volume)
 		}
 		opened.Close()
 	}
-	m.shared.RecordWarnings() // No Manager may follow before a reboot.
+	recordHealth(m.shared.Volume) // No Manager may follow before a reboot.
 	return errors.Join(err, ctx.Err())
 }

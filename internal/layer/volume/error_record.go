@@ -11,12 +11,16 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/nuvola-labs/tine/internal/fd"
+	"github.com/nuvola-labs/tine/internal/writers/freeze"
 )
 
 const (
 	// errorAttribute on the root has the result of readErrorChecksum at the last AcknowledgeErrors, and then one byte
-	// for IsFailedWriteVisible. It is short enough to fit into the inode beside warningAttribute.
+	// of flags. It is short enough to fit into the inode beside warningAttribute.
 	errorAttribute = "trusted.tine.errors"
+	// visibleFlag stands for IsFailedWriteVisible, and syncedFlag for RecordSync.
+	visibleFlag = 1
+	syncedFlag  = 2
 	// These are the position of ext4's superblock on the device, and those of s_state, s_lastcheck and s_error_count.
 	superblockOffset = 1024
 	stateOffset      = 0x3A
@@ -28,17 +32,18 @@ const (
 
 // readErrorChecksum covers the traces of an aborted journal that outlast a reboot: the superblock's error flag and
 // count, and the time of the last full e2fsck, which clears both. It returns nil if the device cannot be read, as in a
-// container that has only its filesystem.
-func (v *Volume) readErrorChecksum() []byte {
+// container that has only its filesystem. hasErrors is true if the flag or the count is set.
+func (v *Volume) readErrorChecksum() (checksum []byte, hasErrors bool) {
 	device, _ := os.Open("/dev/" + v.deviceName) // A nil file fails the read.
 	defer device.Close()                         //nolint:errcheck // It is only read.
 	var block [errorCountOffset + 4]byte
 	if _, err := device.ReadAt(block[:], superblockOffset); err != nil {
-		return nil
+		return nil, false
 	}
+	hasErrors = block[stateOffset]&errorState != 0 || binary.LittleEndian.Uint32(block[errorCountOffset:]) != 0
 	return binary.LittleEndian.AppendUint32(nil, crc32.ChecksumIEEE(slices.Concat(
 		[]byte{block[stateOffset] & errorState}, block[lastCheckOffset:][:4], block[errorCountOffset:],
-	)))
+	))), hasErrors
 }
 
 // FindNewErrors reports whether ext4 has recorded an error since the last AcknowledgeErrors, in this mount or an
@@ -48,13 +53,30 @@ func (v *Volume) FindNewErrors() (hasNewErrors, wasFailedWriteVisible bool) {
 	if _, err := unix.Fgetxattr(v.root, errorAttribute, stored[:]); err != nil {
 		return false, false
 	}
-	checksum := v.readErrorChecksum()
-	return checksum != nil && !bytes.Equal(checksum, stored[:crc32.Size]), stored[crc32.Size] == 1
+	checksum, hasErrors := v.readErrorChecksum()
+	flags := stored[crc32.Size]
+	isChanged := checksum != nil && !bytes.Equal(checksum, stored[:crc32.Size])
+	return isChanged && (hasErrors || flags&syncedFlag == 0), flags&visibleFlag != 0
+}
+
+// RecordSync syncs a volume whose layers take no more writes. If that stores all data, FindNewErrors ignores a full
+// e2fsck until the next AcknowledgeErrors. It includes RecordWarnings.
+func (v *Volume) RecordSync() {
+	var stored [crc32.Size + 1]byte
+	_, err := unix.Fgetxattr(v.root, errorAttribute, stored[:])
+	if err == nil {
+		err = errors.Join(freeze.Thaw(v.root), v.Sync())
+	}
+	v.RecordWarnings()
+	if hasNewErrors, _ := v.FindNewErrors(); err == nil && !hasNewErrors {
+		stored[crc32.Size] |= syncedFlag
+		_ = unix.Fsetxattr(v.root, errorAttribute, stored[:], 0) // Without the flag, the layers are examined.
+	}
 }
 
 // AcknowledgeErrors records that the layers have been examined for every error so far.
 func (v *Volume) AcknowledgeErrors() error {
-	checksum := v.readErrorChecksum()
+	checksum, _ := v.readErrorChecksum()
 	if checksum == nil {
 		return nil
 	}
@@ -64,7 +86,7 @@ func (v *Volume) AcknowledgeErrors() error {
 func (v *Volume) writeErrorAttribute(checksum []byte) error {
 	var visibility byte
 	if v.IsFailedWriteVisible() {
-		visibility = 1
+		visibility = visibleFlag
 	}
 	err := unix.Fsetxattr(v.root, errorAttribute, append(checksum, visibility), 0)
 	if errors.Is(err, unix.ENOSPC) {
