@@ -38,6 +38,9 @@ func (c *Client) recordCatalogVersion(header http.Header) {
 	defer c.mutex.Unlock()
 	if version.CommandIndex > c.state.CatalogVersion.CommandIndex {
 		c.state.CatalogVersion = version
+		if c.state.FirstGeneration == 0 {
+			c.state.FirstGeneration = version.Generation
+		}
 		c.signalStateChange()
 	}
 }

@@ -11,6 +11,8 @@ const stateSaveInterval = 100 * time.Millisecond
 // State is what a client has learned of the control service, for the client of the next process.
 type State struct {
 	CatalogVersion CatalogVersion `json:"catalog_version"`
+	// FirstGeneration is the generation of the first CatalogVersion, or 0 before it.
+	FirstGeneration uint64 `json:"first_generation,omitempty"`
 	// Members are the servers that are not among the configured ones.
 	Members []Member `json:"members,omitempty"`
 }

@@ -39,3 +39,17 @@ func TestLostCheckpointIsNotAcknowledgedAgain(t *testing.T) {
 		require.Equal(t, rescued, h.runTine(rescue...))
 	})
 }
+
+func TestCorruptCheckpointIsNotAcknowledgedAgain(t *testing.T) {
+	runWithEachRollback(t, func(t *testing.T, h, _ host, method string) {
+		h.runScript(h.runTine("fork", "main", "--name", "job").Path, "head -c 2M /dev/urandom > large")
+		save := []string{"checkpoint", "job", "--request-id", "save"}
+		h.runTine(save...)
+		h.runTine("unmount", "job")
+		rollBack := h.saveCatalog(method)
+		h.runScript("", "tine delete job; "+collectPastBackupScript)
+		rollBack()
+		h.requireError("corrupt", "job@1 has lost packs", "fork", "job")
+		h.requireError("failed_precondition", "before a restore or recovery", save...)
+	})
+}

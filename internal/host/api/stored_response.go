@@ -18,7 +18,7 @@ import (
 )
 
 // generationField is an extra field of a stored response, with the catalog's generation at the time of its call.
-// Without it, that is firstGeneration.
+// Release 0.2.0 wrote none, so its responses count for the first generation that the host has seen since.
 const (
 	generationField protowire.Number = 2047
 	firstGeneration uint64           = 1
@@ -29,10 +29,8 @@ func (s *Service) getCatalogGeneration() uint64 {
 }
 
 func encodeResponse(response proto.Message, generation uint64) ([]byte, error) {
-	var prefix []byte
-	if generation > firstGeneration {
-		prefix = protowire.AppendVarint(protowire.AppendTag(nil, generationField, protowire.VarintType), generation)
-	}
+	prefix := protowire.AppendTag(nil, generationField, protowire.VarintType)
+	prefix = protowire.AppendVarint(prefix, max(generation, firstGeneration))
 	return proto.MarshalOptions{}.MarshalAppend(prefix, response)
 }
 
@@ -41,7 +39,7 @@ func encodeResponse(response proto.Message, generation uint64) ([]byte, error) {
 func (s *Service) checkStoredResponse(
 	ctx context.Context, c *call.Call, name protoreflect.FullName, stored []byte,
 ) error {
-	generation := firstGeneration
+	generation := max(s.Catalog.Control.GetState().FirstGeneration, firstGeneration)
 	if rest, hasPrefix := bytes.CutPrefix(stored, protowire.AppendTag(nil, generationField, 0)); hasPrefix {
 		generation, _ = protowire.ConsumeVarint(rest) // Unmarshal reports a malformed number.
 	}
@@ -80,22 +78,42 @@ func (s *Service) checkCallSurvived(ctx context.Context, c *call.Call, response 
 		// The catalog may have an earlier workspace of that name.
 		if err == nil && fmt.Sprintf("sha256:%x", found.GetDigest()) != saved.GetDigest() {
 			err = errcode.NotFound
+		} else if err == nil {
+			err = s.confirmIntact(ctx, c, found)
 		}
 	}
 	if errors.Is(err, errcode.NotFound) {
 		lookup := &controlv1.LookupRequestRequest{RequestId: c.RequestID}
 		_, err = call.Control(ctx, c, s.Catalog.Control.LookupRequest, lookup)
 	}
+	isLost := errors.Is(err, errcode.NotFound) || errors.Is(err, errCheckpointLost)
 	switch _, isUnmount := response.(*tinev1.UnmountResponse); {
 	case err == nil:
 		return nil
-	case errors.Is(err, errcode.NotFound) && isUnmount:
+	case isLost && isUnmount:
 		return errcode.NotFound.Errorf("request %q has unmounted %s@%d, which a restore or recovery of the catalog "+
 			"has lost since", c.RequestID, saved.GetWorkspace(), saved.GetSequence())
-	case errors.Is(err, errcode.NotFound):
+	case isLost:
 		return errcode.FailedPrecondition.Errorf("request %q succeeded before a restore or recovery of the catalog, "+
-			"which has no record of its result; rescue its mount, if any, and use a new request id", c.RequestID)
+			"which has lost its result; rescue its mount, if any, and use a new request id", c.RequestID)
 	default:
 		return errcode.OutcomeUnknown.Errorf("find request %q in the restored catalog: %s", c.RequestID, err.Error())
 	}
+}
+
+var errCheckpointLost = errors.New("the checkpoint has lost packs")
+
+// confirmIntact returns errCheckpointLost if checkpoint is corrupt, and another error until an audit has decided.
+func (s *Service) confirmIntact(ctx context.Context, c *call.Call, checkpoint *controlv1.Checkpoint) error {
+	if checkpoint.GetCorrupt() {
+		return errCheckpointLost
+	}
+	request := &controlv1.ConfirmCheckpointRequest{Id: &controlv1.CheckpointID{
+		WorkspaceId: checkpoint.GetWorkspaceId(), Sequence: checkpoint.GetSequence(), Epoch: checkpoint.GetEpoch(),
+	}}
+	response, err := call.Control(ctx, c, s.Catalog.Control.ConfirmCheckpoint, request)
+	if err == nil && !response.GetIsIntact() {
+		return errCheckpointLost
+	}
+	return err
 }

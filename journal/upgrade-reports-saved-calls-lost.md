@@ -1,0 +1,11 @@
+# After the upgrade of a cluster that was ever recovered, repeated request ids reported a loss that had not happened.
+
+A model tester found it in the unreleased fix for [lost checkpoints](known-recover-loses-checkpoint.md).
+
+**Cause.** A stored response with no generation counted for generation 1, but 0.2.0 wrote that field in no generation.
+
+**Fix.** Every response now has the field. One without it counts for the first generation that the upgraded host has seen, which `control.json` keeps as `first_generation`.
+
+**Left.** A response that 0.2.0 stored before a restore is replayed unchecked if that restore also preceded the host's upgrade, as 0.2.0 itself would do.
+
+Test: `TestClientKeepsItsFirstGenerationAfterARestore` covers the recorded generation. Only the tester's reproduction, which passes, covers the replay of a response of 0.2.0.
