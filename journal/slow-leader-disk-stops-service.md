@@ -16,3 +16,6 @@ transfer: it skips the pre-vote that the rejoin check's fence and `rejoin.pml` r
 **Cost.** One election, of up to 2 s.
 
 **Test.** `TestLeaderWithASlowDiskIsReplaced`. The tester's reproduction passes.
+
+The first version counted the lag in ticks, and its test failed once on a loaded machine: a starved loop misses ticks, so the leader
+never resigned. The lag is now a duration. With the test process stopped for 85 ms of every 100, the test failed 6 of 6 runs before that change, and none of 6 after it.

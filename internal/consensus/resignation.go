@@ -2,6 +2,7 @@ package consensus
 
 import (
 	"slices"
+	"time"
 
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
@@ -9,21 +10,22 @@ import (
 	"github.com/nuvola-labs/tine/internal/consensus/replica"
 )
 
-// maxLaggingTicks is how long one log write of a leader may continue after a majority has committed without it.
-const maxLaggingTicks = 5 * replica.ElectionTicks / 2
+// maxLagInElectionTimeouts is how long a leader's log write may continue after a majority has committed without it.
+const maxLagInElectionTimeouts = 2.5
 
 // diskLag compares a leader's disk with its followers'. A leader applies only what its own log holds, so its slow disk
 // delays every call although a majority is fast. If all disks are slow, nothing commits without the leader's.
 type diskLag struct {
-	// tickCount is for the running log write.
-	tickCount int
+	// startTime and isWriteSlow are for the running log write. A count of ticks would not do: a busy loop misses some.
+	startTime   time.Time
+	isWriteSlow bool
 	// wasLastWriteSlow keeps a single slow write from causing an election.
 	wasLastWriteSlow bool
 }
 
 func (d *diskLag) completeWrite(requests []*raftpb.Message) {
 	if slices.ContainsFunc(requests, func(request *raftpb.Message) bool { return len(request.GetEntries()) > 0 }) {
-		*d = diskLag{wasLastWriteSlow: d.tickCount > maxLaggingTicks}
+		*d = diskLag{wasLastWriteSlow: d.isWriteSlow}
 	}
 }
 
@@ -33,8 +35,13 @@ func (l *loop) checkDiskLag() {
 	if l.leaderTerm == 0 || l.replica.GetStatus().GetCommit() <= last.Index {
 		return
 	}
-	l.diskLag.tickCount++
-	if l.diskLag.wasLastWriteSlow && l.diskLag.tickCount > maxLaggingTicks {
+	lag := &l.diskLag
+	if lag.startTime.IsZero() {
+		lag.startTime = time.Now()
+	}
+	maxLagSeconds := maxLagInElectionTimeouts * l.node.config.ElectionTimeout.Seconds()
+	lag.isWriteSlow = time.Since(lag.startTime).Seconds() > maxLagSeconds
+	if lag.wasLastWriteSlow && lag.isWriteSlow {
 		l.resign("its disk is much slower than those of a majority")
 	}
 }
