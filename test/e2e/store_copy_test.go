@@ -31,3 +31,19 @@ func TestHostOnACopyOfTheStoreSavesNothingWhileTheLeaderCannotRead(t *testing.T)
 	b.first.runTine("fork", "small", "--no-mount")
 	b.second.runTine("verify", "--all")
 }
+
+func TestWaitForConfirmationEndsAtTheTimeoutOnABusyHost(t *testing.T) {
+	t.Parallel()
+	b := startTwoBuckets(t)
+	b.first.importScript("main", "echo base > file")
+	b.first.runScript(b.first.runTine("fork", "main", "--name", "job").Path, "head -c 2M /dev/urandom > file")
+	otherPath := b.first.runTine("fork", "main", "--name", "other").Path
+	b.serverProxy.intercept.Store(new(func(writer http.ResponseWriter, _ *http.Request) bool {
+		writer.WriteHeader(http.StatusServiceUnavailable)
+		return true
+	}))
+	output := b.first.runScript(otherPath, `
+		(timeout 45 tine checkpoint job --timeout 3s --json 2>&1 || echo $? $SECONDS) &
+		while kill -0 $! 2> /dev/null; do date +%N > file; tine checkpoint other > /dev/null; sleep 0.5; done`)
+	require.Contains(t, output, "unavailable", "the checkpoint has outlasted its timeout")
+}

@@ -89,7 +89,8 @@ func (p *Packs) SetStrict(isStrict bool) {
 
 // Upload calls put, which stores the pack id with Verifier.Put, and then waits until the leader has found that pack.
 // The read-back alone is not enough, since it also passes on a copy of the store.
-func (p *Packs) Upload(ctx context.Context, id pack.ID, put func() error) error {
+// A failed confirmation is retried until retryTimeout after put has returned.
+func (p *Packs) Upload(ctx context.Context, id pack.ID, retryTimeout time.Duration, put func() error) error {
 	err := put()
 	if errors.Is(err, storeid.ErrNotReadBack) && errcode.Classify(err) == errcode.FailedPrecondition {
 		return p.explainMissingPack(ctx, id, err)
@@ -97,6 +98,7 @@ func (p *Packs) Upload(ctx context.Context, id pack.ID, put func() error) error 
 	if err != nil {
 		return err
 	}
+	retryDeadline := time.Now().Add(retryTimeout)
 	for {
 		state, err := p.askLeader(ctx, &controlv1.ConfirmPackRequest{Id: catalog.EncodePackID(id), IsReadBack: true})
 		switch {
@@ -106,7 +108,7 @@ func (p *Packs) Upload(ctx context.Context, id pack.ID, put func() error) error 
 			return nil // The pack is stored, or is an orphan, whose publication the catalog rejects.
 		case errcode.Classify(err) != errcode.Unavailable:
 			return fmt.Errorf("nothing was saved, because the leader cannot confirm pack %s: %w", id, err)
-		case !call.Sleep(ctx, confirmationRetryDelay):
+		case time.Now().After(retryDeadline) || !call.Sleep(ctx, confirmationRetryDelay):
 			return errcode.Unavailable.Errorf("nothing was saved, because %w: %s", ErrNoConfirmation, err.Error())
 		}
 	}

@@ -104,7 +104,9 @@ func (f *fleet) startHost(objects store.Store, directory string) host {
 }
 
 func (h host) uploadPack(ctx context.Context, id pack.ID) error {
-	return h.Upload(ctx, id, func() error { return h.verifier.Put(ctx, id.Key(clusterID), []byte(id.String())) })
+	return h.Upload(ctx, id, time.Hour, func() error {
+		return h.verifier.Put(ctx, id.Key(clusterID), []byte(id.String()))
+	})
 }
 
 func newPackID() pack.ID { return pack.NewID(1, 1, 1) }
