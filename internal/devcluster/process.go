@@ -139,3 +139,18 @@ func signalProcesses(processes []procfs.ProcStat, signal syscall.Signal) error {
 	}
 	return nil
 }
+
+// stopThreads sends SIGSTOP to each thread. One signal for a process may go to a thread that is blocked in the kernel,
+// and the others would run until that one returns.
+func stopThreads(processes []procfs.ProcStat) error {
+	for _, process := range processes {
+		threads, _ := procfs.AllThreads(process.PID) // It may have just ended.
+		for _, thread := range threads {
+			err := syscall.Tgkill(process.PID, thread.PID, syscall.SIGSTOP)
+			if err != nil && !errors.Is(err, syscall.ESRCH) {
+				return fmt.Errorf("stop thread %d of process %d: %w", thread.PID, process.PID, err)
+			}
+		}
+	}
+	return nil
+}

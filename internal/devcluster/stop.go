@@ -43,16 +43,17 @@ func (c *Cluster) WipeCache(ctx context.Context, name string) error {
 	return os.RemoveAll(filepath.Join(node.DataDirectory, "cache"))
 }
 
-// Pause stops all of a node's processes until Resume.
+// Pause stops all of a node's processes until Resume. If ctx ends first, a thread may still be in the kernel, but it
+// stops before it runs any more of its program.
 func (c *Cluster) Pause(ctx context.Context, name string) error {
 	return waitUntil(ctx, func() (bool, error) {
 		_, processes, err := c.findNodeProcesses(name)
-		// A supervisor replaces a stopped worker, so it has to stop first. It is the oldest.
-		index := slices.IndexFunc(processes, func(process procfs.ProcStat) bool { return process.State != "T" })
-		if err != nil || index < 0 {
+		running := slices.DeleteFunc(processes, func(process procfs.ProcStat) bool { return process.State == "T" })
+		if err != nil || len(running) == 0 {
 			return true, err
 		}
-		return false, signalProcesses(processes[index:index+1], syscall.SIGSTOP)
+		// A supervisor replaces a stopped worker, so it has to stop first. It is the oldest.
+		return false, stopThreads(running)
 	})
 }
 
