@@ -58,7 +58,8 @@ func TestStatusShowsEachMountsOwnReadsBySource(t *testing.T) {
 		return other.getReadBytes(fork)["peer"] > 0
 	})
 
-	// The importer has the packs in its disk cache, and an overlay keeps its tag under a new worker.
+	// With two copies the importer has the packs in its disk cache. An overlay keeps its tag under a new worker.
+	hostGroup{h, other}.waitForTwoCopies(4 * size)
 	local := h.runTine("fork", "main", "--name", "local").Path
 	h.runTine("host", "upgrade")
 	h.runScript(local, "cat c/file > /dev/null")
