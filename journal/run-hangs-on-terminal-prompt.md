@@ -12,18 +12,13 @@ and forwarded signals stayed pending.
 
 ## Fix
 
-`run` reads the foreground group of its controlling terminal from `/proc`, and sends SIGCONT after HUP, INT, QUIT and
-TERM.
+`run` [hands the terminal to the command's group](run-shares-callers-group.md) on demand, and sends SIGCONT after HUP,
+INT, QUIT and TERM.
 
 ## Alternatives and wrong guesses
 
-Handing the terminal to the command's group on demand would keep that group, but needs a shell's whole job control, and
-would stop the other members of a pipeline.
-
-## Cost
-
-In a terminal's foreground, a command with redirected stdin now shares the group of `run`, with the documented effects
-on signals.
+The first fix left the command in the terminal's foreground group whatever stdin was, because a handover seemed to need
+a shell's whole job control. That let one job's signals end another, and was undone.
 
 ## Tests
 

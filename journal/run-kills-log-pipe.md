@@ -11,17 +11,13 @@ bash forks the substitution before it executes `tine`, and `run` ended every chi
 
 ## Fix
 
-Before it starts the command, `run` lists the descendants that it already has, with their process groups. It neither
-signals nor awaits those, nor later orphans in those groups. It also catches SIGPIPE, and keeps catching the forwarded
-signals until the result is written.
-
-One case remains: if an inherited process later starts a daemon in a new group, or in the terminal's foreground group,
-`run` adopts that orphan and takes it for the command's.
+A `run` that starts with children [does its work in a new process](run-kills-inherited-daemon.md). It also catches
+SIGPIPE, and keeps catching the forwarded signals until the result is written.
 
 ## Alternatives and wrong guesses
 
-A second process as the command's subreaper would be exact. It was rejected on paper, because a signal to the whole
-group would then be forwarded twice. Ignoring SIGPIPE would pass that on to the command.
+The first fix listed the inherited descendants and their groups, and missed their later daemons. A second process had
+been rejected on paper, because a signal to the whole group would be forwarded twice. Ignoring SIGPIPE would pass that on to the command.
 
 ## The same mistake elsewhere
 
@@ -29,7 +25,7 @@ A closed stderr ended `run` in the same way, with no substitution.
 
 ## Cost
 
-One scan of `/proc`, only if `run` starts with children.
+One more process, only if `run` starts with children.
 
 ## Tests
 

@@ -90,7 +90,13 @@ that user. It finds its workspace in TINE_WORKSPACE, and the --control-socket in
 	return command
 }
 
-func (r *runCommand) execute(ctx context.Context, arguments []string) error {
+func (r *runCommand) execute(ctx context.Context, arguments []string) (err error) {
+	signals, stop := job.CatchSignals()
+	defer stop()
+	if job.HasInheritedChildren() {
+		r.exitStatus, err = job.RunDelegate(signals)
+		return err
+	}
 	if r.resultPath != "" {
 		// This finds a bad path before the command runs, and leaves no earlier result to be mistaken for this one.
 		if err := os.WriteFile(r.resultPath, nil, 0o666); err != nil {
@@ -98,8 +104,6 @@ func (r *runCommand) execute(ctx context.Context, arguments []string) error {
 		}
 		r.printsJSON = false
 	}
-	signals, stop := job.CatchSignals()
-	defer stop()
 	result, err := r.runInFork(ctx, arguments, signals)
 	if r.resultPath != "" {
 		err = errors.Join(err, writeResultFile(r.resultPath, result, err))

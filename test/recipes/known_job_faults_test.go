@@ -37,15 +37,3 @@ func TestWorkspaceIsHiddenFromARunningJobWhileItIsMounted(t *testing.T) {
 		wait_until test -e $step.reached; finish_job job
 		rm $step.pause; wait $fork; tine unmount shared/later >&2`), "the job saw another workspace")
 }
-
-func TestRunSparesADaemonOfAnInheritedProcess(t *testing.T) {
-	t.Parallel()
-	if knownbug.ExpectFailure(t, "run-kills-inherited-daemon", "run has ended the daemon") {
-		return
-	}
-	require.Equal(t, "alive", newSmallFixture(t).runScript(`mkfifo spawned
-		tine run main --rm -- sh -c 'echo start; cat $0' $PWD/spawned > >(
-			read -r; sh -c 'setsid sleep 600 >/dev/null 2>&1 & echo $! >pid'
-			wait_until grep -q sleep /proc/$(cat pid)/comm; : >spawned)
-		if kill $(cat pid); then echo alive; fi`), "run has ended the daemon")
-}

@@ -16,6 +16,15 @@ func TestRunEndsOnlyTheDescendantsOfItsCommand(t *testing.T) {
 		test ! -e /proc/$(cat pid); timeout 60 head -1 <&3`))
 }
 
+func TestRunSparesADaemonOfAnInheritedProcess(t *testing.T) {
+	t.Parallel()
+	require.Equal(t, "alive", newSmallFixture(t).runScript(`mkfifo spawned
+		tine run main --rm -- sh -c 'echo start; cat $0' $PWD/spawned > >(
+			read -r; sh -c 'setsid sleep 600 >/dev/null 2>&1 & echo $! >pid'
+			wait_until grep -q sleep /proc/$(cat pid)/comm; : >spawned)
+		if kill $(cat pid); then echo alive; fi`), "run has ended the daemon")
+}
+
 func TestRunSurvivesAClosedStderr(t *testing.T) {
 	t.Parallel()
 	f := newSmallFixture(t)

@@ -5,10 +5,10 @@ import (
 	"fmt"
 	"os"
 	"os/signal"
-	"slices"
 	"syscall"
 	"time"
 
+	"github.com/prometheus/procfs"
 	"golang.org/x/sys/unix"
 
 	"github.com/nuvola-labs/tine/internal/fd"
@@ -24,18 +24,25 @@ const (
 // Once detached is closed it kills them all, since they would write outside the fork.
 // One goroutine both signals and reaps, so no signal can reach a reused pid.
 func superviseChildren(
-	commandPID int, hasOwnGroup bool, inherited inheritedProcesses,
+	commandPID, callerGroup int, hasOwnGroup bool,
 	signals <-chan os.Signal, detached <-chan struct{}, killTimeout time.Duration,
 ) (int, error) {
+	control := jobControl{callerGroup: callerGroup, commandGroup: commandPID}
 	childEvents := make(chan os.Signal, 1)
 	signal.Notify(childEvents, syscall.SIGCHLD)
 	defer signal.Stop(childEvents)
 	for {
-		if status, hasEnded, _ := reapChildren(commandPID); hasEnded {
-			return status, terminateChildren(inherited, killTimeout)
+		switch status, hasChanged, _ := reapChildren(commandPID); {
+		case hasChanged && !status.Stopped():
+			control.returnTerminal()
+			return getExitStatus(status), terminateChildren(killTimeout)
+		case hasChanged && hasOwnGroup:
+			control.handleStop(status.StopSignal())
 		}
 		select {
 		case <-childEvents:
+		case <-control.retry:
+			control.resumeCommand()
 		case <-detached:
 			detached = nil
 			killTimeout = 0
@@ -77,40 +84,41 @@ func killGroupOnExit(groupID int) (closePipe func(), err error) {
 	}, os.NewSyscallError("fcntl", err)
 }
 
-// reapChildren collects every child that has ended, and returns the exit status of commandPID if it was among them.
-func reapChildren(commandPID int) (exitStatus int, hasEnded, hasChildren bool) {
+// reapChildren collects every child that has ended. hasChanged is true if commandPID has ended or stopped.
+func reapChildren(commandPID int) (commandStatus syscall.WaitStatus, hasChanged, hasChildren bool) {
 	for {
 		var status syscall.WaitStatus
-		pid, err := fd.RetryWithResult(func() (int, error) { return syscall.Wait4(-1, &status, syscall.WNOHANG, nil) })
-		switch {
-		case pid <= 0:
-			return exitStatus, hasEnded, err == nil
-		case pid == commandPID && status.Signaled():
-			exitStatus = signalStatusBase + int(status.Signal())
-			hasEnded = true
-		case pid == commandPID:
-			exitStatus = status.ExitStatus()
-			hasEnded = true
+		pid, err := fd.RetryWithResult(func() (int, error) {
+			return syscall.Wait4(-1, &status, syscall.WNOHANG|syscall.WUNTRACED, nil)
+		})
+		if pid <= 0 {
+			return commandStatus, hasChanged, err == nil
+		} else if pid == commandPID {
+			commandStatus = status
+			hasChanged = true
 		}
 	}
 }
 
+func getExitStatus(status syscall.WaitStatus) int {
+	if status.Signaled() {
+		return signalStatusBase + int(status.Signal())
+	}
+	return status.ExitStatus()
+}
+
 // terminateChildren ends what the command left running, which would keep the mount busy.
 // The children of a process that ends become children of this one, and are found by the next scan.
-func terminateChildren(inherited inheritedProcesses, killTimeout time.Duration) error {
+func terminateChildren(killTimeout time.Duration) error {
 	start := time.Now()
 	isNotified := map[int]bool{}
 	for {
 		if _, _, hasChildren := reapChildren(0); !hasChildren {
 			return nil
 		}
-		children, err := listChildrenByParent()
+		processes, err := procfs.AllProcs()
 		if err != nil {
-			return err
-		}
-		processes := slices.DeleteFunc(children[os.Getpid()], inherited.contains)
-		if len(processes) == 0 && len(inherited.startTicks) > 0 {
-			return nil
+			return fmt.Errorf("list processes: %w", err)
 		}
 		if time.Since(start) > killTimeout+unkillableTimeout {
 			return fmt.Errorf(
@@ -118,6 +126,9 @@ func terminateChildren(inherited inheritedProcesses, killTimeout time.Duration) 
 			)
 		}
 		for _, process := range processes {
+			if stat, err := process.Stat(); err != nil || stat.PPID != os.Getpid() {
+				continue
+			}
 			// A process that cannot be signalled is reported by the timeout above.
 			if time.Since(start) >= killTimeout {
 				_ = syscall.Kill(process.PID, syscall.SIGKILL)

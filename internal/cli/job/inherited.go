@@ -3,50 +3,58 @@ package job
 import (
 	"fmt"
 	"os"
-
-	"github.com/prometheus/procfs"
+	"os/exec"
+	"os/signal"
+	"runtime"
+	"syscall"
 )
 
-// inheritedProcesses are the descendants that this process had before it started the command. A shell leaves it those
-// of a process substitution, as in `tine run ... > >(gzip)`, and with exec all of its own.
-type inheritedProcesses struct {
-	// startTicks has the start time of each, by process id.
-	startTicks map[int]uint64
-	// groups has their process groups, by which their later orphans are known.
-	groups map[int]bool
+// delegateVariable is set for the process that RunDelegate starts.
+const delegateVariable = "TINE_RUN_DELEGATE"
+
+// HasInheritedChildren reports whether this process has children. A shell leaves it those of a process substitution,
+// as in `tine run ... > >(gzip)`, and with exec all of its own. Run could not tell their orphans from the command's.
+func HasInheritedChildren() bool {
+	_, _, hasChildren := reapChildren(0)
+	return hasChildren
 }
 
-func findInheritedProcesses() (inheritedProcesses, error) {
-	inherited := inheritedProcesses{startTicks: map[int]uint64{}, groups: map[int]bool{}}
-	if _, _, hasChildren := reapChildren(0); !hasChildren {
-		return inherited, nil
+// RunDelegate runs this program again with the same arguments, in a process that has no children. It forwards signals
+// to that, and returns its exit status.
+func RunDelegate(signals <-chan os.Signal) (int, error) {
+	runtime.LockOSThread() // The parent-death signal follows the thread that forked.
+	defer runtime.UnlockOSThread()
+	childEvents := make(chan os.Signal, 1)
+	signal.Notify(childEvents, syscall.SIGCHLD)
+	defer signal.Stop(childEvents)
+	delegate := &exec.Cmd{
+		Path: "/proc/self/exe", Args: os.Args, Env: append(os.Environ(), delegateVariable+"=1"),
+		Stdin: os.Stdin, Stdout: os.Stdout, Stderr: os.Stderr,
+		SysProcAttr: &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL},
 	}
-	children, err := listChildrenByParent()
-	for pending := children[os.Getpid()]; len(pending) > 0; pending = pending[1:] {
-		process := pending[0]
-		inherited.startTicks[process.PID] = process.Starttime
-		inherited.groups[process.PGRP] = true
-		pending = append(pending, children[process.PID]...)
-		delete(children, process.PID)
+	if err := delegate.Start(); err != nil {
+		return 0, fmt.Errorf("start a process without the shell's children: %w", err)
 	}
-	return inherited, err
-}
-
-func (i inheritedProcesses) contains(process procfs.ProcStat) bool {
-	startTicks, isListed := i.startTicks[process.PID]
-	return (isListed && startTicks == process.Starttime) || i.groups[process.PGRP]
-}
-
-func listChildrenByParent() (map[int][]procfs.ProcStat, error) {
-	processes, err := procfs.AllProcs()
-	if err != nil {
-		return nil, fmt.Errorf("list processes: %w", err)
-	}
-	children := map[int][]procfs.ProcStat{}
-	for _, process := range processes {
-		if stat, err := process.Stat(); err == nil {
-			children[stat.PPID] = append(children[stat.PPID], stat)
+	defer func() { _ = delegate.Process.Release() }() // reapChildren waits for it, so Wait is not called.
+	for {
+		if status, hasChanged, _ := reapChildren(delegate.Process.Pid); hasChanged && !status.Stopped() {
+			return getExitStatus(status), nil
+		}
+		select {
+		case <-childEvents:
+		case received := <-signals:
+			_ = syscall.Kill(delegate.Process.Pid, received.(syscall.Signal)) // It fails only after an exit.
 		}
 	}
-	return children, nil
+}
+
+// leaveCallerGroup moves a delegate out of callerGroup, since a signal to that group would reach the command twice.
+// It does nothing in any other process, or if callerGroup is 0, which means a group outside the PID namespace.
+func leaveCallerGroup(callerGroup int) (rejoin func(), err error) {
+	isDelegate := os.Getenv(delegateVariable) != ""
+	if err := os.Unsetenv(delegateVariable); err != nil || !isDelegate || callerGroup == 0 {
+		return func() {}, err
+	}
+	// Rejoining fails only if the parent has exited, which kills this process.
+	return func() { _ = syscall.Setpgid(0, callerGroup) }, os.NewSyscallError("setpgid", syscall.Setpgid(0, 0))
 }

@@ -35,7 +35,7 @@ func (j Job) CheckInheritedDirectory() error {
 // findReplacedPath returns "" if Directory covers nothing that the command's environment depends on.
 func (j Job) findReplacedPath() string {
 	variables := map[string]string{}
-	for _, entry := range j.newCommand().Env {
+	for _, entry := range j.newCommand(syscall.Getpgrp()).Env {
 		name, value, _ := strings.Cut(entry, "=")
 		variables[name] = value
 	}

@@ -14,7 +14,6 @@ import (
 	"syscall"
 	"time"
 
-	"github.com/prometheus/procfs"
 	"golang.org/x/sys/unix"
 
 	"github.com/nuvola-labs/tine/api/tinev1"
@@ -63,16 +62,18 @@ func CatchSignals() (signals <-chan os.Signal, stop func()) {
 }
 
 // Run returns the command's exit status once it and all of its descendants have ended. A signal that is already
-// pending keeps it from starting. Run reaps the other children of this process, but neither signals nor awaits them.
+// pending keeps it from starting. This process must have no other children, since Run ends and reaps them all.
 func (j Job) Run(signals <-chan os.Signal) (int, error) {
+	callerGroup := syscall.Getpgrp()
+	rejoinCallerGroup, err := leaveCallerGroup(callerGroup)
+	if err != nil {
+		return 0, err
+	}
+	defer rejoinCallerGroup()
 	select {
 	case pending := <-signals:
 		return signalStatusBase + int(pending.(syscall.Signal)), nil
 	default:
-	}
-	inherited, err := findInheritedProcesses()
-	if err != nil {
-		return 0, err
 	}
 	// Orphans, daemons included, then become children of this process.
 	if err := unix.Prctl(unix.PR_SET_CHILD_SUBREAPER, 1, 0, 0, 0); err != nil {
@@ -80,10 +81,7 @@ func (j Job) Run(signals <-chan os.Signal) (int, error) {
 	}
 	runtime.LockOSThread() // The parent-death signal follows the thread that forked.
 	defer runtime.UnlockOSThread()
-	command := j.newCommand()
-	if !command.SysProcAttr.Setpgid {
-		delete(inherited.groups, syscall.Getpgrp())
-	}
+	command := j.newCommand(callerGroup)
 	started, err := j.startCommand(command)
 	defer started.killGroup()
 	if err != nil {
@@ -92,7 +90,7 @@ func (j Job) Run(signals <-chan os.Signal) (int, error) {
 	defer func() { _ = command.Process.Release() }() // reapChildren waits for it, so Wait is not called.
 	detached, finishWatch := started.watch.start()
 	status, err := superviseChildren(
-		command.Process.Pid, command.SysProcAttr.Setpgid, inherited, signals, detached, j.KillTimeout)
+		command.Process.Pid, callerGroup, hasOwnGroup(command), signals, detached, j.KillTimeout)
 	return status, errors.Join(finishWatch(), err)
 }
 
@@ -105,25 +103,23 @@ func reportStartError(stderr *os.File, err error) int {
 	return notExecutableStatus
 }
 
-// isInForeground reports whether this process is in the foreground group of its terminal, whatever its stdin is.
-func isInForeground() bool {
-	process, err := procfs.Self()
-	if err != nil {
-		return false
-	}
-	stat, err := process.Stat()
-	return err == nil && stat.TTY != 0 && stat.TPGID == stat.PGRP
+func hasOwnGroup(command *exec.Cmd) bool {
+	return command.SysProcAttr.Setpgid && command.SysProcAttr.Pgid == 0
 }
 
-func (j Job) newCommand() *exec.Cmd {
+func (j Job) newCommand(callerGroup int) *exec.Cmd {
 	command := exec.Command(j.Arguments[0], j.Arguments[1:]...)
 	command.Dir = j.Directory
 	command.Stdin = os.Stdin
 	command.Stdout = j.Stdout
 	command.Stderr = j.Stderr
 	command.Env = append(command.Environ(), j.Environment...)
-	// A command can prompt on /dev/tty only from the terminal's foreground group. Any other gets a group of its own.
-	command.SysProcAttr = &syscall.SysProcAttr{Setpgid: !isInForeground(), Pdeathsig: syscall.SIGKILL}
+	command.SysProcAttr = &syscall.SysProcAttr{Setpgid: true, Pdeathsig: syscall.SIGKILL}
+	// An interactive command must stay in the terminal's foreground group. Any other gets a group of its own.
+	if isStdinInForeground(callerGroup) {
+		command.SysProcAttr.Setpgid = callerGroup != syscall.Getpgrp()
+		command.SysProcAttr.Pgid = callerGroup
+	}
 	if j.Owner != nil && (int(j.Owner.GetUid()) != os.Getuid() || int(j.Owner.GetGid()) != os.Getgid()) {
 		command.SysProcAttr.Credential = &syscall.Credential{Uid: j.Owner.GetUid(), Gid: j.Owner.GetGid()}
 		account, err := user.LookupId(strconv.Itoa(int(j.Owner.GetUid())))

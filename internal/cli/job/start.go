@@ -81,7 +81,7 @@ func (j Job) runHelper(command *exec.Cmd, plan helperPlan) (started startedComma
 		return started, err
 	}
 	defer connection.Close() //nolint:errcheck // A socket has nothing to flush.
-	if command.SysProcAttr.Setpgid {
+	if hasOwnGroup(command) {
 		started.killGroup, err = killGroupOnExit(command.Process.Pid)
 		if err != nil {
 			fmt.Fprintf(j.Stderr, "tine: if this process is killed, the command's children keep running: %s\n", err)

@@ -1,0 +1,75 @@
+package job
+
+import (
+	"syscall"
+	"time"
+
+	"golang.org/x/sys/unix"
+
+	"github.com/nuvola-labs/tine/internal/fd"
+)
+
+// foregroundPollInterval is how often a command that waits for the terminal checks whether it can have it.
+const foregroundPollInterval = 100 * time.Millisecond
+
+// isStdinInForeground reports whether stdin is a terminal whose foreground process group is group.
+func isStdinInForeground(group int) bool {
+	foregroundGroup, err := unix.IoctlGetUint32(syscall.Stdin, unix.TIOCGPGRP)
+	return err == nil && int(foregroundGroup) == group
+}
+
+// jobControl makes the command's own process group the terminal's foreground group once it needs that, as for a
+// password prompt on /dev/tty. Its methods must run on a locked thread.
+type jobControl struct {
+	callerGroup, commandGroup int
+	// retry is not nil while the command is stopped and waits for the terminal.
+	retry <-chan time.Time
+}
+
+// handleStop reacts to the signal that has stopped the command.
+func (c *jobControl) handleStop(stopSignal syscall.Signal) {
+	switch {
+	case stopSignal == syscall.SIGTTIN || stopSignal == syscall.SIGTTOU:
+		c.resumeCommand()
+	case stopSignal == syscall.SIGTSTP && setForegroundGroup(c.commandGroup, c.commandGroup):
+		// Ctrl-Z has reached only the command, and the shell waits for the caller's group to stop.
+		// To kill, -1 means every process, and no shell waits for the group of init.
+		if c.callerGroup > 1 {
+			_ = syscall.Kill(-c.callerGroup, syscall.SIGTSTP) // If nothing stops, the retry continues the command.
+		}
+		c.retry = time.After(foregroundPollInterval)
+	}
+}
+
+// resumeCommand continues the command in the foreground, unless another job has the terminal.
+func (c *jobControl) resumeCommand() {
+	c.retry = nil
+	if setForegroundGroup(c.callerGroup, c.commandGroup) || setForegroundGroup(c.commandGroup, c.commandGroup) {
+		_ = syscall.Kill(-c.commandGroup, syscall.SIGCONT) // It fails only if the command has just ended.
+	} else {
+		c.retry = time.After(foregroundPollInterval)
+	}
+}
+
+// returnTerminal makes the caller's group the foreground group again, if the command's is.
+func (c *jobControl) returnTerminal() { setForegroundGroup(c.commandGroup, c.callerGroup) }
+
+// setForegroundGroup reports whether expectedGroup was the controlling terminal's foreground group, and newGroup is.
+func setForegroundGroup(expectedGroup, newGroup int) bool {
+	terminal, err := unix.Open("/dev/tty", unix.O_RDONLY|unix.O_NONBLOCK|unix.O_CLOEXEC, 0)
+	if err != nil {
+		return false
+	}
+	defer fd.Close(terminal)
+	if group, err := unix.IoctlGetUint32(terminal, unix.TIOCGPGRP); err != nil || int(group) != expectedGroup {
+		return false
+	}
+	// Unless SIGTTOU is blocked, the kernel stops a process that makes this call from the background.
+	var blocked, previous unix.Sigset_t
+	blocked.Val[0] = 1 << (unix.SIGTTOU - 1)
+	if unix.PthreadSigmask(unix.SIG_BLOCK, &blocked, &previous) != nil {
+		return false
+	}
+	defer func() { _ = unix.PthreadSigmask(unix.SIG_SETMASK, &previous, nil) }() // The arguments are valid.
+	return unix.IoctlSetPointerInt(terminal, unix.TIOCSPGRP, newGroup) == nil
+}

@@ -1,0 +1,95 @@
+package recipes_test
+
+import (
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+)
+
+// terminalFunctions gives a script run_in_terminal, which runs the shell script in its argument on a new terminal. Each
+// further pair of arguments is a file to wait for, and the text to type then.
+const terminalFunctions = `
+run_in_terminal() {
+	timeout --signal KILL 120 python3 -c '
+import os, pty, sys, time
+pid, terminal = pty.fork()
+if pid == 0:
+    os.execvp("bash", ["bash", "-ec", sys.argv[1]])
+for path, text in zip(sys.argv[2::2], sys.argv[3::2]):
+    while not os.path.exists(path):
+        time.sleep(0.01)
+    os.write(terminal, text.encode())
+sys.exit(os.waitstatus_to_exitcode(os.waitpid(pid, 0)[1]))' "$@"
+}
+export -f wait_until expect_status
+export SCRATCH=$PWD
+`
+
+// runWithAndWithoutChildren runs script twice. Its word TINE starts tine, the second time with an inherited child.
+func runWithAndWithoutChildren(t *testing.T, script, expectedOutput string) {
+	t.Helper()
+	for name, command := range map[string]string{"no child": "tine", "inherited child": "tine 9> >(cat)"} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			output := newSmallFixture(t).runScript(terminalFunctions + strings.ReplaceAll(script, "TINE", command))
+			require.Equal(t, expectedOutput, output)
+		})
+	}
+}
+
+func TestBackgroundJobInATerminalHasItsOwnProcessGroup(t *testing.T) {
+	t.Parallel()
+	runWithAndWithoutChildren(t, `run_in_terminal '
+		TINE run main --rm -- sh -c "kill 0" &
+		expect_status 143 wait $!; echo survived >result'; cat result`, "survived")
+}
+
+func TestSignalsReachAJobInATerminalWithStdinRedirected(t *testing.T) {
+	t.Parallel()
+	runWithAndWithoutChildren(t, `cat >job <<-'END'
+		trap 'touch $SCRATCH/interrupted' INT
+		sleep 600 & echo $! >$SCRATCH/child
+		while :; do wait; done
+		END
+		run_in_terminal '
+			env --default-signal=INT TINE run main --rm -- sh $SCRATCH/job &
+			wait_until test -s child; kill -INT $!; wait_until test -e interrupted
+			kill -KILL $!; wait_until test ! -e /proc/$(cat child)/cwd'`, "")
+}
+
+func TestTerminalReturnsToTheCallerAfterAPrompt(t *testing.T) {
+	t.Parallel()
+	runWithAndWithoutChildren(t, `run_in_terminal '
+		TINE run main --rm -- sh -c "head -1 /dev/tty >$SCRATCH/answers" </dev/null
+		TINE run main --rm -- sh -c "head -1 >>$SCRATCH/answers"
+		head -1 >>answers' . $'first\nsecond\nthird\n'; cat answers`, "first\nsecond\nthird")
+}
+
+func TestSuspendedPromptReturnsToTheShell(t *testing.T) {
+	t.Parallel()
+	runWithAndWithoutChildren(t, `cat >job <<-'END'
+		read -r first </dev/tty; : >$SCRATCH/prompted
+		read -r second </dev/tty; echo $first $second >$SCRATCH/answers
+		END
+		run_in_terminal 'set -m +e
+			TINE run main --rm -- sh $SCRATCH/job </dev/null
+			echo $? >suspended; fg' . $'first\n' prompted $'\x1a' suspended $'second\n'
+		cat suspended answers`, "148\nfirst second")
+}
+
+func TestSignalToTheCallersGroupReachesTheCommandOnce(t *testing.T) {
+	t.Parallel()
+	runWithAndWithoutChildren(t, `cat >job <<-'END'
+		trap 'echo USR1 >>$SCRATCH/signals' USR1; trap exit USR2
+		echo $PPID >$SCRATCH/parent
+		while :; do sleep 0.01 || :; done
+		END
+		run_in_terminal 'set -m
+			TINE run main --rm -- sh $SCRATCH/job </dev/null &
+			wait_until test -s parent; set +m; kill -STOP $!; wait_until grep -q stopped /proc/$!/status
+			kill -USR1 -- -$!; grep -q "^ShdPnd:.*200$" /proc/$!/status
+			test $(cat parent) = $! || test $(ps -o pgid= $(cat parent)) != $!
+			kill -CONT $!; wait_until test -s signals; kill -USR2 $!; wait_until test ! -e /proc/$!/cwd'
+		cat signals`, "USR1")
+}
