@@ -9,7 +9,7 @@
 
 Keeping every unclaimed mount when the instance id changes was the other option. A reboot and an old disk change that id too, and would leak the pins of each mount whose release was lost.
 
-**Still open.** Nothing pins those mounts [while the original is stalled](clone-releases-trimmed-base.md).
+That left those mounts without pins [while the original was stalled](clone-releases-trimmed-base.md), so the other option was built too, with a time limit.
 
 **Cost.** The operator removes one more host id after the rescue.
 

@@ -7,7 +7,7 @@
 **Fix.** From format version 3 the workspace remembers the lease that an import replaced. If the import ends without a checkpoint, the mount gets it back, still expired, and resumes it under a new epoch.
 A `mount` that fails after it has taken an expired lease counts as [one with `--force`](refused-force-mount-fences-holder.md) does.
 
-If the host returns while the import runs, it finds its workspace taken, and its mount [stays fenced](failed-import-fences-returning-host.md) with its changes. A mount is never told that it is fenced and then that it is not.
+A host that returns while the import runs [takes the lease back](failed-import-fences-returning-host.md). A mount is never told that it is fenced and then that it is not.
 
 **Cost.** None.
 

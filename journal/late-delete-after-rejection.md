@@ -14,7 +14,7 @@ This covers delete, selections, `set`, fork, mount, `suspend-gc`, `resume-gc` an
 | Record the rejection as the id's result | The API promises that a rejected id stays free, and a fork that waits for the store relies on it |
 | Compare the time of the try with that of the rejection | It needs the clocks of two machines |
 
-A call that its client still waits for, on another host, [counts as a new try](waiting-try-outlasts-rejection.md): it may take effect, and reports that.
+A call that its client still waits for, on another host, [needed a further rule](waiting-try-outlasts-rejection.md).
 
 **Cost.** A rejected call writes one row, which expires like a result. Reusing a rejected id takes a second commit. Hosts of 0.2.0 send no index, and keep the old behaviour.
 

@@ -1,9 +1,13 @@
-# A repeated `run --request-id` on another host is rejected only after it has taken an expired lease, so the first run is fenced and neither saves.
+# A repeated `run --request-id` on another host was rejected only after it had taken an expired lease, so the first run was fenced and neither saved
 
-A model tester found this by cutting off the first run's host until its lease expired. The first run exits with 125, and its files need `tine rescue`.
+A model tester found this by cutting off the first run's host until its lease expired. The first run exited with 125, and its files needed `tine rescue`.
 
-`run` [claims its request id](repeated-run-executes-twice.md) after its fork, and a repeated fork mounts the workspace again.
+**Cause.** `run` [claims its request id](repeated-run-executes-twice.md) after its fork, and a repeated fork mounts the workspace again.
 
-**Open.** Nothing was built. The claim cannot simply come first, because it is an update of the workspace that the fork creates and may name. The daemon would have to claim between the fork in the catalog and the lease.
+**Fix.** The command by which a repeated fork takes the lease names the fork's request id. The catalog rejects it if a run has claimed that id.
 
-`TestRejectedRepetitionOfARunLeavesTheFirstItsLease` shows it, and is marked as expected to fail. The tester's reproduction was not run again.
+**Rejected.** The claim cannot come first, because it is an update of the workspace that the fork creates and may name. A lookup before the fork would have needed a new call of the daemon, and left a gap.
+
+**Cost.** None for a first try. A plain `fork` that repeats the request id of a run whose command has started gives `already_exists` too.
+
+**Test.** `TestRejectedRepetitionOfARunLeavesTheFirstItsLease`.

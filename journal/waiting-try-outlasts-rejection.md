@@ -1,10 +1,14 @@
-# A call whose client still waits on one host can take effect after another host has rejected the same request id
+# A call whose client still waited on one host took effect after another host had rejected the same request id
 
-**Found** by a model, as the limit of [the fix for delayed tries](late-delete-after-rejection.md). The waiting client is told of the effect, and there is only one.
+**Found** by a model, as the limit of [the fix for delayed tries](late-delete-after-rejection.md). The waiting client was told of the effect, and there was only one.
 
-**Cause.** A rejection leaves its id free. The catalog rejects the delayed try, but its caller then sends it again, exactly as a new call with that id does.
+**Cause.** A rejection leaves its id free. The catalog rejected the delayed try, but its caller then sent it again, exactly as a new call with that id does.
 
-**Open.** Only the two hosts' clocks, or a read of the catalog before each call, could tell those two apart, and a partition delays that read too. Recording the rejection as the id's result would
-break the promise that the id stays free. No fix was built. A client avoids this by ending one try before it starts the next.
+**Fix.** The reply to such a try has the age of the rejection, in steady time. The client sends the command again only if its own call is younger, and otherwise fails as `unavailable`.
+The wait for a session counts as part of the call. A client may always pass its own rejection, which covers a lost reply and a fork that waits for the store.
 
-**Test**, expected to fail: `TestWaitingTryHasNoEffectAfterARejectionOnAnotherHost`.
+**Wrong guess.** This was first left open because it seemed to need the clocks of two hosts. Two durations are enough. The reply's latency can only make a call look too old, so the client takes up to eight samples.
+
+**Cost.** Steady time stands still between leaders. A call that reuses an id which another host had rejected just before a change of leader can be `unavailable` once.
+
+**Tests.** `TestWaitingTryHasNoEffectAfterARejectionOnAnotherHost`, `TestWaitBeforeACallCountsAsPartOfIt`.

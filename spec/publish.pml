@@ -23,7 +23,7 @@
 #define BIT(n) (1 << (n))
 #define CONTAINS(a, b) (((a) & (b)) == (b))
 
-mtype = { MOUNT, COMPETITOR, NOBODY, WRITABLE, PUBLISHING, UNSURE, RECONCILING, FENCED, PUBLISH, RECONCILE };
+mtype = { MOUNT, COMPETITOR, IMPORTER, NOBODY, WRITABLE, PUBLISHING, UNSURE, RECONCILING, FENCED, PUBLISH, RECONCILE };
 
 /* The catalog. */
 mtype holder = MOUNT;
@@ -134,7 +134,7 @@ end:	do
 #ifdef RESUME_AFTER_RIVAL
 #define NOBODY_TOOK_IT (holder != COMPETITOR)
 #else
-#define NOBODY_TOOK_IT (holder == MOUNT)
+#define NOBODY_TOOK_IT (holder == MOUNT || holder == IMPORTER)
 #endif
 #ifdef RECONCILE_WITHOUT_COMPARE
 #define RECONCILE_IS_CURRENT true
@@ -174,7 +174,7 @@ end:	do
 				:: else
 				fi
 			:: else ->
-				holder = (holder == MOUNT -> NOBODY : holder);
+				holder = (holder == MOUNT -> NOBODY : (holder == IMPORTER -> COMPETITOR : holder));
 				state = (awaited == slot + 1 -> FENCED : state)
 			fi
 		:: else -> if :: awaited == slot + 1 -> become_unsure() :: else fi
@@ -183,16 +183,30 @@ end:	do
 	od
 }
 
-/* The service logs one lapse, and the competitor mounts once, by force or not. It may publish before it unmounts. */
+#ifdef RECLAIM_AFTER_IMPORT
+#define HOLDER_AFTER_IMPORT IMPORTER
+#else
+#define HOLDER_AFTER_IMPORT NOBODY
+#endif
+
+/*
+ * The service logs one lapse. Then an import takes the expired lease, which the mount may reclaim until the import has
+ * published. Or the competitor mounts once, by force or not, and may publish before it unmounts.
+ */
 active proctype interfere() {
 	if
 	:: d_step { holder == MOUNT -> is_lapsed = true; mark_requests_stale() }
 	:: skip
 	fi;
-	d_step { holder = COMPETITOR; epoch++; is_lapsed = false; mark_requests_stale() };
 	if
-	:: d_step { head_sequence++; head_contents = head_contents | RIVAL_WRITE }
-	:: skip
-	fi;
-	holder = NOBODY
+	:: d_step { holder == MOUNT && is_lapsed -> holder = IMPORTER; epoch++; is_lapsed = false; mark_requests_stale() };
+end:		d_step { holder == IMPORTER ->
+			head_sequence++; head_contents = head_contents | RIVAL_WRITE; holder = HOLDER_AFTER_IMPORT }
+	:: d_step { holder = COMPETITOR; epoch++; is_lapsed = false; mark_requests_stale() };
+		if
+		:: d_step { head_sequence++; head_contents = head_contents | RIVAL_WRITE }
+		:: skip
+		fi;
+		holder = NOBODY
+	fi
 }

@@ -566,7 +566,8 @@ type ReconcileRequest struct {
 	// On stale_session, Renew tells the current one.
 	ExpectedSession uint64 `protobuf:"varint,3,opt,name=expected_session,json=expectedSession,proto3" json:"expected_session,omitempty"`
 	PeerAddress     string `protobuf:"bytes,4,opt,name=peer_address,json=peerAddress,proto3" json:"peer_address,omitempty"`
-	// Leases and pins of the host that are not claimed are released.
+	// Leases and pins of the host that are not claimed are released. Those of a mount that another process may have
+	// move to an expired host id.
 	Claims []*Claim `protobuf:"bytes,5,rep,name=claims,proto3" json:"claims,omitempty"`
 	// Identifies the data directory on this boot of this machine. A copy of the directory has another.
 	InstanceId string `protobuf:"bytes,6,opt,name=instance_id,json=instanceId,proto3" json:"instance_id,omitempty"`
@@ -574,9 +575,13 @@ type ReconcileRequest struct {
 	SessionToken string `protobuf:"bytes,7,opt,name=session_token,json=sessionToken,proto3" json:"session_token,omitempty"`
 	// The session expires at once, and the reply has no results. A host that a clone has replaced keeps its pins that
 	// way, under a new host id.
-	IsPinOnly     bool `protobuf:"varint,8,opt,name=is_pin_only,json=isPinOnly,proto3" json:"is_pin_only,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	IsPinOnly bool `protobuf:"varint,8,opt,name=is_pin_only,json=isPinOnly,proto3" json:"is_pin_only,omitempty"`
+	// The caller has had a session, and so knows every mount that its process has had since: each is claimed, is in
+	// ended_mount_ids, or has had its Release confirmed. Any other belongs to a copy of the running process.
+	KnowsAllMounts bool     `protobuf:"varint,9,opt,name=knows_all_mounts,json=knowsAllMounts,proto3" json:"knows_all_mounts,omitempty"`
+	EndedMountIds  []string `protobuf:"bytes,10,rep,name=ended_mount_ids,json=endedMountIds,proto3" json:"ended_mount_ids,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *ReconcileRequest) Reset() {
@@ -663,6 +668,20 @@ func (x *ReconcileRequest) GetIsPinOnly() bool {
 		return x.IsPinOnly
 	}
 	return false
+}
+
+func (x *ReconcileRequest) GetKnowsAllMounts() bool {
+	if x != nil {
+		return x.KnowsAllMounts
+	}
+	return false
+}
+
+func (x *ReconcileRequest) GetEndedMountIds() []string {
+	if x != nil {
+		return x.EndedMountIds
+	}
+	return nil
 }
 
 type ClaimResult struct {
@@ -1024,9 +1043,11 @@ type AcquireRequest struct {
 	// Used only if the workspace is created.
 	Options *WorkspaceOptions `protobuf:"bytes,8,opt,name=options,proto3" json:"options,omitempty"`
 	// If set, the call fails with not_found unless `name` still belongs to this workspace.
-	WorkspaceId   uint64 `protobuf:"varint,20,opt,name=workspace_id,json=workspaceId,proto3" json:"workspace_id,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	WorkspaceId uint64 `protobuf:"varint,20,opt,name=workspace_id,json=workspaceId,proto3" json:"workspace_id,omitempty"`
+	// If set, the call fails with already_exists if a run has claimed this request id, which is that of its fork.
+	UnstartedRunId string `protobuf:"bytes,21,opt,name=unstarted_run_id,json=unstartedRunId,proto3" json:"unstarted_run_id,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *AcquireRequest) Reset() {
@@ -1120,6 +1141,13 @@ func (x *AcquireRequest) GetWorkspaceId() uint64 {
 		return x.WorkspaceId
 	}
 	return 0
+}
+
+func (x *AcquireRequest) GetUnstartedRunId() string {
+	if x != nil {
+		return x.UnstartedRunId
+	}
+	return ""
 }
 
 type AcquireResponse struct {
@@ -2314,7 +2342,7 @@ const file_tine_control_v1_lease_proto_rawDesc = "" +
 	"\x11ClaimedCheckpoint\x12-\n" +
 	"\x02id\x18\x01 \x01(\v2\x1d.tine.control.v1.CheckpointIDR\x02id\x12\x16\n" +
 	"\x06digest\x18\x02 \x01(\fR\x06digest\x12\x1b\n" +
-	"\troot_hash\x18\x03 \x01(\x06R\brootHash\"\xae\x02\n" +
+	"\troot_hash\x18\x03 \x01(\x06R\brootHash\"\x80\x03\n" +
 	"\x10ReconcileRequest\x12\x1d\n" +
 	"\n" +
 	"request_id\x18\x01 \x01(\tR\trequestId\x12\x17\n" +
@@ -2325,7 +2353,10 @@ const file_tine_control_v1_lease_proto_rawDesc = "" +
 	"\vinstance_id\x18\x06 \x01(\tR\n" +
 	"instanceId\x12#\n" +
 	"\rsession_token\x18\a \x01(\tR\fsessionToken\x12\x1e\n" +
-	"\vis_pin_only\x18\b \x01(\bR\tisPinOnly\"\xa1\x03\n" +
+	"\vis_pin_only\x18\b \x01(\bR\tisPinOnly\x12(\n" +
+	"\x10knows_all_mounts\x18\t \x01(\bR\x0eknowsAllMounts\x12&\n" +
+	"\x0fended_mount_ids\x18\n" +
+	" \x03(\tR\rendedMountIds\"\xa1\x03\n" +
 	"\vClaimResult\x12\x19\n" +
 	"\bmount_id\x18\x01 \x01(\tR\amountId\x121\n" +
 	"\x05state\x18\x02 \x01(\x0e2\x1b.tine.control.v1.ClaimStateR\x05state\x128\n" +
@@ -2354,7 +2385,7 @@ const file_tine_control_v1_lease_proto_rawDesc = "" +
 	"\fForkResponse\x128\n" +
 	"\tworkspace\x18\x01 \x01(\v2\x1a.tine.control.v1.WorkspaceR\tworkspace\x12\x1a\n" +
 	"\breplayed\x18\x02 \x01(\bR\breplayed\x12?\n" +
-	"\frewrite_hint\x18\x03 \x01(\v2\x1c.tine.control.v1.RewriteHintR\vrewriteHint\"\xf0\x02\n" +
+	"\frewrite_hint\x18\x03 \x01(\v2\x1c.tine.control.v1.RewriteHintR\vrewriteHint\"\x9a\x03\n" +
 	"\x0eAcquireRequest\x12\x1d\n" +
 	"\n" +
 	"request_id\x18\x01 \x01(\tR\trequestId\x124\n" +
@@ -2366,7 +2397,8 @@ const file_tine_control_v1_lease_proto_rawDesc = "" +
 	"\vmust_create\x18\a \x01(\bR\n" +
 	"mustCreate\x12;\n" +
 	"\aoptions\x18\b \x01(\v2!.tine.control.v1.WorkspaceOptionsR\aoptions\x12!\n" +
-	"\fworkspace_id\x18\x14 \x01(\x04R\vworkspaceId\"\xc7\x01\n" +
+	"\fworkspace_id\x18\x14 \x01(\x04R\vworkspaceId\x12(\n" +
+	"\x10unstarted_run_id\x18\x15 \x01(\tR\x0eunstartedRunId\"\xc7\x01\n" +
 	"\x0fAcquireResponse\x128\n" +
 	"\tworkspace\x18\x01 \x01(\v2\x1a.tine.control.v1.WorkspaceR\tworkspace\x12\x1a\n" +
 	"\breplayed\x18\x02 \x01(\bR\breplayed\x12?\n" +

@@ -153,6 +153,8 @@ func (t *transaction) execute() (any, error) {
 		return nil, t.recordAudit(operation.RecordAudit)
 	case *catalogv1.Command_ExpireHosts:
 		t.expireHosts(operation.ExpireHosts)
+	case *catalogv1.Command_RepeatRemoval:
+		t.repeatRemoval(operation.RepeatRemoval)
 	case *catalogv1.Command_ExpireRequests:
 		return t.expireRequests(operation.ExpireRequests), nil
 	case *catalogv1.Command_ExpireWorkspaces:

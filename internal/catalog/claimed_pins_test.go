@@ -6,7 +6,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/nuvola-labs/tine/api/controlv1"
-	"github.com/nuvola-labs/tine/internal/knownbug"
 )
 
 // claimUnknownMount starts a session that claims only a new mount id, which shows checkpoint.
@@ -29,22 +28,4 @@ func TestUnknownMountPinsACheckpointWithItsRoot(t *testing.T) {
 	require.True(t, f.newReader().findPinnedSequences(origin.GetWorkspaceId())[1])
 	b.claimUnknownMount(&controlv1.Checkpoint{WorkspaceId: 99, Digest: origin.GetDigest(), Root: []byte("other packs")})
 	require.Empty(t, f.newReader().findPinnedSequences(origin.GetWorkspaceId()))
-}
-
-func TestCloneReleasesNoBaseThatOnlyItsOriginalHolds(t *testing.T) {
-	t.Parallel()
-	if knownbug.ExpectFailure(t, "clone-releases-trimmed-base", "the base has no pin") {
-		return
-	}
-	f := newFixture(t)
-	original := f.newHost("a")
-	mount := original.mountExpiring()
-	base := mount.workspace.GetHead()
-	f.requireApplied("", &controlv1.SetOptionsRequest{Name: "job", KeepLast: new(uint64(1))})
-	mount.publish(mount.startAttempt())
-	clone := original.buildReconcile()
-	clone.InstanceId = "clone"
-	f.requireApplied("a", clone)
-	f.newHost("fenced").claimUnknownMount(base)
-	require.True(t, f.newReader().isRetainedOrPinned(getCheckpointID(base)), "the base has no pin")
 }

@@ -70,10 +70,14 @@ func (r *Reader) checkSession(mount *controlv1.MountIdentity, caller string) (*c
 // GetHost returns the state of a host for which caller may act, and the ids of the mounts that it has lost.
 func (r *Reader) GetHost(hostID, caller string) (state HostState, lostMountIDs []string, err error) {
 	host, err := r.authenticateHost(hostID, caller)
+	state = r.getHostState(host)
 	for suffix := range r.scan(newKey(lostMountTable).addStrings(hostID)) {
-		lostMountIDs = append(lostMountIDs, suffix.getString())
+		// A loss is final for the host, so one that its Reconcile may undo is left to that.
+		if state.IsLive || r.findReclaimableWorkspace(r.getMount(hostID, suffix.getString())) == nil {
+			lostMountIDs = append(lostMountIDs, suffix.getString())
+		}
 	}
-	return r.getHostState(host), lostMountIDs, r.finish(err)
+	return state, lostMountIDs, r.finish(err)
 }
 
 // GetLostReasons returns, by mount id, why the given mounts of a host have lost their leases.
@@ -104,6 +108,17 @@ func (r *Reader) ListRemovedNames() (names []string, err error) {
 		names = append(names, suffix.getString())
 	}
 	return names, r.err
+}
+
+// ListRemovedIDs returns the host ids that are rejected, each with its time of removal in Unix nanoseconds.
+func (r *Reader) ListRemovedIDs() (map[string]int64, error) {
+	removalTimes := map[string]int64{}
+	for suffix, value := range r.scan(newKey(removedHostTable)) {
+		removed := &catalogv1.RemovedHost{}
+		r.decode(value, removed)
+		removalTimes[suffix.getString()] = removed.GetRemovedAt()
+	}
+	return removalTimes, r.err
 }
 
 func (t *transaction) lapseHost(command *catalogv1.Lapse) {

@@ -44,7 +44,9 @@ func (t *transaction) removeNamedHost(
 		return host.GetId() == request.GetHost() || host.GetName() == request.GetHost()
 	}
 	matches := slices.DeleteFunc(slices.Clone(hosts), func(host HostState) bool { return !isMatch(host) })
-	if len(matches) > 1 && !request.GetAllIds() && !t.isBeforeVersion3() {
+	isMachine := func(host HostState) bool { return !host.GetIsReplacedInstance() }
+	machineIndex := slices.IndexFunc(matches, isMachine)
+	if slices.ContainsFunc(matches[machineIndex+1:], isMachine) && !request.GetAllIds() && !t.isBeforeVersion3() {
 		return nil, errcode.InvalidArgument.Errorf("%d host ids have the certificate name %q; give the id of one, "+
 			"from `tine cluster status`, or remove them all and reject the name with --all-ids",
 			len(matches), request.GetHost())
@@ -57,16 +59,14 @@ func (t *transaction) removeNamedHost(
 			host.LapseIndex = t.index
 			t.putHost(host.Host)
 		} else {
-			t.rejectHostID(host.GetId())
+			t.rejectHostID(host.GetId(), t.command.GetTime())
 		}
 		// A machine that lost its disk returns with a new id under the same name, and must keep working.
 		isNameShared := slices.ContainsFunc(hosts, func(other HostState) bool {
-			// An id with mounts may be another machine that is rebooting.
-			isSuperseded := !t.isBeforeVersion3() && !other.IsLive && other.GetMountCount() == 0 &&
-				other.GetSession() <= host.GetSession()
+			isSuperseded := !t.isBeforeVersion3() && other.isFormerDiskOf(host)
 			return other.GetName() == host.GetName() && !isMatch(other) && !isSuperseded
 		})
-		if !isNameShared {
+		if !isNameShared && (!host.GetIsPinOnly() || host.GetName() == request.GetHost()) {
 			t.rejectHostName(host.GetName())
 		}
 	}
@@ -81,6 +81,20 @@ func (t *transaction) removeNamedHost(
 	return result, nil
 }
 
+// isFormerDiskOf reports whether h is an id that the machine of successor had earlier. Any other expired id may be
+// that of another machine, which is rebooting.
+func (h HostState) isFormerDiskOf(successor HostState) bool {
+	return !h.IsLive && h.GetMountCount() == 0 && h.GetSession() < successor.GetJoinIndex() &&
+		h.GetPeerAddress() == successor.GetPeerAddress()
+}
+
+func (t *transaction) repeatRemoval(command *catalogv1.RepeatRemoval) {
+	if host := t.getHost(command.GetHostId()); host != nil {
+		t.releaseHost(host, &catalogv1.Request{})
+	}
+	t.rejectHostID(command.GetHostId(), command.GetRemovedAt())
+}
+
 // removeLapsedHosts rejects no id and no name: an autoscaled fleet may share one certificate, and a host that does
 // return finds its mounts fenced, with their changes.
 func (t *transaction) removeLapsedHosts(hosts []HostState, minimumAge time.Duration) *catalogv1.Request {
@@ -89,8 +103,7 @@ func (t *transaction) removeLapsedHosts(hosts []HostState, minimumAge time.Durat
 	for _, host := range hosts {
 		lapsedAt := cmp.Or(host.GetSteadyLapsedAt(), host.GetLapsedAt())
 		if !host.IsLive && lapsedAt != 0 && lapsedAt <= limit && result.GetMountCount() < maxReleasedMountCount {
-			t.releaseHost(host.Host, result)
-			t.deleteRow(newHostKey(host.GetId()))
+			t.deleteHost(host.Host, result)
 		}
 	}
 	return result
@@ -106,9 +119,15 @@ func (t *transaction) releaseHost(host *catalogv1.Host, result *catalogv1.Reques
 	t.cluster.PeerListVersion = t.index
 }
 
-func (t *transaction) rejectHostID(id string) {
+// deleteHost is releaseHost, and also deletes the row. The id stays accepted.
+func (t *transaction) deleteHost(host *catalogv1.Host, result *catalogv1.Request) {
+	t.releaseHost(host, result)
+	t.deleteRow(newHostKey(host.GetId()))
+}
+
+func (t *transaction) rejectHostID(id string, removedAt int64) {
 	t.deleteRow(newHostKey(id))
-	t.put(newRemovedHostKey(id), &catalogv1.RemovedHost{RemovedAt: t.command.GetTime()})
+	t.put(newRemovedHostKey(id), &catalogv1.RemovedHost{RemovedAt: removedAt})
 }
 
 func (t *transaction) rejectHostName(name string) {
@@ -122,6 +141,9 @@ func (h HostState) hasLapsedBefore(limit int64) bool {
 
 // needsExpiry reports whether command would change the row of the host.
 func (h HostState) needsExpiry(command *catalogv1.ExpireHosts) bool {
+	if h.GetIsReplacedInstance() {
+		return h.GetSteadyLapsedAt() <= command.GetReplacedBefore()
+	}
 	return h.GetIsRemoved() || (!h.IsLive && h.GetLapsedAt() == 0) ||
 		(h.GetMountCount() == 0 && h.hasLapsedBefore(command.GetLapsedBefore()))
 }
@@ -146,7 +168,8 @@ func (r *Reader) ListExpiredHosts(command *catalogv1.ExpireHosts, limit int) ([]
 	return ids, r.err
 }
 
-// expireHosts never releases a mount: its layer may hold unsaved changes, which are unusable without its pins.
+// expireHosts releases no mount that a host is known to have: its layer may hold unsaved changes, which are unusable
+// without its pins.
 func (t *transaction) expireHosts(command *catalogv1.ExpireHosts) {
 	for _, id := range command.GetHostIds() {
 		host := t.getHostState(t.getHost(id))
@@ -158,7 +181,9 @@ func (t *transaction) expireHosts(command *catalogv1.ExpireHosts) {
 			}
 		case !host.needsExpiry(command):
 		case host.GetIsRemoved():
-			t.rejectHostID(id)
+			t.rejectHostID(id, t.command.GetTime())
+		case host.GetIsReplacedInstance():
+			t.deleteHost(host.Host, &catalogv1.Request{})
 		case host.GetLapsedAt() == 0:
 			// A restore, and a lapse in format version 1, record no time.
 			host.LapsedAt = t.command.GetTime()

@@ -144,3 +144,15 @@ func TestNameOfSeveralHostsRemovesThemOnlyOnRequest(t *testing.T) {
 	require.Len(t, requireResponse[*controlv1.RemoveHostResponse](f, "", request).GetHostIds(), 2)
 	require.ErrorIs(t, f.newReader().CheckCaller("name"), ErrHostRemoved)
 }
+
+func TestRemovalByIDKeepsTheNameOfAnotherMachine(t *testing.T) {
+	t.Parallel()
+	for address, isRejected := range map[string]bool{"removed:7000": true, "rebooting:7000": false} {
+		f := newFixture(t)
+		f.requireApplied("name", &controlv1.ReconcileRequest{HostId: "older", PeerAddress: address})
+		f.requireApplied("", &catalogv1.Lapse{HostId: "older", Session: f.index})
+		f.requireApplied("name", &controlv1.ReconcileRequest{HostId: "removed", PeerAddress: "removed:7000"})
+		f.requireApplied("", &controlv1.RemoveHostRequest{Host: "removed"})
+		require.Equal(t, isRejected, f.newReader().CheckCaller("name") != nil, address)
+	}
+}

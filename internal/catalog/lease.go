@@ -72,6 +72,7 @@ func (t *transaction) grantLease(
 		mount.ExtraPins = append(mount.ExtraPins, mount.GetBase())
 	}
 	mount.WorkspaceId = workspace.GetId()
+	mount.IsImport = purpose == controlv1.Purpose_PURPOSE_IMPORT && !t.isBeforeVersion3()
 	mount.Base = nil
 	if workspace.HeadSequence != nil {
 		mount.Base = &controlv1.CheckpointID{WorkspaceId: workspace.GetId(), Sequence: workspace.GetHeadSequence()}
@@ -129,6 +130,9 @@ func (t *transaction) acquireLease(request *controlv1.AcquireRequest) (*controlv
 		if id := request.GetWorkspaceId(); id != 0 && id != workspace.GetId() {
 			return nil, errcode.NotFound.Errorf("workspace %q with id %d has been deleted", request.GetName(), id)
 		}
+		if err := t.checkRunUnstarted(request); err != nil {
+			return nil, err
+		}
 		if workspace == nil && request.GetCreateIfMissing() {
 			workspace = t.createWorkspace(request.GetName(), request.GetOptions())
 			err = nil
@@ -138,14 +142,14 @@ func (t *transaction) acquireLease(request *controlv1.AcquireRequest) (*controlv
 		if err != nil {
 			return nil, err
 		}
-		replaced := workspace.GetLease()
+		replaced := cmp.Or(workspace.GetReplacedLease(), workspace.GetLease())
 		t.revokeLease(workspace, fmt.Sprintf("host %q took workspace %q", host.GetName(), workspace.GetName()))
 		t.grantLease(
 			workspace, host, request.GetMount().GetMountId(),
 			cmp.Or(request.GetPurpose(), controlv1.Purpose_PURPOSE_MOUNT),
 		)
 		hasFenced := !t.isBeforeVersion3() && replaced.GetPurpose() == controlv1.Purpose_PURPOSE_MOUNT
-		if hasFenced && request.GetPurpose() == controlv1.Purpose_PURPOSE_IMPORT {
+		if hasFenced && request.GetPurpose() == controlv1.Purpose_PURPOSE_IMPORT && !request.GetForce() {
 			workspace.ReplacedLease = replaced
 		}
 		hint = t.takeRewriteHint(workspace)
@@ -163,27 +167,6 @@ func (t *transaction) acquireLease(request *controlv1.AcquireRequest) (*controlv
 	return &controlv1.AcquireResponse{
 		Workspace: t.describeResult(result), Replayed: isReplayed, RewriteHint: hint, HasFenced: result.GetHasFenced(),
 	}, nil
-}
-
-// returnReplacedLease precedes the release of importer, which may be nil. If that has published nothing, the mount
-// whose expired lease it took gets that back, still expired. A host that has returned knows its mount as fenced.
-func (t *transaction) returnReplacedLease(importer *catalogv1.Mount) {
-	workspace := t.getLeasedWorkspace(importer)
-	lease := workspace.GetReplacedLease()
-	if lease == nil || importer.GetPublished() != nil {
-		return
-	}
-	mount := t.getMount(lease.GetHostId(), lease.GetMountId())
-	if mount == nil || t.getHostState(t.getHost(lease.GetHostId())).IsLive {
-		return
-	}
-	workspace.Lease = lease
-	workspace.ReplacedLease = nil
-	t.markUpdated(workspace)
-	t.putWorkspace(workspace)
-	mount.LostReason = ""
-	t.putMount(mount)
-	t.deleteRow(newKey(lostMountTable).addStrings(mount.GetHostId(), mount.GetId()))
 }
 
 func (r *Reader) checkAvailable(workspace *catalogv1.Workspace, request *controlv1.AcquireRequest) error {

@@ -231,18 +231,19 @@ func TestMountKeepsItsNewestExtraPins(t *testing.T) {
 }
 
 func TestImportThatPublishesNothingReturnsAnExpiredLease(t *testing.T) {
-	for _, event := range []string{"none", "publication", "return"} {
+	for _, event := range []string{"none", "publication", "old disk"} {
 		f := newFixture(t)
 		a := f.newHost("a")
 		mount := a.mountExpiring()
+		mount.publish(mount.startAttempt())
 		a.lapse()
 		importer := f.newHost("b").startImport("job")
 		expected := controlv1.ClaimState_CLAIM_STATE_LOST
 		switch event {
 		case "publication":
 			importer.publish(importer.startAttempt())
-		case "return":
-			a.reconcile(mount)
+		case "old disk":
+			a.reconcile(&testMount{testHost: a, id: mount.id})
 		default:
 			expected = controlv1.ClaimState_CLAIM_STATE_HELD
 		}

@@ -146,6 +146,7 @@ func checkCommand(command *catalogv1.Command) error {
 			checkMountIdentity(r.GetMount()),
 			CheckName(r.GetName()),
 			CheckOptions(r.GetOptions()),
+			checkLimit("length of the run's request id", len(r.GetUnstartedRunId()), MaxRequestIDLength),
 		)
 	case *catalogv1.Command_Pin:
 		r := operation.Pin
@@ -174,6 +175,8 @@ func checkCommand(command *catalogv1.Command) error {
 		return CheckRequestID(operation.SetCollection.GetRequestId())
 	case *catalogv1.Command_RemoveHost:
 		return checkRemoveHost(operation.RemoveHost)
+	case *catalogv1.Command_RepeatRemoval:
+		return checkToken("host id", operation.RepeatRemoval.GetHostId(), maxIdentifierLength)
 	case *catalogv1.Command_RecordStored:
 		return checkLimit("number of stored packs", len(operation.RecordStored.GetPacks()), MaxStoredPackCount)
 	case nil:
@@ -188,7 +191,8 @@ func checkReconcile(r *controlv1.ReconcileRequest) error {
 		checkLimit("length of the peer address", len(r.GetPeerAddress()), maxAddressLength),
 		checkLimit("length of the instance id", len(r.GetInstanceId()), maxIdentifierLength),
 		checkLimit("length of the session token", len(r.GetSessionToken()), maxIdentifierLength),
-		checkLimit("number of claims", len(r.GetClaims()), MaxClaimCount))
+		checkLimit("number of claims", len(r.GetClaims()), MaxClaimCount),
+		checkLimit("number of ended mounts", len(r.GetEndedMountIds()), MaxClaimCount))
 	for _, claim := range r.GetClaims() {
 		err = cmp.Or(err, checkToken("mount id", claim.GetMountId(), maxIdentifierLength),
 			checkLimit("number of a claim's checkpoints", len(claim.GetCheckpoints()), maxClaimedCheckpointCount))

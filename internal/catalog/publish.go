@@ -121,6 +121,7 @@ func (r *Reader) checkSources(mount *catalogv1.Mount, request *controlv1.Publish
 func (t *transaction) appendCheckpoint(
 	workspace *catalogv1.Workspace, mount *catalogv1.Mount, request *controlv1.PublishRequest,
 ) *catalogv1.Request {
+	workspace.ReplacedLease = nil
 	t.advanceHead(workspace)
 	t.markUpdated(workspace)
 	checkpoint := &controlv1.Checkpoint{

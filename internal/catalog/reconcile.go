@@ -59,6 +59,7 @@ func (t *transaction) startSession(host *catalogv1.Host, request *controlv1.Reco
 		claims[claim.GetMountId()] = claim
 	}
 	mounts := t.listMounts(host.GetId())
+	isForeign := t.selectForeignMounts(host, mounts, request)
 	hasWrapped := false
 	if !t.isVersion1() {
 		hasWrapped = advanceAttemptPrefix(host, mounts, claims)
@@ -69,15 +70,21 @@ func (t *transaction) startSession(host *catalogv1.Host, request *controlv1.Reco
 	host.Session = t.index
 	host.ReconcileRequestId = request.GetRequestId()
 	host.PeerAddress = request.GetPeerAddress()
-	host.InstanceId = request.GetInstanceId()
+	host.IsPinOnly = request.GetIsPinOnly() && !t.isBeforeVersion3()
 	host.SessionToken = request.GetSessionToken()
 	host.LapsedAt = 0
 	host.SteadyLapsedAt = 0
 	for _, mount := range mounts {
 		if claim := claims[mount.GetId()]; claim == nil {
 			t.deleteMount(host, mount)
-		} else if workspace := t.getLeasedWorkspace(mount); workspace != nil {
-			t.resumeLease(host, workspace, mount, claim, hasWrapped)
+			if isForeign[mount.GetId()] {
+				t.keepReplacedPins(host, mount)
+			}
+		} else {
+			t.reclaimReplacedLease(host, mount, claim, hasWrapped)
+			if workspace := t.getLeasedWorkspace(mount); workspace != nil {
+				t.resumeLease(host, workspace, mount, claim, hasWrapped)
+			}
 		}
 		delete(claims, mount.GetId())
 	}
@@ -85,6 +92,10 @@ func (t *transaction) startSession(host *catalogv1.Host, request *controlv1.Reco
 		if claims[claim.GetMountId()] == claim {
 			t.pinClaimed(host, claim)
 		}
+	}
+	host.InstanceId = request.GetInstanceId()
+	if host.GetIsPinOnly() {
+		t.releaseReplacedPins(host)
 	}
 	t.putHost(host)
 	if request.GetIsPinOnly() {
@@ -108,14 +119,13 @@ func advanceAttemptPrefix(host *catalogv1.Host, mounts []*catalogv1.Mount, claim
 	return prefix == math.MaxUint32
 }
 
-// resumeLease decides a claim on a lease that nobody else has taken.
-func (t *transaction) resumeLease(
-	host *catalogv1.Host, workspace *catalogv1.Workspace, mount *catalogv1.Mount,
+// findRevocationReason returns why claim cannot keep lease, a lease of mount on workspace, or "".
+func (r *Reader) findRevocationReason(
+	workspace *catalogv1.Workspace, lease *catalogv1.Lease, mount *catalogv1.Mount,
 	claim *controlv1.Claim, hasWrapped bool,
-) {
-	var reason string
-	switch lease := workspace.GetLease(); {
-	case lease.GetIndex() < t.cluster.GetFenceIndex():
+) (reason string) {
+	switch {
+	case lease.GetIndex() < r.cluster.GetFenceIndex():
 		reason = "the catalog was restored or recovered, which fences every mount"
 	case !claim.GetIsAttemptUnknown() && mount.GetClosedAttempt() > claim.GetSyncedAttempt():
 		reason = fmt.Sprintf(
@@ -126,7 +136,19 @@ func (t *transaction) resumeLease(
 		reason = "its host fenced it"
 	case hasWrapped:
 		reason = "the host's attempt numbers wrapped around"
-	case t.isCurrent(host, lease.GetIndex()):
+	}
+	return reason
+}
+
+// resumeLease decides a claim on a lease that nobody else has taken.
+func (t *transaction) resumeLease(
+	host *catalogv1.Host, workspace *catalogv1.Workspace, mount *catalogv1.Mount,
+	claim *controlv1.Claim, hasWrapped bool,
+) {
+	reason := t.findRevocationReason(workspace, workspace.GetLease(), mount, claim, hasWrapped)
+	switch {
+	case reason != "":
+	case t.isCurrent(host, workspace.GetLease().GetIndex()):
 		return
 	case workspace.HeadSequence == nil:
 		reason = "the lease lapsed before the workspace's first checkpoint"

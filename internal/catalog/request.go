@@ -76,8 +76,21 @@ func (r *Reader) findResult(c call, stored *catalogv1.Request) (*catalogv1.Reque
 }
 
 // StaleTryError rejects a try that may have been sent before the last rejection of its request id.
-// A caller that still waits sends the command again with RejectionIndex.
-type StaleTryError struct{ RejectionIndex uint64 }
+// A caller whose call began after that rejection sends the command again with RejectionIndex.
+type StaleTryError struct {
+	RejectionIndex uint64
+	// RejectedAt is the steady time of the rejection. It is zero if that went to the same client.
+	RejectedAt time.Time
+}
+
+func (t *transaction) newStaleTryError(requestID string, stored *catalogv1.Request) error {
+	t.hasWrites = true // Under a new leader the rejection's age grows only from its first write on.
+	stale := &StaleTryError{RejectionIndex: stored.GetRejectionIndex()}
+	if stored.GetRejectedClientId() != t.command.GetClientId() {
+		stale.RejectedAt = time.Unix(0, stored.GetRejectedAt())
+	}
+	return errcode.Unavailable.Errorf("request %q: %w", requestID, stale)
+}
 
 func (e *StaleTryError) Error() string {
 	return fmt.Sprintf("another try was rejected at index %d; repeat the request", e.RejectionIndex)
@@ -104,8 +117,7 @@ func (t *transaction) executeOnce(
 	}
 	namesRejection := t.command.RejectionIndex != nil
 	if namesRejection && t.command.GetRejectionIndex() < stored.GetRejectionIndex() {
-		return nil, false, errcode.Unavailable.Errorf("request %q: %w",
-			c.requestID, &StaleTryError{RejectionIndex: stored.GetRejectionIndex()})
+		return nil, false, t.newStaleTryError(c.requestID, stored)
 	}
 	result, err = execute()
 	switch {
@@ -115,7 +127,10 @@ func (t *transaction) executeOnce(
 		result.Fingerprint = c.fingerprint
 		t.putRequest(c.requestID, result)
 	case namesRejection:
-		t.putRequest(c.requestID, &catalogv1.Request{RefusedCallIds: rejectedCallIDs, RejectionIndex: t.index})
+		t.putRequest(c.requestID, &catalogv1.Request{
+			RefusedCallIds: rejectedCallIDs, RejectionIndex: t.index,
+			RejectedClientId: t.command.GetClientId(), RejectedAt: t.getSteadyTimestamp(),
+		})
 	case t.command.GetIsInDoubt() && len(rejectedCallIDs) >= maxRejectedCallCount:
 		err = errcode.OutcomeUnknown.Errorf(
 			"an earlier try of request %q may still commit; the last one failed: %s", c.requestID, err.Error(),
@@ -123,6 +138,7 @@ func (t *transaction) executeOnce(
 	case t.command.GetIsInDoubt():
 		t.putRequest(c.requestID, &catalogv1.Request{
 			RefusedCallIds: append(rejectedCallIDs, t.command.GetCallId()), RejectionIndex: stored.GetRejectionIndex(),
+			RejectedClientId: stored.GetRejectedClientId(), RejectedAt: stored.GetRejectedAt(),
 		})
 	}
 	return result, false, err

@@ -3,12 +3,11 @@ package cli
 import (
 	"context"
 	"crypto/rand"
-	"crypto/sha256"
 	"errors"
-	"fmt"
 
 	"github.com/nuvola-labs/tine/api/tinev1"
 	"github.com/nuvola-labs/tine/client"
+	"github.com/nuvola-labs/tine/internal/catalog"
 	"github.com/nuvola-labs/tine/internal/cli/job"
 	"github.com/nuvola-labs/tine/internal/errcode"
 )
@@ -45,14 +44,12 @@ func (r *runCommand) claimRequestID(ctx context.Context, head *tinev1.Checkpoint
 		return nil
 	}
 	_, err := r.getClient().UpdateWorkspace(ctx, &tinev1.UpdateWorkspaceRequest{
-		RequestId: fmt.Sprintf("run-%x", sha256.Sum256([]byte(id))), Name: head.GetWorkspace(),
+		RequestId: catalog.GetRunClaimID(id), Name: head.GetWorkspace(),
 		RemoveLabels: []string{rand.Text()},
 	})
 	switch {
 	case errors.Is(err, client.InvalidArgument) || head.GetSequence() > 0 && head.ForkedFrom == nil:
-		return errcode.AlreadyExists.Errorf(
-			"an earlier run with request id %q has started the command: see `tine log %s`, or use a new request id",
-			id, head.GetWorkspace())
+		return catalog.NewRunStartedError(id, head.GetWorkspace())
 	case errors.Is(err, client.OutcomeUnknown):
 		// Its request id is not one that the user could repeat.
 		return errcode.Unavailable.Errorf("the command has not started, but request id %q may count as used: %s",

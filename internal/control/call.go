@@ -5,7 +5,6 @@ import (
 	"context"
 	"errors"
 	"math"
-	"math/rand/v2"
 	"net/http/httptrace"
 	"strconv"
 	"sync/atomic"
@@ -59,6 +58,9 @@ type call struct {
 	isInDoubt bool
 	// rejectionIndex is the last RejectionIndexHeader that a server has sent.
 	rejectionIndex string
+	// rejectionAgeCount is the number of replies with a rejection that may be newer than startTime.
+	rejectionAgeCount int
+	startTime         time.Time
 	// outageDeadline ends the call. It moves whenever a leader shows that it is alive.
 	outageDeadline time.Time
 	retryDelay     time.Duration
@@ -75,7 +77,8 @@ func invoke[Request, Response any](
 	c := &call{
 		Client:         client,
 		policy:         p,
-		id:             strconv.FormatUint(rand.Uint64(), 10),
+		id:             generateID(),
+		startTime:      getStartTime(ctx),
 		outageDeadline: start.Add(client.config.OutageTimeout),
 	}
 	response := new(Response)
@@ -90,6 +93,7 @@ func invoke[Request, Response any](
 		}
 		if p.recordsRejection {
 			request.Header().Set(RejectionIndexHeader, cmp.Or(c.rejectionIndex, "0"))
+			request.Header().Set(ClientIDHeader, client.id)
 		}
 		reply, err := send(leader, ctx, request)
 		if err == nil {
@@ -245,8 +249,7 @@ func (c *call) prepareRetry(ctx context.Context, r *route, wasSent bool, err err
 		return false
 	}
 	if index := getErrorHeader(err, RejectionIndexHeader); index != "" {
-		c.rejectionIndex = index
-		return true
+		return c.prepareStaleRetry(index, err)
 	}
 	if c.isLongRunning && wasSent && reply == nil {
 		c.outageDeadline = time.Now().Add(c.config.OutageTimeout) // The leader was making progress until now.
@@ -292,6 +295,10 @@ func getRetryAfter(err error) time.Duration {
 
 func (c *call) newFailureError(ctx context.Context) error {
 	cause := cmp.Or(c.lastError, ctx.Err(), errors.New("no server responded")).Error()
+	if c.rejectionAgeCount == maxRejectionAgeCount {
+		return errcode.Unavailable.Errorf("the %s call changed nothing, because another host's call with the same "+
+			"request id was rejected while it waited; repeat it if it is still needed", c.name)
+	}
 	if c.isInDoubt {
 		return errcode.OutcomeUnknown.Errorf(
 			"the control service may have committed the %s call; repeat it with the same request id: %s", c.name, cause,

@@ -54,6 +54,8 @@ type Config struct {
 // fields and the name of each endpoint. Close ends lifetime, and waits for pollers.
 type Client struct {
 	config Config
+	// id is the value of ClientIDHeader.
+	id string
 	// Renewals and the search for the leader have their own connections, so they never queue behind other calls.
 	transport, priorityTransport *http.Transport
 	endpoints                    []*endpoint
@@ -104,6 +106,7 @@ func NewClient(config Config) (*Client, error) {
 	}
 	c := &Client{
 		config:              config,
+		id:                  generateID(),
 		transport:           newTransport(config),
 		priorityTransport:   newTransport(config),
 		retryBudget:         hedge.NewBudget(retryRatio, retryBurst),

@@ -13,6 +13,8 @@ const (
 	// CatalogVersionHeader holds a CatalogVersion: the leader's in a reply, and in a request the highest one that the
 	// client has seen.
 	CatalogVersionHeader = "Tine-Catalog-Version"
+	// ClientIDHeader is a random decimal number that is the same in all calls of one Client.
+	ClientIDHeader = "Tine-Client-Id"
 	// HostRemovedHeader is on the rejection of a host that an operator has removed.
 	HostRemovedHeader = "Tine-Host-Removed"
 	// InDoubtHeader is present if an earlier try of the call may have reached a server.
@@ -20,6 +22,9 @@ const (
 	// RejectionIndexHeader holds the index of the last rejection of a request id: in a request the last that the caller
 	// knows of, or 0, and in an error a later one, with which the caller may try again.
 	RejectionIndexHeader = "Tine-Rejection-Index"
+	// RejectionAgeHeader accompanies RejectionIndexHeader in an error, if that rejection went to another client.
+	// It holds a lower bound of the nanoseconds since the rejection.
+	RejectionAgeHeader = "Tine-Rejection-Age"
 	// MembersHeader is on the reply to a renewal, and has one value NAME=HOST:PORT for each server.
 	MembersHeader = "Tine-Members"
 	// NotLeaderHeader is on a rejection by a server that is not the leader.

@@ -5,19 +5,16 @@ import (
 	"net"
 	"sync"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/nuvola-labs/tine/api/controlv1"
 	"github.com/nuvola-labs/tine/internal/control"
 	"github.com/nuvola-labs/tine/internal/errcode"
-	"github.com/nuvola-labs/tine/internal/knownbug"
 )
 
 func TestWaitingTryHasNoEffectAfterARejectionOnAnotherHost(t *testing.T) {
-	if knownbug.ExpectFailure(t, "waiting-try-outlasts-rejection", "the earlier try has deleted the workspace") {
-		return
-	}
 	f := newFixture(t, waitTimeout)
 	partitioned, endPartition := context.WithCancel(t.Context())
 	defer endPartition()
@@ -47,4 +44,21 @@ func TestWaitingTryHasNoEffectAfterARejectionOnAnotherHost(t *testing.T) {
 	firstTry.Wait()
 	require.True(t, hasWorkspace(f.observer, "job"), "the earlier try has deleted the workspace")
 	require.Error(t, firstErr)
+}
+
+func TestWaitBeforeACallCountsAsPartOfIt(t *testing.T) {
+	f := newFixture(t, waitTimeout)
+	waiting := control.WithStartTime(t.Context(), time.Now())
+	request := &controlv1.DeleteWorkspaceRequest{RequestId: "cleanup", Name: "job"}
+	_, err := f.observer.DeleteWorkspace(t.Context(), request)
+	require.ErrorIs(t, err, errcode.NotFound)
+	_, err = f.observer.DeleteWorkspace(waiting, request)
+	require.ErrorIs(t, err, errcode.NotFound, "a call may repeat its own rejected try")
+	_, err = f.observer.Fork(t.Context(), &controlv1.ForkRequest{Ref: "main", Name: "job"})
+	require.NoError(t, err)
+
+	_, err = f.client.DeleteWorkspace(waiting, request)
+	require.ErrorIs(t, err, errcode.Unavailable)
+	require.ErrorContains(t, err, "was rejected while it waited")
+	require.True(t, hasWorkspace(f.observer, "job"))
 }

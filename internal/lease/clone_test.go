@@ -269,3 +269,38 @@ func TestRestartedCloneAcceptsOnlyAHeadThatItsLayerContains(t *testing.T) {
 		})
 	}
 }
+
+// A copy of a running virtual machine shares the session and the instance id, but not the mounts made since.
+func TestRunningCloneReleasesOnlyItsOwnMounts(t *testing.T) {
+	t.Parallel()
+	cluster := servertest.Start(t, servertest.Options{Grace: time.Hour})
+	original := cluster.NewClient(t, "a")
+	clone := &host{service: &faultyService{Service: original}}
+	clone.Keeper = lease.NewKeeper(lease.Config{
+		Service: clone.service, HostID: "a", InstanceID: "same", CallTimeout: waitTimeout,
+	})
+	runKeeper(t, clone.Keeper)
+	held, _ := clone.createMain(t)
+	renewal, err := original.Renew(t.Context(), &controlv1.RenewRequest{HostId: "a", InstanceId: "same"})
+	require.NoError(t, err)
+	_, err = original.Fork(t.Context(), &controlv1.ForkRequest{
+		Ref: "main", Name: "original",
+		Mount: &controlv1.MountIdentity{HostId: "a", Session: renewal.GetSession(), MountId: "later"},
+	})
+	require.NoError(t, err)
+
+	clone.service.isReplyLost.Store(true)
+	_, _, err = clone.Fork(t.Context(), &controlv1.ForkRequest{Ref: "main", Name: "abandoned"})
+	require.ErrorIs(t, err, errcode.OutcomeUnknown)
+	cancelled, cancel := context.WithCancel(t.Context())
+	cancel()
+	held.Release(cancelled)
+	require.NoError(t, clone.WaitForSession(t.Context()))
+
+	response, err := original.DeleteMatching(t.Context(), &controlv1.DeleteMatchingRequest{
+		Filter: &controlv1.WorkspaceFilter{Selector: "!label"},
+	})
+	require.NoError(t, err)
+	require.Equal(t, []string{"abandoned", "main"}, response.GetDeletedNames())
+	require.Equal(t, []string{"original"}, response.GetSkippedNames())
+}

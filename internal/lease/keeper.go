@@ -14,6 +14,7 @@ import (
 	"golang.org/x/sync/semaphore"
 
 	"github.com/nuvola-labs/tine/api/controlv1"
+	"github.com/nuvola-labs/tine/internal/control"
 	"github.com/nuvola-labs/tine/internal/errcode"
 )
 
@@ -83,6 +84,8 @@ type Keeper struct {
 	// mutex guards the fields below and those of every Lease.
 	mutex  sync.Mutex
 	leases map[string]*Lease
+	// endedMountIDs is the set of the mounts that are not in leases, and may still have a row in the catalog.
+	endedMountIDs map[string]bool
 	// session is the one that the last reconciliation started. Calls may use it only while isReconciled.
 	session      uint64
 	isReconciled bool
@@ -117,6 +120,7 @@ func NewKeeper(config Config) *Keeper {
 		callSemaphore:   semaphore.NewWeighted(maxConcurrentCalls),
 		reconcileSignal: make(chan struct{}, 1),
 		leases:          map[string]*Lease{},
+		endedMountIDs:   map[string]bool{},
 		deadline:        config.Deadline,
 		grace:           config.Grace,
 		connected:       make(chan struct{}),
@@ -178,6 +182,7 @@ func (k *Keeper) checkConnected() error {
 
 // callInSession runs call with callSemaphore held, and again in the next session if the service rejects this one.
 func (k *Keeper) callInSession(ctx context.Context, call func(ctx context.Context, session uint64) error) error {
+	ctx = control.WithStartTime(ctx, time.Now()) // The wait for a session is part of the call.
 	deadline := time.Now().Add(k.config.CallTimeout)
 	outageTimeout := k.config.CallTimeout / 4
 	for {

@@ -157,9 +157,13 @@ func (k *Keeper) open(
 	l := &Lease{keeper: k, mountID: rand.Text()}
 	err := l.call(ctx, func(ctx context.Context, identity *controlv1.MountIdentity) error {
 		err := send(ctx, l, identity)
-		if err == nil {
-			l.update(func() { k.leases[l.mountID] = l })
-		}
+		l.update(func() {
+			if err == nil {
+				k.leases[l.mountID] = l
+			} else if errcode.Classify(err) == errcode.OutcomeUnknown {
+				k.endedMountIDs[l.mountID] = true
+			}
+		})
 		return err
 	})
 	if err != nil {

@@ -19,7 +19,10 @@ func (k *Keeper) Fork(ctx context.Context, request *controlv1.ForkRequest) (l *L
 		}
 		l.hint = response.GetRewriteHint()
 		isReplayed = response.GetWorkspace().GetHolder().GetMountId() != l.mountID && response.GetReplayed()
-		return k.holdOrAcquire(ctx, l, identity, response.GetWorkspace(), controlv1.Purpose_PURPOSE_MOUNT, isReplayed)
+		repetition := &controlv1.AcquireRequest{
+			Mount: identity, Purpose: controlv1.Purpose_PURPOSE_MOUNT, UnstartedRunId: request.GetRequestId(),
+		}
+		return k.holdOrAcquire(ctx, l, response.GetWorkspace(), repetition, isReplayed)
 	})
 	return l, isReplayed, err
 }
@@ -35,20 +38,22 @@ func (k *Keeper) Acquire(ctx context.Context, request *controlv1.AcquireRequest)
 		l.hint = response.GetRewriteHint()
 		l.state.HasFenced = response.GetHasFenced()
 		isReplayed := response.GetWorkspace().GetHolder().GetMountId() != l.mountID && response.GetReplayed()
-		return k.holdOrAcquire(ctx, l, identity, response.GetWorkspace(), request.GetPurpose(), isReplayed)
+		repetition := &controlv1.AcquireRequest{Mount: identity, Purpose: request.GetPurpose()}
+		return k.holdOrAcquire(ctx, l, response.GetWorkspace(), repetition, isReplayed)
 	})
 }
 
 // holdOrAcquire makes l the holder of workspace. A replayed request gave the lease to a mount that a crash or a lost
-// reply has abandoned since, so the lease is taken again. That never uses force: a second takeover was not asked for.
+// reply has abandoned since, so repetition takes the lease again. That never uses force: a second takeover was not
+// asked for.
 func (k *Keeper) holdOrAcquire(
-	ctx context.Context, l *Lease, identity *controlv1.MountIdentity, workspace *controlv1.Workspace,
-	purpose controlv1.Purpose, isReplayed bool,
+	ctx context.Context, l *Lease, workspace *controlv1.Workspace, repetition *controlv1.AcquireRequest,
+	isReplayed bool,
 ) error {
 	if isReplayed {
-		response, err := k.config.Service.Acquire(ctx, &controlv1.AcquireRequest{
-			Mount: identity, Name: workspace.GetName(), WorkspaceId: workspace.GetId(), Purpose: purpose,
-		})
+		repetition.Name = workspace.GetName()
+		repetition.WorkspaceId = workspace.GetId()
+		response, err := k.config.Service.Acquire(ctx, repetition)
 		switch {
 		case errors.Is(err, errcode.InvalidArgument):
 			// The lease went to l itself, in a try whose reply was lost. A reconciliation releases its pin, and a

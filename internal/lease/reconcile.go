@@ -5,6 +5,7 @@ import (
 	"context"
 	"crypto/rand"
 	"fmt"
+	"maps"
 	"slices"
 	"time"
 
@@ -100,6 +101,9 @@ func (k *Keeper) reconcile(ctx context.Context) error {
 	for index, result := range response.GetResults() {
 		claimed[index].applyClaimResult(result)
 	}
+	for _, id := range request.GetEndedMountIds() {
+		delete(k.endedMountIDs, id)
+	}
 	k.session = response.GetSession()
 	k.attemptBase = response.GetAttemptBase()
 	k.sessionToken = ""
@@ -124,6 +128,10 @@ func (k *Keeper) buildReconcileRequest(expectedSession uint64) (*controlv1.Recon
 	request := &controlv1.ReconcileRequest{
 		HostId: k.config.HostID, ExpectedSession: expectedSession, PeerAddress: k.config.PeerAddress,
 		InstanceId: k.config.InstanceID, SessionToken: k.sessionToken,
+	}
+	if k.session != 0 && len(k.endedMountIDs) <= catalog.MaxClaimCount {
+		request.KnowsAllMounts = true
+		request.EndedMountIds = slices.Collect(maps.Keys(k.endedMountIDs))
 	}
 	var claimed []*Lease
 	for _, l := range k.leases {

@@ -11,7 +11,10 @@ import (
 
 // Release ends the lease and its pins. It cannot fail: if the service does not confirm it, a reconciliation follows.
 func (l *Lease) Release(ctx context.Context) {
-	l.update(func() { delete(l.keeper.leases, l.mountID) })
+	l.update(func() {
+		delete(l.keeper.leases, l.mountID)
+		l.keeper.endedMountIDs[l.mountID] = true
+	})
 	l.sendRelease(ctx, false)
 }
 
@@ -41,6 +44,8 @@ func (l *Lease) sendRelease(ctx context.Context, keepsPins bool) {
 	}
 	if err != nil {
 		k.requestReconciliation()
+	} else if !keepsPins {
+		l.update(func() { delete(k.endedMountIDs, l.mountID) })
 	}
 }
 

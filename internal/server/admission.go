@@ -132,7 +132,7 @@ func (s *server) interceptCall(next connect.UnaryFunc) connect.UnaryFunc {
 		} else if errors.Is(err, errStoreFailure) || errors.Is(err, storeid.ErrNoStoreID) {
 			converted.Meta().Set(control.StoreFailureHeader, "1")
 		} else if stale, isStale := errors.AsType[*catalog.StaleTryError](err); isStale {
-			converted.Meta().Set(control.RejectionIndexHeader, strconv.FormatUint(stale.RejectionIndex, 10))
+			s.describeRejection(ctx, stale, converted.Meta())
 		}
 		s.metrics.callSeconds.WithLabelValues(method, code).Observe(time.Since(start).Seconds())
 		return nil, converted

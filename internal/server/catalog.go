@@ -5,6 +5,7 @@ import (
 	"errors"
 	"net/http"
 	"strconv"
+	"time"
 
 	"connectrpc.com/connect"
 
@@ -39,6 +40,7 @@ func executeCall[Response any](
 ) (*connect.Response[Response], error) {
 	// A caller that sends no call id, such as curl, does not retry by itself.
 	command.CallId, _ = strconv.ParseUint(header.Get(control.CallIDHeader), 10, 64)
+	command.ClientId, _ = strconv.ParseUint(header.Get(control.ClientIDHeader), 10, 64)
 	command.Caller = getHostName(ctx)
 	command.IsInDoubt = command.CallId != 0 && header.Get(control.InDoubtHeader) != ""
 	if index, err := strconv.ParseUint(header.Get(control.RejectionIndexHeader), 10, 64); err == nil {
@@ -57,6 +59,19 @@ func executeCall[Response any](
 		return nil, errcode.OutcomeUnknown.Errorf("the command's response has type %T", result)
 	}
 	return connect.NewResponse(response), nil
+}
+
+// describeRejection adds to header what a client needs to decide whether its call is newer than the rejection of stale.
+func (s *server) describeRejection(ctx context.Context, stale *catalog.StaleTryError, header http.Header) {
+	header.Set(control.RejectionIndexHeader, strconv.FormatUint(stale.RejectionIndex, 10))
+	if stale.RejectedAt.IsZero() {
+		return
+	}
+	// After an error the age is 0, which is a lower bound too.
+	age, _ := readLocal(ctx, s, func(reader *catalog.Reader) (time.Duration, error) {
+		return reader.GetSteadyTime(catalog.ReadClock()).Sub(stale.RejectedAt), nil
+	})
+	header.Set(control.RejectionAgeHeader, strconv.FormatInt(int64(age), 10))
 }
 
 // newEarlyRejection returns the error of a call that err has stopped before its command was proposed.

@@ -38,7 +38,8 @@ type exclusivity struct {
 	// firstCheckDone is closed once the store has been asked for its restores.
 	firstCheckDone chan struct{}
 	// isRestoreRecorded is set once the store is known to need no record of this catalog.
-	isRestoreRecorded atomic.Bool
+	isRestoreRecorded  atomic.Bool
+	syncedRemovalTimes atomic.Pointer[map[string]int64]
 }
 
 func newExclusivity() *exclusivity {

@@ -14,6 +14,8 @@ const (
 	// removedHostRetention is how long the id of a removed host is rejected. Its certificate name is rejected
 	// permanently.
 	removedHostRetention = 30 * 24 * time.Hour
+	// replacedInstanceRetention is how long the original of a clone may stall, and still find its mounts pinned.
+	replacedInstanceRetention = 30 * 24 * time.Hour
 )
 
 // runHostExpiry deletes the rows of hosts that have left with no mount, as those of an autoscaled fleet do.
@@ -26,6 +28,8 @@ func (s *server) runHostExpiry(ctx context.Context) {
 		}
 		for {
 			ids, err := readLatest(ctx, s, func(reader *catalog.Reader) ([]string, error) {
+				steadyTime := reader.GetSteadyTime(catalog.ReadClock())
+				expiry.ReplacedBefore = steadyTime.Add(-replacedInstanceRetention).UnixNano()
 				return reader.ListExpiredHosts(expiry, hostExpiryBatchSize)
 			})
 			if err != nil || len(ids) == 0 {

@@ -3,7 +3,9 @@ package server
 import (
 	"context"
 	"crypto/rand"
+	"errors"
 	"fmt"
+	"maps"
 	"slices"
 	"time"
 
@@ -41,7 +43,7 @@ func (s *server) RemoveHost(
 	// The caller may have removed itself.
 	recordCtx, cancel := context.WithTimeout(context.WithValue(ctx, identityKey{}, nil), removalRecordTimeout)
 	defer cancel()
-	_ = s.syncRemovedNames(recordCtx) // runRemovalRecording repeats it.
+	_ = s.syncRemovals(recordCtx) // runRemovalRecording repeats it.
 	return response, nil
 }
 
@@ -52,21 +54,68 @@ func newNameRemoval(name string) *catalogv1.Command {
 	}
 }
 
+// listIDRemovals returns the commands that reject those ids of removalTimes whose rejection has not expired.
+func listIDRemovals(removalTimes map[string]int64) (commands []*catalogv1.Command) {
+	for id, removedAt := range removalTimes {
+		if time.Since(time.Unix(0, removedAt)) < removedHostRetention {
+			removal := &catalogv1.RepeatRemoval{HostId: id, RemovedAt: removedAt}
+			commands = append(commands, &catalogv1.Command{
+				Time: time.Now().UnixNano(), Operation: &catalogv1.Command_RepeatRemoval{RepeatRemoval: removal},
+			})
+		}
+	}
+	return commands
+}
+
 // encodeRemovals returns the commands that reject the removed hosts in a restored or recovered catalog.
 func (c *Config) encodeRemovals(ctx context.Context) (commands [][]byte, err error) {
-	names, err := c.getBackups().ListRemovedHosts(ctx)
+	names, namesErr := c.getBackups().ListRemovedHosts(ctx)
+	removalTimes, idsErr := c.getBackups().ListRemovedIDs(ctx)
+	removals := listIDRemovals(removalTimes)
 	for name := range names {
-		command, err := catalog.EncodeCommand(newNameRemoval(name))
+		removals = append(removals, newNameRemoval(name))
+	}
+	for _, removal := range removals {
+		command, err := catalog.EncodeCommand(removal)
 		if err != nil {
 			return nil, err
 		}
 		commands = append(commands, command)
 	}
-	return commands, err
+	return commands, errors.Join(namesErr, idsErr)
 }
 
 func (s *server) runRemovalRecording(ctx context.Context) {
-	s.repeatTask(ctx, "record removed hosts", removalRecordInterval, func() error { return s.syncRemovedNames(ctx) })
+	s.repeatTask(ctx, "record removed hosts", removalRecordInterval, func() error { return s.syncRemovals(ctx) })
+}
+
+func (s *server) syncRemovals(ctx context.Context) error {
+	return errors.Join(s.syncRemovedNames(ctx), s.syncRemovedIDs(ctx))
+}
+
+// syncRemovedIDs gives the store every id that the catalog rejects, and the catalog every recent one of the store.
+func (s *server) syncRemovedIDs(ctx context.Context) error {
+	removalTimes, err := readLocal(ctx, s, (*catalog.Reader).ListRemovedIDs)
+	synced := s.exclusivity.syncedRemovalTimes.Load()
+	if err != nil || (synced != nil && maps.Equal(*synced, removalTimes)) {
+		return err
+	}
+	recorded, err := s.getBackups().ListRemovedIDs(ctx)
+	for id, removedAt := range removalTimes {
+		if err == nil && recorded[id] < removedAt {
+			err = s.getBackups().RecordRemovedID(ctx, id, removedAt)
+		}
+		delete(recorded, id)
+	}
+	for _, removal := range listIDRemovals(recorded) {
+		if err == nil {
+			_, err = s.proposeCommand(ctx, 0, removal)
+		}
+	}
+	if err == nil {
+		s.exclusivity.syncedRemovalTimes.Store(&removalTimes)
+	}
+	return err
 }
 
 // syncRemovedNames gives the store and the catalog the same rejected names. Neither set ever shrinks.

@@ -19,7 +19,8 @@ func TestRemovalByIDRejectsANameThatOnlyAnOlderLapsedIDShares(t *testing.T) {
 		return status.GetHosts()[0].GetLapsed()
 	})
 	join := func(hostID string) error {
-		_, err := older.Reconcile(t.Context(), &controlv1.ReconcileRequest{HostId: hostID})
+		request := &controlv1.ReconcileRequest{HostId: hostID, PeerAddress: "peer-of-" + older.ID}
+		_, err := older.Reconcile(t.Context(), request)
 		return err
 	}
 	require.NoError(t, errors.Join(join("second"), join("third")))

@@ -104,7 +104,7 @@ func (c stateCollector) Collect(samples chan<- prometheus.Metric) {
 		mountCount += host.GetMountCount()
 		if host.IsLive {
 			liveCount++
-		} else if host.GetMountCount() > 0 {
+		} else if host.GetMountCount() > 0 && !host.GetIsReplacedInstance() { // Those pins end by themselves.
 			lapsedMountCount += host.GetMountCount()
 			oldestLapse = max(oldestLapse, getLapsedDuration(host, time.Now()))
 		}

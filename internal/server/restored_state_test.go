@@ -6,28 +6,45 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/nuvola-labs/tine/api/controlv1"
-	"github.com/nuvola-labs/tine/internal/errcode"
-	"github.com/nuvola-labs/tine/internal/knownbug"
+	"github.com/nuvola-labs/tine/internal/backup"
+	"github.com/nuvola-labs/tine/internal/catalog"
 	"github.com/nuvola-labs/tine/internal/server/servertest"
 )
 
 func TestRemovedHostIDStaysRejectedAfterARestore(t *testing.T) {
-	if knownbug.ExpectFailure(t, "restore-readmits-removed-host-id", "the id is not rejected as removed") {
-		return
-	}
 	cluster, host := startParallel(t, servertest.Options{})
-	join := func() error {
-		_, err := host.Reconcile(t.Context(), &controlv1.ReconcileRequest{HostId: "second"})
-		return err
-	}
-	require.NoError(t, join())
+	inBackup := cluster.NewHost(t, "shared")
+	mount, err := inBackup.StartImport(t.Context(), "job")
+	require.NoError(t, err)
+	_, err = mount.Publish(t.Context(), mount.StartAttempt())
+	require.NoError(t, err)
 	r := restorer{t, cluster, host}
 	name := r.createBackup()
-	_, err := host.RemoveHost(t.Context(), &controlv1.RemoveHostRequest{Host: "second"})
-	require.NoError(t, err)
-	require.ErrorIs(t, join(), errcode.PermissionDenied)
+	afterBackup := cluster.NewHost(t, "shared")
+	remaining := cluster.NewHost(t, "shared")
+	for _, removed := range []*servertest.Host{inBackup, afterBackup} {
+		_, err := host.RemoveHost(t.Context(), &controlv1.RemoveHostRequest{Host: removed.ID})
+		require.NoError(t, err)
+	}
+	// The call waits only briefly for the store.
+	backups := backup.Repository{Store: cluster.Store, ClusterID: cluster.ClusterID}
+	require.Eventually(t, func() bool {
+		removalTimes, _ := backups.ListRemovedIDs(t.Context())
+		return len(removalTimes) == 2
+	}, waitTimeout, pollInterval)
+
 	r.restoreBackup(name)
-	require.ErrorIs(t, join(), errcode.PermissionDenied, "the id is not rejected as removed")
+	for _, removed := range []*servertest.Host{inBackup, afterBackup} {
+		_, err := removed.StartSession(t.Context())
+		require.ErrorIs(t, err, catalog.ErrHostRemoved)
+	}
+	_, err = remaining.StartSession(t.Context())
+	require.NoError(t, err)
+	deleted, err := host.DeleteMatching(t.Context(), &controlv1.DeleteMatchingRequest{
+		Filter: &controlv1.WorkspaceFilter{Selector: "!label"},
+	})
+	require.NoError(t, err)
+	require.Equal(t, []string{"job"}, deleted.GetDeletedNames(), "the removed id still has its mount")
 }
 
 func TestClientKeepsItsFirstGenerationAfterARestore(t *testing.T) {

@@ -8,14 +8,10 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/nuvola-labs/tine/internal/devcluster"
-	"github.com/nuvola-labs/tine/internal/knownbug"
 )
 
 func TestRejectedRepetitionOfARunLeavesTheFirstItsLease(t *testing.T) {
 	t.Parallel()
-	if knownbug.ExpectFailure(t, "rejected-run-fences-first-run", "the first run has not saved") {
-		return
-	}
 	first, second := startHosts(t, devcluster.Options{ServerCount: 1, HostCount: 2, Grace: 4 * time.Second})
 	first.importScript("main", "echo data > file")
 	markerPath := first.newDirectory() + "/running"

@@ -43,6 +43,8 @@ type Command struct {
 	Uptime  int64  `protobuf:"varint,8,opt,name=uptime,proto3" json:"uptime,omitempty"`
 	// If present, a rejection is recorded, and the command executes only if this is the Request.rejection_index of its id.
 	RejectionIndex *uint64 `protobuf:"varint,9,opt,name=rejection_index,json=rejectionIndex,proto3,oneof" json:"rejection_index,omitempty"`
+	// Random, and the same in all calls of one control client.
+	ClientId uint64 `protobuf:"fixed64,60,opt,name=client_id,json=clientId,proto3" json:"client_id,omitempty"`
 	// Types that are valid to be assigned to Operation:
 	//
 	//	*Command_Reconcile
@@ -67,6 +69,7 @@ type Command struct {
 	//	*Command_ExpireHosts
 	//	*Command_BeginBackup
 	//	*Command_EndBackup
+	//	*Command_RepeatRemoval
 	//	*Command_RegisterStaging
 	//	*Command_RetireStaging
 	//	*Command_BeginFlush
@@ -167,6 +170,13 @@ func (x *Command) GetUptime() int64 {
 func (x *Command) GetRejectionIndex() uint64 {
 	if x != nil && x.RejectionIndex != nil {
 		return *x.RejectionIndex
+	}
+	return 0
+}
+
+func (x *Command) GetClientId() uint64 {
+	if x != nil {
+		return x.ClientId
 	}
 	return 0
 }
@@ -376,6 +386,15 @@ func (x *Command) GetEndBackup() *EndBackup {
 	return nil
 }
 
+func (x *Command) GetRepeatRemoval() *RepeatRemoval {
+	if x != nil {
+		if x, ok := x.Operation.(*Command_RepeatRemoval); ok {
+			return x.RepeatRemoval
+		}
+	}
+	return nil
+}
+
 func (x *Command) GetRegisterStaging() *RegisterStaging {
 	if x != nil {
 		if x, ok := x.Operation.(*Command_RegisterStaging); ok {
@@ -522,6 +541,10 @@ type Command_EndBackup struct {
 	EndBackup *EndBackup `protobuf:"bytes,39,opt,name=end_backup,json=endBackup,proto3,oneof"`
 }
 
+type Command_RepeatRemoval struct {
+	RepeatRemoval *RepeatRemoval `protobuf:"bytes,40,opt,name=repeat_removal,json=repeatRemoval,proto3,oneof"`
+}
+
 type Command_RegisterStaging struct {
 	RegisterStaging *RegisterStaging `protobuf:"bytes,50,opt,name=register_staging,json=registerStaging,proto3,oneof"`
 }
@@ -589,6 +612,8 @@ func (*Command_ExpireHosts) isCommand_Operation() {}
 func (*Command_BeginBackup) isCommand_Operation() {}
 
 func (*Command_EndBackup) isCommand_Operation() {}
+
+func (*Command_RepeatRemoval) isCommand_Operation() {}
 
 func (*Command_RegisterStaging) isCommand_Operation() {}
 
@@ -825,8 +850,10 @@ type ExpireHosts struct {
 	LapsedBefore int64 `protobuf:"varint,2,opt,name=lapsed_before,json=lapsedBefore,proto3" json:"lapsed_before,omitempty"`
 	// The id of a removed host is accepted again if it was removed before this time.
 	RemovedBefore int64 `protobuf:"varint,3,opt,name=removed_before,json=removedBefore,proto3" json:"removed_before,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// The pins of an instance end if it was replaced before this Cluster.steady_time.
+	ReplacedBefore int64 `protobuf:"varint,4,opt,name=replaced_before,json=replacedBefore,proto3" json:"replaced_before,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *ExpireHosts) Reset() {
@@ -880,6 +907,66 @@ func (x *ExpireHosts) GetRemovedBefore() int64 {
 	return 0
 }
 
+func (x *ExpireHosts) GetReplacedBefore() int64 {
+	if x != nil {
+		return x.ReplacedBefore
+	}
+	return 0
+}
+
+// RepeatRemoval rejects a host id that the lost part of the log has removed, whether or not the id has a row.
+type RepeatRemoval struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	HostId        string                 `protobuf:"bytes,1,opt,name=host_id,json=hostId,proto3" json:"host_id,omitempty"`
+	RemovedAt     int64                  `protobuf:"varint,2,opt,name=removed_at,json=removedAt,proto3" json:"removed_at,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RepeatRemoval) Reset() {
+	*x = RepeatRemoval{}
+	mi := &file_tine_catalog_v1_command_proto_msgTypes[6]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RepeatRemoval) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RepeatRemoval) ProtoMessage() {}
+
+func (x *RepeatRemoval) ProtoReflect() protoreflect.Message {
+	mi := &file_tine_catalog_v1_command_proto_msgTypes[6]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RepeatRemoval.ProtoReflect.Descriptor instead.
+func (*RepeatRemoval) Descriptor() ([]byte, []int) {
+	return file_tine_catalog_v1_command_proto_rawDescGZIP(), []int{6}
+}
+
+func (x *RepeatRemoval) GetHostId() string {
+	if x != nil {
+		return x.HostId
+	}
+	return ""
+}
+
+func (x *RepeatRemoval) GetRemovedAt() int64 {
+	if x != nil {
+		return x.RemovedAt
+	}
+	return 0
+}
+
 // ExpireRequests raises the watermark and removes a bounded number of the results below it.
 type ExpireRequests struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -890,7 +977,7 @@ type ExpireRequests struct {
 
 func (x *ExpireRequests) Reset() {
 	*x = ExpireRequests{}
-	mi := &file_tine_catalog_v1_command_proto_msgTypes[6]
+	mi := &file_tine_catalog_v1_command_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -902,7 +989,7 @@ func (x *ExpireRequests) String() string {
 func (*ExpireRequests) ProtoMessage() {}
 
 func (x *ExpireRequests) ProtoReflect() protoreflect.Message {
-	mi := &file_tine_catalog_v1_command_proto_msgTypes[6]
+	mi := &file_tine_catalog_v1_command_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -915,7 +1002,7 @@ func (x *ExpireRequests) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExpireRequests.ProtoReflect.Descriptor instead.
 func (*ExpireRequests) Descriptor() ([]byte, []int) {
-	return file_tine_catalog_v1_command_proto_rawDescGZIP(), []int{6}
+	return file_tine_catalog_v1_command_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *ExpireRequests) GetWatermark() int64 {
@@ -935,7 +1022,7 @@ type ExpireWorkspaces struct {
 
 func (x *ExpireWorkspaces) Reset() {
 	*x = ExpireWorkspaces{}
-	mi := &file_tine_catalog_v1_command_proto_msgTypes[7]
+	mi := &file_tine_catalog_v1_command_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -947,7 +1034,7 @@ func (x *ExpireWorkspaces) String() string {
 func (*ExpireWorkspaces) ProtoMessage() {}
 
 func (x *ExpireWorkspaces) ProtoReflect() protoreflect.Message {
-	mi := &file_tine_catalog_v1_command_proto_msgTypes[7]
+	mi := &file_tine_catalog_v1_command_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -960,7 +1047,7 @@ func (x *ExpireWorkspaces) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExpireWorkspaces.ProtoReflect.Descriptor instead.
 func (*ExpireWorkspaces) Descriptor() ([]byte, []int) {
-	return file_tine_catalog_v1_command_proto_rawDescGZIP(), []int{7}
+	return file_tine_catalog_v1_command_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *ExpireWorkspaces) GetWorkspaceIds() []uint64 {
@@ -979,7 +1066,7 @@ type BeginBackup struct {
 
 func (x *BeginBackup) Reset() {
 	*x = BeginBackup{}
-	mi := &file_tine_catalog_v1_command_proto_msgTypes[8]
+	mi := &file_tine_catalog_v1_command_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -991,7 +1078,7 @@ func (x *BeginBackup) String() string {
 func (*BeginBackup) ProtoMessage() {}
 
 func (x *BeginBackup) ProtoReflect() protoreflect.Message {
-	mi := &file_tine_catalog_v1_command_proto_msgTypes[8]
+	mi := &file_tine_catalog_v1_command_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1004,7 +1091,7 @@ func (x *BeginBackup) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BeginBackup.ProtoReflect.Descriptor instead.
 func (*BeginBackup) Descriptor() ([]byte, []int) {
-	return file_tine_catalog_v1_command_proto_rawDescGZIP(), []int{8}
+	return file_tine_catalog_v1_command_proto_rawDescGZIP(), []int{9}
 }
 
 // EndBackup follows a backup, whether or not that is complete.
@@ -1019,7 +1106,7 @@ type EndBackup struct {
 
 func (x *EndBackup) Reset() {
 	*x = EndBackup{}
-	mi := &file_tine_catalog_v1_command_proto_msgTypes[9]
+	mi := &file_tine_catalog_v1_command_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1031,7 +1118,7 @@ func (x *EndBackup) String() string {
 func (*EndBackup) ProtoMessage() {}
 
 func (x *EndBackup) ProtoReflect() protoreflect.Message {
-	mi := &file_tine_catalog_v1_command_proto_msgTypes[9]
+	mi := &file_tine_catalog_v1_command_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1044,7 +1131,7 @@ func (x *EndBackup) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EndBackup.ProtoReflect.Descriptor instead.
 func (*EndBackup) Descriptor() ([]byte, []int) {
-	return file_tine_catalog_v1_command_proto_rawDescGZIP(), []int{9}
+	return file_tine_catalog_v1_command_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *EndBackup) GetBeginIndex() uint64 {
@@ -1075,7 +1162,7 @@ type Collect struct {
 
 func (x *Collect) Reset() {
 	*x = Collect{}
-	mi := &file_tine_catalog_v1_command_proto_msgTypes[10]
+	mi := &file_tine_catalog_v1_command_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1087,7 +1174,7 @@ func (x *Collect) String() string {
 func (*Collect) ProtoMessage() {}
 
 func (x *Collect) ProtoReflect() protoreflect.Message {
-	mi := &file_tine_catalog_v1_command_proto_msgTypes[10]
+	mi := &file_tine_catalog_v1_command_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1100,7 +1187,7 @@ func (x *Collect) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Collect.ProtoReflect.Descriptor instead.
 func (*Collect) Descriptor() ([]byte, []int) {
-	return file_tine_catalog_v1_command_proto_rawDescGZIP(), []int{10}
+	return file_tine_catalog_v1_command_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Collect) GetViewIndex() uint64 {
@@ -1158,7 +1245,7 @@ type WorkspaceCollection struct {
 
 func (x *WorkspaceCollection) Reset() {
 	*x = WorkspaceCollection{}
-	mi := &file_tine_catalog_v1_command_proto_msgTypes[11]
+	mi := &file_tine_catalog_v1_command_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1170,7 +1257,7 @@ func (x *WorkspaceCollection) String() string {
 func (*WorkspaceCollection) ProtoMessage() {}
 
 func (x *WorkspaceCollection) ProtoReflect() protoreflect.Message {
-	mi := &file_tine_catalog_v1_command_proto_msgTypes[11]
+	mi := &file_tine_catalog_v1_command_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1183,7 +1270,7 @@ func (x *WorkspaceCollection) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WorkspaceCollection.ProtoReflect.Descriptor instead.
 func (*WorkspaceCollection) Descriptor() ([]byte, []int) {
-	return file_tine_catalog_v1_command_proto_rawDescGZIP(), []int{11}
+	return file_tine_catalog_v1_command_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *WorkspaceCollection) GetWorkspaceId() uint64 {
@@ -1282,7 +1369,7 @@ type RegisterStaging struct {
 
 func (x *RegisterStaging) Reset() {
 	*x = RegisterStaging{}
-	mi := &file_tine_catalog_v1_command_proto_msgTypes[12]
+	mi := &file_tine_catalog_v1_command_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1294,7 +1381,7 @@ func (x *RegisterStaging) String() string {
 func (*RegisterStaging) ProtoMessage() {}
 
 func (x *RegisterStaging) ProtoReflect() protoreflect.Message {
-	mi := &file_tine_catalog_v1_command_proto_msgTypes[12]
+	mi := &file_tine_catalog_v1_command_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1307,7 +1394,7 @@ func (x *RegisterStaging) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RegisterStaging.ProtoReflect.Descriptor instead.
 func (*RegisterStaging) Descriptor() ([]byte, []int) {
-	return file_tine_catalog_v1_command_proto_rawDescGZIP(), []int{12}
+	return file_tine_catalog_v1_command_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *RegisterStaging) GetServerName() string {
@@ -1334,7 +1421,7 @@ type RetireStaging struct {
 
 func (x *RetireStaging) Reset() {
 	*x = RetireStaging{}
-	mi := &file_tine_catalog_v1_command_proto_msgTypes[13]
+	mi := &file_tine_catalog_v1_command_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1346,7 +1433,7 @@ func (x *RetireStaging) String() string {
 func (*RetireStaging) ProtoMessage() {}
 
 func (x *RetireStaging) ProtoReflect() protoreflect.Message {
-	mi := &file_tine_catalog_v1_command_proto_msgTypes[13]
+	mi := &file_tine_catalog_v1_command_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1359,7 +1446,7 @@ func (x *RetireStaging) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RetireStaging.ProtoReflect.Descriptor instead.
 func (*RetireStaging) Descriptor() ([]byte, []int) {
-	return file_tine_catalog_v1_command_proto_rawDescGZIP(), []int{13}
+	return file_tine_catalog_v1_command_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *RetireStaging) GetServerName() string {
@@ -1379,7 +1466,7 @@ type BeginFlush struct {
 
 func (x *BeginFlush) Reset() {
 	*x = BeginFlush{}
-	mi := &file_tine_catalog_v1_command_proto_msgTypes[14]
+	mi := &file_tine_catalog_v1_command_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1391,7 +1478,7 @@ func (x *BeginFlush) String() string {
 func (*BeginFlush) ProtoMessage() {}
 
 func (x *BeginFlush) ProtoReflect() protoreflect.Message {
-	mi := &file_tine_catalog_v1_command_proto_msgTypes[14]
+	mi := &file_tine_catalog_v1_command_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1404,7 +1491,7 @@ func (x *BeginFlush) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BeginFlush.ProtoReflect.Descriptor instead.
 func (*BeginFlush) Descriptor() ([]byte, []int) {
-	return file_tine_catalog_v1_command_proto_rawDescGZIP(), []int{14}
+	return file_tine_catalog_v1_command_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *BeginFlush) GetPacks() []*controlv1.PackID {
@@ -1424,7 +1511,7 @@ type RecordStored struct {
 
 func (x *RecordStored) Reset() {
 	*x = RecordStored{}
-	mi := &file_tine_catalog_v1_command_proto_msgTypes[15]
+	mi := &file_tine_catalog_v1_command_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1436,7 +1523,7 @@ func (x *RecordStored) String() string {
 func (*RecordStored) ProtoMessage() {}
 
 func (x *RecordStored) ProtoReflect() protoreflect.Message {
-	mi := &file_tine_catalog_v1_command_proto_msgTypes[15]
+	mi := &file_tine_catalog_v1_command_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1449,7 +1536,7 @@ func (x *RecordStored) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecordStored.ProtoReflect.Descriptor instead.
 func (*RecordStored) Descriptor() ([]byte, []int) {
-	return file_tine_catalog_v1_command_proto_rawDescGZIP(), []int{15}
+	return file_tine_catalog_v1_command_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *RecordStored) GetPacks() []*StoredPack {
@@ -1469,7 +1556,7 @@ type StoredPack struct {
 
 func (x *StoredPack) Reset() {
 	*x = StoredPack{}
-	mi := &file_tine_catalog_v1_command_proto_msgTypes[16]
+	mi := &file_tine_catalog_v1_command_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1481,7 +1568,7 @@ func (x *StoredPack) String() string {
 func (*StoredPack) ProtoMessage() {}
 
 func (x *StoredPack) ProtoReflect() protoreflect.Message {
-	mi := &file_tine_catalog_v1_command_proto_msgTypes[16]
+	mi := &file_tine_catalog_v1_command_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1494,7 +1581,7 @@ func (x *StoredPack) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StoredPack.ProtoReflect.Descriptor instead.
 func (*StoredPack) Descriptor() ([]byte, []int) {
-	return file_tine_catalog_v1_command_proto_rawDescGZIP(), []int{16}
+	return file_tine_catalog_v1_command_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *StoredPack) GetId() *controlv1.PackID {
@@ -1523,7 +1610,7 @@ type RecordLost struct {
 
 func (x *RecordLost) Reset() {
 	*x = RecordLost{}
-	mi := &file_tine_catalog_v1_command_proto_msgTypes[17]
+	mi := &file_tine_catalog_v1_command_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1535,7 +1622,7 @@ func (x *RecordLost) String() string {
 func (*RecordLost) ProtoMessage() {}
 
 func (x *RecordLost) ProtoReflect() protoreflect.Message {
-	mi := &file_tine_catalog_v1_command_proto_msgTypes[17]
+	mi := &file_tine_catalog_v1_command_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1548,7 +1635,7 @@ func (x *RecordLost) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecordLost.ProtoReflect.Descriptor instead.
 func (*RecordLost) Descriptor() ([]byte, []int) {
-	return file_tine_catalog_v1_command_proto_rawDescGZIP(), []int{17}
+	return file_tine_catalog_v1_command_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *RecordLost) GetRegistryIndex() uint64 {
@@ -1577,7 +1664,7 @@ type RollBack struct {
 
 func (x *RollBack) Reset() {
 	*x = RollBack{}
-	mi := &file_tine_catalog_v1_command_proto_msgTypes[18]
+	mi := &file_tine_catalog_v1_command_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1589,7 +1676,7 @@ func (x *RollBack) String() string {
 func (*RollBack) ProtoMessage() {}
 
 func (x *RollBack) ProtoReflect() protoreflect.Message {
-	mi := &file_tine_catalog_v1_command_proto_msgTypes[18]
+	mi := &file_tine_catalog_v1_command_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1602,7 +1689,7 @@ func (x *RollBack) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RollBack.ProtoReflect.Descriptor instead.
 func (*RollBack) Descriptor() ([]byte, []int) {
-	return file_tine_catalog_v1_command_proto_rawDescGZIP(), []int{18}
+	return file_tine_catalog_v1_command_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *RollBack) GetWorkspaceId() uint64 {
@@ -1623,7 +1710,7 @@ var File_tine_catalog_v1_command_proto protoreflect.FileDescriptor
 
 const file_tine_catalog_v1_command_proto_rawDesc = "" +
 	"\n" +
-	"\x1dtine/catalog/v1/command.proto\x12\x0ftine.catalog.v1\x1a\x1atine/catalog/v1/rows.proto\x1a\x1dtine/control/v1/cluster.proto\x1a\x1btine/control/v1/lease.proto\x1a\x1btine/control/v1/types.proto\x1a\x1ftine/control/v1/workspace.proto\"\xf6\x10\n" +
+	"\x1dtine/catalog/v1/command.proto\x12\x0ftine.catalog.v1\x1a\x1atine/catalog/v1/rows.proto\x1a\x1dtine/control/v1/cluster.proto\x1a\x1btine/control/v1/lease.proto\x1a\x1btine/control/v1/types.proto\x1a\x1ftine/control/v1/workspace.proto\"\xdc\x11\n" +
 	"\aCommand\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12\x12\n" +
 	"\x04time\x18\x02 \x01(\x03R\x04time\x12\x16\n" +
@@ -1633,7 +1720,8 @@ const file_tine_catalog_v1_command_proto_rawDesc = "" +
 	"\fserver_names\x18\x06 \x03(\tR\vserverNames\x12\x19\n" +
 	"\bclock_id\x18\a \x01(\x06R\aclockId\x12\x16\n" +
 	"\x06uptime\x18\b \x01(\x03R\x06uptime\x12,\n" +
-	"\x0frejection_index\x18\t \x01(\x04H\x01R\x0erejectionIndex\x88\x01\x01\x12A\n" +
+	"\x0frejection_index\x18\t \x01(\x04H\x01R\x0erejectionIndex\x88\x01\x01\x12\x1b\n" +
+	"\tclient_id\x18< \x01(\x06R\bclientId\x12A\n" +
 	"\treconcile\x18\n" +
 	" \x01(\v2!.tine.control.v1.ReconcileRequestH\x00R\treconcile\x122\n" +
 	"\x04fork\x18\v \x01(\v2\x1c.tine.control.v1.ForkRequestH\x00R\x04fork\x12;\n" +
@@ -1661,7 +1749,8 @@ const file_tine_catalog_v1_command_proto_rawDesc = "" +
 	"\fexpire_hosts\x18% \x01(\v2\x1c.tine.catalog.v1.ExpireHostsH\x00R\vexpireHosts\x12A\n" +
 	"\fbegin_backup\x18& \x01(\v2\x1c.tine.catalog.v1.BeginBackupH\x00R\vbeginBackup\x12;\n" +
 	"\n" +
-	"end_backup\x18' \x01(\v2\x1a.tine.catalog.v1.EndBackupH\x00R\tendBackup\x12M\n" +
+	"end_backup\x18' \x01(\v2\x1a.tine.catalog.v1.EndBackupH\x00R\tendBackup\x12G\n" +
+	"\x0erepeat_removal\x18( \x01(\v2\x1e.tine.catalog.v1.RepeatRemovalH\x00R\rrepeatRemoval\x12M\n" +
 	"\x10register_staging\x182 \x01(\v2 .tine.catalog.v1.RegisterStagingH\x00R\x0fregisterStaging\x12G\n" +
 	"\x0eretire_staging\x183 \x01(\v2\x1e.tine.catalog.v1.RetireStagingH\x00R\rretireStaging\x12>\n" +
 	"\vbegin_flush\x184 \x01(\v2\x1b.tine.catalog.v1.BeginFlushH\x00R\n" +
@@ -1684,11 +1773,16 @@ const file_tine_catalog_v1_command_proto_rawDesc = "" +
 	"auditIndex\x125\n" +
 	"\x06intact\x18\x02 \x03(\v2\x1d.tine.control.v1.CheckpointIDR\x06intact\x127\n" +
 	"\acorrupt\x18\x03 \x03(\v2\x1d.tine.control.v1.CheckpointIDR\acorrupt\x125\n" +
-	"\x06cursor\x18\x04 \x01(\v2\x1d.tine.control.v1.CheckpointIDR\x06cursor\"t\n" +
+	"\x06cursor\x18\x04 \x01(\v2\x1d.tine.control.v1.CheckpointIDR\x06cursor\"\x9d\x01\n" +
 	"\vExpireHosts\x12\x19\n" +
 	"\bhost_ids\x18\x01 \x03(\tR\ahostIds\x12#\n" +
 	"\rlapsed_before\x18\x02 \x01(\x03R\flapsedBefore\x12%\n" +
-	"\x0eremoved_before\x18\x03 \x01(\x03R\rremovedBefore\".\n" +
+	"\x0eremoved_before\x18\x03 \x01(\x03R\rremovedBefore\x12'\n" +
+	"\x0freplaced_before\x18\x04 \x01(\x03R\x0ereplacedBefore\"G\n" +
+	"\rRepeatRemoval\x12\x17\n" +
+	"\ahost_id\x18\x01 \x01(\tR\x06hostId\x12\x1d\n" +
+	"\n" +
+	"removed_at\x18\x02 \x01(\x03R\tremovedAt\".\n" +
 	"\x0eExpireRequests\x12\x1c\n" +
 	"\twatermark\x18\x01 \x01(\x03R\twatermark\"7\n" +
 	"\x10ExpireWorkspaces\x12#\n" +
@@ -1764,7 +1858,7 @@ func file_tine_catalog_v1_command_proto_rawDescGZIP() []byte {
 	return file_tine_catalog_v1_command_proto_rawDescData
 }
 
-var file_tine_catalog_v1_command_proto_msgTypes = make([]protoimpl.MessageInfo, 19)
+var file_tine_catalog_v1_command_proto_msgTypes = make([]protoimpl.MessageInfo, 20)
 var file_tine_catalog_v1_command_proto_goTypes = []any{
 	(*Command)(nil),                          // 0: tine.catalog.v1.Command
 	(*Lapse)(nil),                            // 1: tine.catalog.v1.Lapse
@@ -1772,84 +1866,86 @@ var file_tine_catalog_v1_command_proto_goTypes = []any{
 	(*BindStore)(nil),                        // 3: tine.catalog.v1.BindStore
 	(*RecordAudit)(nil),                      // 4: tine.catalog.v1.RecordAudit
 	(*ExpireHosts)(nil),                      // 5: tine.catalog.v1.ExpireHosts
-	(*ExpireRequests)(nil),                   // 6: tine.catalog.v1.ExpireRequests
-	(*ExpireWorkspaces)(nil),                 // 7: tine.catalog.v1.ExpireWorkspaces
-	(*BeginBackup)(nil),                      // 8: tine.catalog.v1.BeginBackup
-	(*EndBackup)(nil),                        // 9: tine.catalog.v1.EndBackup
-	(*Collect)(nil),                          // 10: tine.catalog.v1.Collect
-	(*WorkspaceCollection)(nil),              // 11: tine.catalog.v1.WorkspaceCollection
-	(*RegisterStaging)(nil),                  // 12: tine.catalog.v1.RegisterStaging
-	(*RetireStaging)(nil),                    // 13: tine.catalog.v1.RetireStaging
-	(*BeginFlush)(nil),                       // 14: tine.catalog.v1.BeginFlush
-	(*RecordStored)(nil),                     // 15: tine.catalog.v1.RecordStored
-	(*StoredPack)(nil),                       // 16: tine.catalog.v1.StoredPack
-	(*RecordLost)(nil),                       // 17: tine.catalog.v1.RecordLost
-	(*RollBack)(nil),                         // 18: tine.catalog.v1.RollBack
-	(*controlv1.ReconcileRequest)(nil),       // 19: tine.control.v1.ReconcileRequest
-	(*controlv1.ForkRequest)(nil),            // 20: tine.control.v1.ForkRequest
-	(*controlv1.AcquireRequest)(nil),         // 21: tine.control.v1.AcquireRequest
-	(*controlv1.PinRequest)(nil),             // 22: tine.control.v1.PinRequest
-	(*controlv1.ReleaseRequest)(nil),         // 23: tine.control.v1.ReleaseRequest
-	(*controlv1.PublishRequest)(nil),         // 24: tine.control.v1.PublishRequest
-	(*controlv1.DeleteWorkspaceRequest)(nil), // 25: tine.control.v1.DeleteWorkspaceRequest
-	(*controlv1.DeleteMatchingRequest)(nil),  // 26: tine.control.v1.DeleteMatchingRequest
-	(*controlv1.SetOptionsRequest)(nil),      // 27: tine.control.v1.SetOptionsRequest
-	(*controlv1.SetCollectionRequest)(nil),   // 28: tine.control.v1.SetCollectionRequest
-	(*controlv1.RemoveHostRequest)(nil),      // 29: tine.control.v1.RemoveHostRequest
-	(*controlv1.RetainHeadRequest)(nil),      // 30: tine.control.v1.RetainHeadRequest
-	(*controlv1.CheckpointID)(nil),           // 31: tine.control.v1.CheckpointID
-	(*controlv1.PackID)(nil),                 // 32: tine.control.v1.PackID
-	(*Frontier)(nil),                         // 33: tine.catalog.v1.Frontier
-	(*controlv1.RewriteHint)(nil),            // 34: tine.control.v1.RewriteHint
+	(*RepeatRemoval)(nil),                    // 6: tine.catalog.v1.RepeatRemoval
+	(*ExpireRequests)(nil),                   // 7: tine.catalog.v1.ExpireRequests
+	(*ExpireWorkspaces)(nil),                 // 8: tine.catalog.v1.ExpireWorkspaces
+	(*BeginBackup)(nil),                      // 9: tine.catalog.v1.BeginBackup
+	(*EndBackup)(nil),                        // 10: tine.catalog.v1.EndBackup
+	(*Collect)(nil),                          // 11: tine.catalog.v1.Collect
+	(*WorkspaceCollection)(nil),              // 12: tine.catalog.v1.WorkspaceCollection
+	(*RegisterStaging)(nil),                  // 13: tine.catalog.v1.RegisterStaging
+	(*RetireStaging)(nil),                    // 14: tine.catalog.v1.RetireStaging
+	(*BeginFlush)(nil),                       // 15: tine.catalog.v1.BeginFlush
+	(*RecordStored)(nil),                     // 16: tine.catalog.v1.RecordStored
+	(*StoredPack)(nil),                       // 17: tine.catalog.v1.StoredPack
+	(*RecordLost)(nil),                       // 18: tine.catalog.v1.RecordLost
+	(*RollBack)(nil),                         // 19: tine.catalog.v1.RollBack
+	(*controlv1.ReconcileRequest)(nil),       // 20: tine.control.v1.ReconcileRequest
+	(*controlv1.ForkRequest)(nil),            // 21: tine.control.v1.ForkRequest
+	(*controlv1.AcquireRequest)(nil),         // 22: tine.control.v1.AcquireRequest
+	(*controlv1.PinRequest)(nil),             // 23: tine.control.v1.PinRequest
+	(*controlv1.ReleaseRequest)(nil),         // 24: tine.control.v1.ReleaseRequest
+	(*controlv1.PublishRequest)(nil),         // 25: tine.control.v1.PublishRequest
+	(*controlv1.DeleteWorkspaceRequest)(nil), // 26: tine.control.v1.DeleteWorkspaceRequest
+	(*controlv1.DeleteMatchingRequest)(nil),  // 27: tine.control.v1.DeleteMatchingRequest
+	(*controlv1.SetOptionsRequest)(nil),      // 28: tine.control.v1.SetOptionsRequest
+	(*controlv1.SetCollectionRequest)(nil),   // 29: tine.control.v1.SetCollectionRequest
+	(*controlv1.RemoveHostRequest)(nil),      // 30: tine.control.v1.RemoveHostRequest
+	(*controlv1.RetainHeadRequest)(nil),      // 31: tine.control.v1.RetainHeadRequest
+	(*controlv1.CheckpointID)(nil),           // 32: tine.control.v1.CheckpointID
+	(*controlv1.PackID)(nil),                 // 33: tine.control.v1.PackID
+	(*Frontier)(nil),                         // 34: tine.catalog.v1.Frontier
+	(*controlv1.RewriteHint)(nil),            // 35: tine.control.v1.RewriteHint
 }
 var file_tine_catalog_v1_command_proto_depIdxs = []int32{
-	19, // 0: tine.catalog.v1.Command.reconcile:type_name -> tine.control.v1.ReconcileRequest
-	20, // 1: tine.catalog.v1.Command.fork:type_name -> tine.control.v1.ForkRequest
-	21, // 2: tine.catalog.v1.Command.acquire:type_name -> tine.control.v1.AcquireRequest
-	22, // 3: tine.catalog.v1.Command.pin:type_name -> tine.control.v1.PinRequest
-	23, // 4: tine.catalog.v1.Command.release:type_name -> tine.control.v1.ReleaseRequest
-	24, // 5: tine.catalog.v1.Command.publish:type_name -> tine.control.v1.PublishRequest
-	25, // 6: tine.catalog.v1.Command.delete_workspace:type_name -> tine.control.v1.DeleteWorkspaceRequest
-	26, // 7: tine.catalog.v1.Command.delete_matching:type_name -> tine.control.v1.DeleteMatchingRequest
-	27, // 8: tine.catalog.v1.Command.set_options:type_name -> tine.control.v1.SetOptionsRequest
-	28, // 9: tine.catalog.v1.Command.set_collection:type_name -> tine.control.v1.SetCollectionRequest
-	29, // 10: tine.catalog.v1.Command.remove_host:type_name -> tine.control.v1.RemoveHostRequest
-	30, // 11: tine.catalog.v1.Command.retain_head:type_name -> tine.control.v1.RetainHeadRequest
+	20, // 0: tine.catalog.v1.Command.reconcile:type_name -> tine.control.v1.ReconcileRequest
+	21, // 1: tine.catalog.v1.Command.fork:type_name -> tine.control.v1.ForkRequest
+	22, // 2: tine.catalog.v1.Command.acquire:type_name -> tine.control.v1.AcquireRequest
+	23, // 3: tine.catalog.v1.Command.pin:type_name -> tine.control.v1.PinRequest
+	24, // 4: tine.catalog.v1.Command.release:type_name -> tine.control.v1.ReleaseRequest
+	25, // 5: tine.catalog.v1.Command.publish:type_name -> tine.control.v1.PublishRequest
+	26, // 6: tine.catalog.v1.Command.delete_workspace:type_name -> tine.control.v1.DeleteWorkspaceRequest
+	27, // 7: tine.catalog.v1.Command.delete_matching:type_name -> tine.control.v1.DeleteMatchingRequest
+	28, // 8: tine.catalog.v1.Command.set_options:type_name -> tine.control.v1.SetOptionsRequest
+	29, // 9: tine.catalog.v1.Command.set_collection:type_name -> tine.control.v1.SetCollectionRequest
+	30, // 10: tine.catalog.v1.Command.remove_host:type_name -> tine.control.v1.RemoveHostRequest
+	31, // 11: tine.catalog.v1.Command.retain_head:type_name -> tine.control.v1.RetainHeadRequest
 	1,  // 12: tine.catalog.v1.Command.lapse:type_name -> tine.catalog.v1.Lapse
 	2,  // 13: tine.catalog.v1.Command.fence:type_name -> tine.catalog.v1.Fence
-	6,  // 14: tine.catalog.v1.Command.expire_requests:type_name -> tine.catalog.v1.ExpireRequests
-	7,  // 15: tine.catalog.v1.Command.expire_workspaces:type_name -> tine.catalog.v1.ExpireWorkspaces
-	10, // 16: tine.catalog.v1.Command.collect:type_name -> tine.catalog.v1.Collect
+	7,  // 14: tine.catalog.v1.Command.expire_requests:type_name -> tine.catalog.v1.ExpireRequests
+	8,  // 15: tine.catalog.v1.Command.expire_workspaces:type_name -> tine.catalog.v1.ExpireWorkspaces
+	11, // 16: tine.catalog.v1.Command.collect:type_name -> tine.catalog.v1.Collect
 	3,  // 17: tine.catalog.v1.Command.bind_store:type_name -> tine.catalog.v1.BindStore
 	4,  // 18: tine.catalog.v1.Command.record_audit:type_name -> tine.catalog.v1.RecordAudit
 	5,  // 19: tine.catalog.v1.Command.expire_hosts:type_name -> tine.catalog.v1.ExpireHosts
-	8,  // 20: tine.catalog.v1.Command.begin_backup:type_name -> tine.catalog.v1.BeginBackup
-	9,  // 21: tine.catalog.v1.Command.end_backup:type_name -> tine.catalog.v1.EndBackup
-	12, // 22: tine.catalog.v1.Command.register_staging:type_name -> tine.catalog.v1.RegisterStaging
-	13, // 23: tine.catalog.v1.Command.retire_staging:type_name -> tine.catalog.v1.RetireStaging
-	14, // 24: tine.catalog.v1.Command.begin_flush:type_name -> tine.catalog.v1.BeginFlush
-	15, // 25: tine.catalog.v1.Command.record_stored:type_name -> tine.catalog.v1.RecordStored
-	17, // 26: tine.catalog.v1.Command.record_lost:type_name -> tine.catalog.v1.RecordLost
-	18, // 27: tine.catalog.v1.Command.roll_back:type_name -> tine.catalog.v1.RollBack
-	31, // 28: tine.catalog.v1.RecordAudit.intact:type_name -> tine.control.v1.CheckpointID
-	31, // 29: tine.catalog.v1.RecordAudit.corrupt:type_name -> tine.control.v1.CheckpointID
-	31, // 30: tine.catalog.v1.RecordAudit.cursor:type_name -> tine.control.v1.CheckpointID
-	11, // 31: tine.catalog.v1.Collect.workspaces:type_name -> tine.catalog.v1.WorkspaceCollection
-	32, // 32: tine.catalog.v1.Collect.released_packs:type_name -> tine.control.v1.PackID
-	32, // 33: tine.catalog.v1.WorkspaceCollection.dead_packs:type_name -> tine.control.v1.PackID
-	32, // 34: tine.catalog.v1.WorkspaceCollection.deferred_packs:type_name -> tine.control.v1.PackID
-	33, // 35: tine.catalog.v1.WorkspaceCollection.frontiers:type_name -> tine.catalog.v1.Frontier
-	32, // 36: tine.catalog.v1.WorkspaceCollection.sparse_packs:type_name -> tine.control.v1.PackID
-	34, // 37: tine.catalog.v1.WorkspaceCollection.rewrite_hint:type_name -> tine.control.v1.RewriteHint
-	32, // 38: tine.catalog.v1.BeginFlush.packs:type_name -> tine.control.v1.PackID
-	16, // 39: tine.catalog.v1.RecordStored.packs:type_name -> tine.catalog.v1.StoredPack
-	32, // 40: tine.catalog.v1.StoredPack.id:type_name -> tine.control.v1.PackID
-	32, // 41: tine.catalog.v1.RecordLost.packs:type_name -> tine.control.v1.PackID
-	42, // [42:42] is the sub-list for method output_type
-	42, // [42:42] is the sub-list for method input_type
-	42, // [42:42] is the sub-list for extension type_name
-	42, // [42:42] is the sub-list for extension extendee
-	0,  // [0:42] is the sub-list for field type_name
+	9,  // 20: tine.catalog.v1.Command.begin_backup:type_name -> tine.catalog.v1.BeginBackup
+	10, // 21: tine.catalog.v1.Command.end_backup:type_name -> tine.catalog.v1.EndBackup
+	6,  // 22: tine.catalog.v1.Command.repeat_removal:type_name -> tine.catalog.v1.RepeatRemoval
+	13, // 23: tine.catalog.v1.Command.register_staging:type_name -> tine.catalog.v1.RegisterStaging
+	14, // 24: tine.catalog.v1.Command.retire_staging:type_name -> tine.catalog.v1.RetireStaging
+	15, // 25: tine.catalog.v1.Command.begin_flush:type_name -> tine.catalog.v1.BeginFlush
+	16, // 26: tine.catalog.v1.Command.record_stored:type_name -> tine.catalog.v1.RecordStored
+	18, // 27: tine.catalog.v1.Command.record_lost:type_name -> tine.catalog.v1.RecordLost
+	19, // 28: tine.catalog.v1.Command.roll_back:type_name -> tine.catalog.v1.RollBack
+	32, // 29: tine.catalog.v1.RecordAudit.intact:type_name -> tine.control.v1.CheckpointID
+	32, // 30: tine.catalog.v1.RecordAudit.corrupt:type_name -> tine.control.v1.CheckpointID
+	32, // 31: tine.catalog.v1.RecordAudit.cursor:type_name -> tine.control.v1.CheckpointID
+	12, // 32: tine.catalog.v1.Collect.workspaces:type_name -> tine.catalog.v1.WorkspaceCollection
+	33, // 33: tine.catalog.v1.Collect.released_packs:type_name -> tine.control.v1.PackID
+	33, // 34: tine.catalog.v1.WorkspaceCollection.dead_packs:type_name -> tine.control.v1.PackID
+	33, // 35: tine.catalog.v1.WorkspaceCollection.deferred_packs:type_name -> tine.control.v1.PackID
+	34, // 36: tine.catalog.v1.WorkspaceCollection.frontiers:type_name -> tine.catalog.v1.Frontier
+	33, // 37: tine.catalog.v1.WorkspaceCollection.sparse_packs:type_name -> tine.control.v1.PackID
+	35, // 38: tine.catalog.v1.WorkspaceCollection.rewrite_hint:type_name -> tine.control.v1.RewriteHint
+	33, // 39: tine.catalog.v1.BeginFlush.packs:type_name -> tine.control.v1.PackID
+	17, // 40: tine.catalog.v1.RecordStored.packs:type_name -> tine.catalog.v1.StoredPack
+	33, // 41: tine.catalog.v1.StoredPack.id:type_name -> tine.control.v1.PackID
+	33, // 42: tine.catalog.v1.RecordLost.packs:type_name -> tine.control.v1.PackID
+	43, // [43:43] is the sub-list for method output_type
+	43, // [43:43] is the sub-list for method input_type
+	43, // [43:43] is the sub-list for extension type_name
+	43, // [43:43] is the sub-list for extension extendee
+	0,  // [0:43] is the sub-list for field type_name
 }
 
 func init() { file_tine_catalog_v1_command_proto_init() }
@@ -1881,6 +1977,7 @@ func file_tine_catalog_v1_command_proto_init() {
 		(*Command_ExpireHosts)(nil),
 		(*Command_BeginBackup)(nil),
 		(*Command_EndBackup)(nil),
+		(*Command_RepeatRemoval)(nil),
 		(*Command_RegisterStaging)(nil),
 		(*Command_RetireStaging)(nil),
 		(*Command_BeginFlush)(nil),
@@ -1888,15 +1985,15 @@ func file_tine_catalog_v1_command_proto_init() {
 		(*Command_RecordLost)(nil),
 		(*Command_RollBack)(nil),
 	}
-	file_tine_catalog_v1_command_proto_msgTypes[10].OneofWrappers = []any{}
-	file_tine_catalog_v1_command_proto_msgTypes[18].OneofWrappers = []any{}
+	file_tine_catalog_v1_command_proto_msgTypes[11].OneofWrappers = []any{}
+	file_tine_catalog_v1_command_proto_msgTypes[19].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_tine_catalog_v1_command_proto_rawDesc), len(file_tine_catalog_v1_command_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   19,
+			NumMessages:   20,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -311,8 +311,12 @@ type Host struct {
 	JoinIndex uint64 `protobuf:"varint,13,opt,name=join_index,json=joinIndex,proto3" json:"join_index,omitempty"`
 	// lapsed_at by Cluster.steady_time. If it is 0, lapsed_at counts.
 	SteadyLapsedAt int64 `protobuf:"varint,14,opt,name=steady_lapsed_at,json=steadyLapsedAt,proto3" json:"steady_lapsed_at,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// No machine has this id. The row holds the pins of a process that has lost its session to another.
+	IsPinOnly bool `protobuf:"varint,15,opt,name=is_pin_only,json=isPinOnly,proto3" json:"is_pin_only,omitempty"`
+	// The catalog created the pin-only row itself, and that process has not shown that it still runs.
+	IsReplacedInstance bool `protobuf:"varint,16,opt,name=is_replaced_instance,json=isReplacedInstance,proto3" json:"is_replaced_instance,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *Host) Reset() {
@@ -443,6 +447,20 @@ func (x *Host) GetSteadyLapsedAt() int64 {
 	return 0
 }
 
+func (x *Host) GetIsPinOnly() bool {
+	if x != nil {
+		return x.IsPinOnly
+	}
+	return false
+}
+
+func (x *Host) GetIsReplacedInstance() bool {
+	if x != nil {
+		return x.IsReplacedInstance
+	}
+	return false
+}
+
 // RemovedHost rejects a host id.
 type RemovedHost struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -557,7 +575,9 @@ type Mount struct {
 	// PinRequest.is_mount.
 	IsReadOnlyMount bool `protobuf:"varint,10,opt,name=is_read_only_mount,json=isReadOnlyMount,proto3" json:"is_read_only_mount,omitempty"`
 	// A claim created the row, for its pins alone.
-	IsFromClaim   bool `protobuf:"varint,11,opt,name=is_from_claim,json=isFromClaim,proto3" json:"is_from_claim,omitempty"`
+	IsFromClaim bool `protobuf:"varint,11,opt,name=is_from_claim,json=isFromClaim,proto3" json:"is_from_claim,omitempty"`
+	// Its lease had PURPOSE_IMPORT. It is false before format version 3.
+	IsImport      bool `protobuf:"varint,12,opt,name=is_import,json=isImport,proto3" json:"is_import,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -669,6 +689,13 @@ func (x *Mount) GetIsFromClaim() bool {
 	return false
 }
 
+func (x *Mount) GetIsImport() bool {
+	if x != nil {
+		return x.IsImport
+	}
+	return false
+}
+
 type Lease struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	HostId  string                 `protobuf:"bytes,1,opt,name=host_id,json=hostId,proto3" json:"host_id,omitempty"`
@@ -774,7 +801,7 @@ type Workspace struct {
 	DiscardedLease *Lease `protobuf:"bytes,21,opt,name=discarded_lease,json=discardedLease,proto3" json:"discarded_lease,omitempty"`
 	// The targets of restores that have not succeeded, which keep_last does not trim. The newest is last.
 	RestoreTargets []uint64 `protobuf:"varint,22,rep,packed,name=restore_targets,json=restoreTargets,proto3" json:"restore_targets,omitempty"`
-	// The expired lease that the present import replaced. Its mount gets it back if the import publishes nothing.
+	// The expired lease that an import replaced. Its mount can get it back until an import publishes.
 	ReplacedLease *Lease `protobuf:"bytes,23,opt,name=replaced_lease,json=replacedLease,proto3" json:"replaced_lease,omitempty"`
 	// The last checkpoint before the first one with a staged or lost pack; absent if there is no such pack.
 	CompleteSequence *uint64 `protobuf:"varint,30,opt,name=complete_sequence,json=completeSequence,proto3,oneof" json:"complete_sequence,omitempty"`
@@ -1408,6 +1435,9 @@ type Request struct {
 	RejectionIndex    uint64 `protobuf:"varint,14,opt,name=rejection_index,json=rejectionIndex,proto3" json:"rejection_index,omitempty"`
 	SourceFingerprint uint64 `protobuf:"fixed64,15,opt,name=source_fingerprint,json=sourceFingerprint,proto3" json:"source_fingerprint,omitempty"`
 	HasFenced         bool   `protobuf:"varint,16,opt,name=has_fenced,json=hasFenced,proto3" json:"has_fenced,omitempty"`
+	// The Command.client_id of the rejection at rejection_index, and its Cluster.steady_time.
+	RejectedClientId uint64 `protobuf:"fixed64,17,opt,name=rejected_client_id,json=rejectedClientId,proto3" json:"rejected_client_id,omitempty"`
+	RejectedAt       int64  `protobuf:"varint,18,opt,name=rejected_at,json=rejectedAt,proto3" json:"rejected_at,omitempty"`
 	// A hash of the arguments that `subject_hash` leaves out. It is 0 in a row of release 0.1.0, and then matches any.
 	Fingerprint   uint64 `protobuf:"fixed64,20,opt,name=fingerprint,proto3" json:"fingerprint,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -1554,6 +1584,20 @@ func (x *Request) GetHasFenced() bool {
 		return x.HasFenced
 	}
 	return false
+}
+
+func (x *Request) GetRejectedClientId() uint64 {
+	if x != nil {
+		return x.RejectedClientId
+	}
+	return 0
+}
+
+func (x *Request) GetRejectedAt() int64 {
+	if x != nil {
+		return x.RejectedAt
+	}
+	return 0
 }
 
 func (x *Request) GetFingerprint() uint64 {
@@ -1861,7 +1905,7 @@ const file_tine_catalog_v1_rows_proto_rawDesc = "" +
 	"\x11staged_pack_count\x18\x1e \x01(\x04R\x0fstagedPackCount\x12*\n" +
 	"\x11staged_pack_bytes\x18\x1f \x01(\x04R\x0fstagedPackBytes\x12\x1f\n" +
 	"\vflush_bases\x18  \x03(\x04R\n" +
-	"flushBases\"\xcd\x03\n" +
+	"flushBases\"\x9f\x04\n" +
 	"\x04Host\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12!\n" +
@@ -1882,7 +1926,9 @@ const file_tine_catalog_v1_rows_proto_rawDesc = "" +
 	"\tlapsed_at\x18\f \x01(\x03R\blapsedAt\x12\x1d\n" +
 	"\n" +
 	"join_index\x18\r \x01(\x04R\tjoinIndex\x12(\n" +
-	"\x10steady_lapsed_at\x18\x0e \x01(\x03R\x0esteadyLapsedAt\",\n" +
+	"\x10steady_lapsed_at\x18\x0e \x01(\x03R\x0esteadyLapsedAt\x12\x1e\n" +
+	"\vis_pin_only\x18\x0f \x01(\bR\tisPinOnly\x120\n" +
+	"\x14is_replaced_instance\x18\x10 \x01(\bR\x12isReplacedInstance\",\n" +
 	"\vRemovedHost\x12\x1d\n" +
 	"\n" +
 	"removed_at\x18\x01 \x01(\x03R\tremovedAt\"G\n" +
@@ -1890,7 +1936,7 @@ const file_tine_catalog_v1_rows_proto_rawDesc = "" +
 	"\vaudit_index\x18\x01 \x01(\x04R\n" +
 	"auditIndex\x12\x1d\n" +
 	"\n" +
-	"is_corrupt\x18\x02 \x01(\bR\tisCorrupt\"\xc3\x03\n" +
+	"is_corrupt\x18\x02 \x01(\bR\tisCorrupt\"\xe0\x03\n" +
 	"\x05Mount\x12\x17\n" +
 	"\ahost_id\x18\x01 \x01(\tR\x06hostId\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\tR\x02id\x12!\n" +
@@ -1905,7 +1951,8 @@ const file_tine_catalog_v1_rows_proto_rawDesc = "" +
 	"\x0fpublished_nonce\x18\t \x01(\x06R\x0epublishedNonce\x12+\n" +
 	"\x12is_read_only_mount\x18\n" +
 	" \x01(\bR\x0fisReadOnlyMount\x12\"\n" +
-	"\ris_from_claim\x18\v \x01(\bR\visFromClaim\"\x85\x01\n" +
+	"\ris_from_claim\x18\v \x01(\bR\visFromClaim\x12\x1b\n" +
+	"\tis_import\x18\f \x01(\bR\bisImport\"\x85\x01\n" +
 	"\x05Lease\x12\x17\n" +
 	"\ahost_id\x18\x01 \x01(\tR\x06hostId\x12\x19\n" +
 	"\bmount_id\x18\x02 \x01(\tR\amountId\x122\n" +
@@ -1979,7 +2026,7 @@ const file_tine_catalog_v1_rows_proto_rawDesc = "" +
 	"serverName\x12 \n" +
 	"\vincarnation\x18\x02 \x01(\x04R\vincarnation\x12%\n" +
 	"\x0ecapacity_bytes\x18\x03 \x01(\x04R\rcapacityBytes\x12!\n" +
-	"\fretire_index\x18\x04 \x01(\x04R\vretireIndex\"\xfd\x04\n" +
+	"\fretire_index\x18\x04 \x01(\x04R\vretireIndex\"\xcc\x05\n" +
 	"\aRequest\x12\x12\n" +
 	"\x04kind\x18\x01 \x01(\tR\x04kind\x12!\n" +
 	"\fsubject_hash\x18\x02 \x01(\x06R\vsubjectHash\x12\x1f\n" +
@@ -2002,7 +2049,10 @@ const file_tine_catalog_v1_rows_proto_rawDesc = "" +
 	"\x0frejection_index\x18\x0e \x01(\x04R\x0erejectionIndex\x12-\n" +
 	"\x12source_fingerprint\x18\x0f \x01(\x06R\x11sourceFingerprint\x12\x1d\n" +
 	"\n" +
-	"has_fenced\x18\x10 \x01(\bR\thasFenced\x12 \n" +
+	"has_fenced\x18\x10 \x01(\bR\thasFenced\x12,\n" +
+	"\x12rejected_client_id\x18\x11 \x01(\x06R\x10rejectedClientId\x12\x1f\n" +
+	"\vrejected_at\x18\x12 \x01(\x03R\n" +
+	"rejectedAt\x12 \n" +
 	"\vfingerprint\x18\x14 \x01(\x06R\vfingerprint\"!\n" +
 	"\tReference\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\"k\n" +
