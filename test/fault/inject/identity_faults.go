@@ -73,6 +73,8 @@ func (i *injection) runClone() error {
 		return err
 	}
 	command.Stderr = log
+	// Like a node, it gets a session, and with that a share of the processors that the checkers cannot take.
+	command.SysProcAttr = &syscall.SysProcAttr{Setsid: true}
 	if err := errors.Join(command.Start(), log.Close()); err != nil {
 		return err
 	}

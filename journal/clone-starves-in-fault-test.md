@@ -1,0 +1,7 @@
+# On an overloaded machine the fault suite's cloned host took over 90 s to start, so the test reported that it was not fenced
+
+`TestWrongStoresAndClonedHosts` failed under the race detector at a load of 250 on 32 cores. Its three clones first logged after 72, 99 and 100 s, while ordinary nodes restarted twice within 30 s. The one that started in time was fenced.
+
+**Cause**, inferred. The kernel divides processor time among sessions. Each node has its own, but the clone shared that of the test binary, with all of its recorders and checkers.
+
+**Fix.** The clone gets a session too. No limit or assertion has changed. The test then passed under a similar load, once.
