@@ -16,7 +16,9 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-var direntBuffers = sync.Pool{New: func() any { return new([32 << 10]byte) }}
+const direntBufferBytes = 32 << 10
+
+var direntBuffers = sync.Pool{New: func() any { return new([direntBufferBytes]byte) }}
 
 // Close closes a descriptor that has no unwritten data, and so no failure to report.
 func Close(descriptor int) { _ = unix.Close(descriptor) }
@@ -77,27 +79,24 @@ type Entry struct {
 	Type   uint8
 }
 
-// readEntries lists a newly opened directory. A removed directory has no entries.
-func readEntries(directory int) ([]Entry, error) { return readEntriesUpTo(directory, math.MaxInt) }
-
-func readEntriesUpTo(directory, maxCount int) (entries []Entry, err error) {
+// readNextEntries continues the listing of directory with at most maxBytes of records, which is enough for one.
+// isEnd comes with no entries. A removed directory has none.
+func readNextEntries(directory, maxBytes int) (entries []Entry, isEnd bool, err error) {
 	const nameOffset = 19 // In struct linux_dirent64.
-	buffer := direntBuffers.Get().(*[32 << 10]byte)
+	buffer := direntBuffers.Get().(*[direntBufferBytes]byte)
 	defer direntBuffers.Put(buffer)
-	for {
-		length, err := RetryWithResult(func() (int, error) { return unix.Getdents(directory, buffer[:]) })
-		switch {
-		case err != nil && !errors.Is(err, unix.ENOENT):
-			return nil, fmt.Errorf("read directory: %w", err)
-		case length <= 0 || len(entries) > maxCount:
-			return entries, nil
-		}
-		for record := buffer[:length]; len(record) > 0; record = record[binary.NativeEndian.Uint16(record[16:]):] {
-			if name := unix.ByteSliceToString(record[nameOffset:]); name != "." && name != ".." {
-				entries = append(entries, Entry{directory, name, binary.NativeEndian.Uint64(record), record[18]})
-			}
+	length, err := RetryWithResult(func() (int, error) { return unix.Getdents(directory, buffer[:maxBytes]) })
+	if err != nil && !errors.Is(err, unix.ENOENT) {
+		return nil, true, fmt.Errorf("read directory: %w", err)
+	} else if length <= 0 {
+		return nil, true, nil
+	}
+	for record := buffer[:length]; len(record) > 0; record = record[binary.NativeEndian.Uint16(record[16:]):] {
+		if name := unix.ByteSliceToString(record[nameOffset:]); name != "." && name != ".." {
+			entries = append(entries, Entry{directory, name, binary.NativeEndian.Uint64(record), record[18]})
 		}
 	}
+	return entries, false, nil
 }
 
 // ReadNames returns the sorted names in a newly opened directory.
@@ -105,16 +104,22 @@ func ReadNames(directory int) ([]string, error) { return ReadNamesUpTo(directory
 
 // ReadNamesUpTo is ReadNames that gives E2BIG for a directory with more than maxCount entries.
 func ReadNamesUpTo(directory, maxCount int) ([]string, error) {
-	entries, err := readEntriesUpTo(directory, maxCount)
-	if len(entries) > maxCount {
-		return nil, unix.E2BIG
-	}
-	names := make([]string, len(entries))
-	for index, entry := range entries {
-		names[index] = entry.Name
+	names := []string{}
+	for isEnd := false; !isEnd; {
+		var entries []Entry
+		var err error
+		entries, isEnd, err = readNextEntries(directory, direntBufferBytes)
+		if err != nil {
+			return nil, err
+		} else if len(names)+len(entries) > maxCount {
+			return nil, unix.E2BIG
+		}
+		for _, entry := range entries {
+			names = append(names, entry.Name)
+		}
 	}
 	slices.Sort(names)
-	return slices.Compact(names), err // A name that is renamed during the listing can appear twice.
+	return slices.Compact(names), nil // A name that is renamed during the listing can appear twice.
 }
 
 // ReadNamesAt is ReadNames for the subdirectory name of parent.

@@ -9,9 +9,16 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-const walkBatchLength = 8
+const (
+	walkBatchLength = 8
+	// A walk holds one read of names for each level, and a job chooses the depth. So below shallowDepth it reads only
+	// deepReadBytes at a time.
+	shallowDepth  = 32
+	deepReadBytes = 512
+)
 
 // Walker visits a tree that a job may be changing. It follows no symlink, and skips what is removed meanwhile.
+// Its memory does not grow with the number of names.
 type Walker struct {
 	// Enter gets each directory before its entries, and Leave after them unless one failed. Visit gets every other
 	// entry. Each may be nil, and is called concurrently if HelperCount is positive.
@@ -25,15 +32,15 @@ type Walker struct {
 // Walk visits the directory name in parent. It goes on after an entry fails, and returns one of the errors.
 func (w Walker) Walk(ctx context.Context, parent int, name string) error {
 	w.helpers = make(chan struct{}, w.HelperCount)
-	return w.visitEntry(ctx, Entry{Parent: parent, Name: name, Type: unix.DT_DIR})
+	return w.visitEntry(ctx, Entry{Parent: parent, Name: name, Type: unix.DT_DIR}, 0)
 }
 
-func (w *Walker) visitEntry(ctx context.Context, entry Entry) (err error) {
+func (w *Walker) visitEntry(ctx context.Context, entry Entry, depth int) (err error) {
 	if err := ctx.Err(); err != nil {
 		return err
 	}
 	if entry.Type == unix.DT_DIR {
-		err = w.visitDirectory(ctx, entry)
+		err = w.visitDirectory(ctx, entry, depth)
 	} else if w.Visit != nil {
 		err = w.Visit(entry)
 	}
@@ -43,7 +50,7 @@ func (w *Walker) visitEntry(ctx context.Context, entry Entry) (err error) {
 	return err
 }
 
-func (w *Walker) visitDirectory(ctx context.Context, entry Entry) error {
+func (w *Walker) visitDirectory(ctx context.Context, entry Entry, depth int) error {
 	directory, err := OpenDirectory(entry.Parent, entry.Name)
 	if err != nil {
 		return err
@@ -54,35 +61,48 @@ func (w *Walker) visitDirectory(ctx context.Context, entry Entry) error {
 			return err
 		}
 	}
-	children, err := readEntries(directory)
-	if err != nil {
+	if err := w.visitChildren(ctx, directory, depth+1); err != nil || w.Leave == nil {
 		return err
 	}
+	return w.Leave(directory, entry)
+}
+
+func (w *Walker) visitChildren(ctx context.Context, directory, depth int) error {
 	var firstErr atomic.Pointer[error]
 	var helpers sync.WaitGroup
-	for batch := range slices.Chunk(children, max(walkBatchLength, len(children)/64)) {
-		visitBatch := func() {
-			for _, child := range batch {
-				if err := w.visitEntry(ctx, child); err != nil {
-					firstErr.CompareAndSwap(nil, &err)
-				}
+	visitBatch := func(batch []Entry) {
+		for _, child := range batch {
+			if err := w.visitEntry(ctx, child, depth); err != nil {
+				firstErr.CompareAndSwap(nil, &err)
 			}
 		}
-		select {
-		case w.helpers <- struct{}{}:
-			helpers.Go(func() {
-				visitBatch()
-				<-w.helpers
-			})
-		default:
-			visitBatch()
+	}
+	readBytes := direntBufferBytes
+	if depth > shallowDepth {
+		readBytes = deepReadBytes
+	}
+	var readErr error
+	for isEnd := false; !isEnd && readErr == nil; {
+		var children []Entry
+		children, isEnd, readErr = readNextEntries(directory, readBytes)
+		for batch := range slices.Chunk(children, max(walkBatchLength, len(children)/64)) {
+			select {
+			case w.helpers <- struct{}{}:
+				helpers.Go(func() {
+					visitBatch(batch)
+					<-w.helpers
+				})
+			default:
+				visitBatch(batch)
+			}
+		}
+		if len(children) > 0 {
+			readErr = ctx.Err()
 		}
 	}
 	helpers.Wait()
 	if err := firstErr.Load(); err != nil {
 		return *err
-	} else if w.Leave == nil {
-		return nil
 	}
-	return w.Leave(directory, entry)
+	return readErr
 }

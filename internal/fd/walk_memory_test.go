@@ -4,13 +4,10 @@ import (
 	"fmt"
 	"os"
 	"runtime"
-	"sync"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sys/unix"
-
-	"github.com/nuvola-labs/tine/internal/knownbug"
 )
 
 func measureHeapBytes() int64 {
@@ -20,22 +17,61 @@ func measureHeapBytes() int64 {
 	return int64(statistics.HeapAlloc)
 }
 
-func TestWalkDoesNotHoldAllNamesOfADirectory(t *testing.T) {
-	if knownbug.ExpectFailure(t, "layer-walk-holds-all-names", "the walk holds all names") {
-		return
+// createLinks adds linkCount names of 255 bytes to directory.
+func createLinks(t *testing.T, directory string, linkCount int) {
+	require.NoError(t, os.WriteFile(directory+"/file", nil, 0o644))
+	for index := range linkCount {
+		require.NoError(t, os.Link(directory+"/file", fmt.Sprintf("%s/%0255d", directory, index)))
 	}
-	const nameCount, nameBytes = 30_000, 255
-	root := t.TempDir()
-	require.NoError(t, os.WriteFile(root+"/file", nil, 0o644))
-	for index := range nameCount {
-		require.NoError(t, os.Link(root+"/file", fmt.Sprintf("%s/%0*d", root, nameBytes, index)))
-	}
+}
+
+// requireBoundedWalk deletes the files in root, and measures the heap at the first one in the directory named deepest.
+func requireBoundedWalk(t *testing.T, root, deepest string, expectedCount int) {
 	initialBytes := measureHeapBytes()
-	measureOnce := sync.OnceValue(measureHeapBytes)
-	walker := Walker{Visit: func(Entry) error {
-		measureOnce()
-		return nil
-	}}
+	var heldBytes int64
+	var visitCount int
+	measuredParent := -1
+	walker := Walker{
+		Enter: func(directory int, entry Entry) error {
+			if entry.Name == deepest {
+				measuredParent = directory
+			}
+			return nil
+		},
+		Visit: func(entry Entry) error {
+			if entry.Parent == measuredParent {
+				measuredParent = -2
+				heldBytes = measureHeapBytes() - initialBytes
+			}
+			visitCount++
+			return unix.Unlinkat(entry.Parent, entry.Name, 0)
+		},
+	}
 	require.NoError(t, walker.Walk(t.Context(), unix.AT_FDCWD, root))
-	require.Less(t, measureOnce()-initialBytes, int64(nameCount*nameBytes/2), "the walk holds all names")
+	require.Equal(t, expectedCount, visitCount)
+	require.Equal(t, -2, measuredParent)
+	require.Less(t, heldBytes, int64(3<<20))
+}
+
+func TestWalkDoesNotHoldAllNamesOfADirectory(t *testing.T) {
+	const linkCount = 30_000
+	root := t.TempDir()
+	createLinks(t, root, linkCount)
+	requireBoundedWalk(t, root, root, linkCount+1)
+}
+
+func TestWalkDoesNotHoldTheNamesOfEachLevel(t *testing.T) {
+	const levelCount, linkCount = 300, 100
+	root := t.TempDir()
+	directory := root
+	for level := range levelCount {
+		if level == levelCount-1 {
+			directory += "/deepest"
+		} else {
+			directory += "/d"
+		}
+		require.NoError(t, os.Mkdir(directory, 0o755))
+		createLinks(t, directory, linkCount)
+	}
+	requireBoundedWalk(t, root, "deepest", levelCount*(linkCount+1))
 }
