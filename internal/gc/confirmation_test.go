@@ -95,15 +95,3 @@ func TestReadMissOfAStagedOrFlushedPackIsNotReportedAsMissing(t *testing.T) {
 	// A flush says nothing about the store that acknowledged a host's PUT.
 	f.requirePackState(controlv1.PackState_PACK_STATE_MISSING, id, false)
 }
-
-func TestHostOfTheEarlierReleaseKeepsItsCopyIfTheLeaderCannotRead(t *testing.T) {
-	t.Parallel()
-	f := newFixture(t, servertest.Options{})
-	w := f.importContents("main", contents{"file": "first"})
-	request := w.requireUpload(contents{"file": "second"})
-	request.UnconfirmedPacks = append(request.UnconfirmedPacks, request.GetPacks()[0].GetId())
-	f.setInterceptor(func(context.Context, store.Operation, string, func() error) error { return errcode.Unavailable })
-	response, err := w.Publish(t.Context(), request)
-	require.NoError(t, err)
-	require.False(t, response.GetArePacksConfirmed())
-}

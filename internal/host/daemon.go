@@ -101,7 +101,7 @@ func (d *daemon) openState(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	builds := checkpoint.NewBuildBudget(d.data.Limiter.GetProgressCount)
+	builds := checkpoint.NewBuildBudget(d.data.GetStoreProgress)
 	d.registerMetrics(builds)
 	d.hedger = staging.NewHedger(staging.HedgerConfig{
 		Stager: d.staging, RecordStored: d.control.RecordStored, Registerer: d.registry,
@@ -173,7 +173,7 @@ func (d *daemon) openRequestLogs() error {
 func (d *daemon) newPublisher(builds *checkpoint.Budget) checkpoint.Publisher {
 	uploader := checkpoint.NewStoreUploader(d.data.Store, d.credentials.Identity().ClusterID)
 	uploader = checkpoint.NewConfirmingUploader(uploader, d.unconfirmed)
-	uploader = checkpoint.NewQueueingUploader(uploader, d.data.Limiter.GetProgressCount)
+	uploader = checkpoint.NewQueueingUploader(uploader, d.data.GetStoreProgress)
 	uploader = checkpoint.NewStagingUploader(uploader, d.hedger, d.data.Peers.IsResident)
 	uploader = checkpoint.NewFailpointUploader(uploader)
 	uploader = checkpoint.NewCachingUploader(uploader, d.data.Disk)

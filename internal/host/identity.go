@@ -72,8 +72,8 @@ func (d *daemon) openUnconfirmedPacks() (err error) {
 	d.unconfirmed, err = unconfirmed.Open(unconfirmed.Config{
 		Directory: filepath.Join(d.config.DataDirectory, "unconfirmed-packs"),
 		ClusterID: d.credentials.Identity().ClusterID, Store: d.data.Store, Leader: d.control,
-		MissingPacks: d.data.MissingPacks,
-		Logger:       d.logger, Registerer: d.registry,
+		MissingPacks: d.data.MissingPacks, Limiter: d.data.ConfirmationLimiter,
+		Logger: d.logger, Registerer: d.registry,
 	})
 	return err
 }

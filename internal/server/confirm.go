@@ -3,6 +3,9 @@ package server
 import (
 	"context"
 	"errors"
+	"fmt"
+	"net/http"
+	"time"
 
 	"connectrpc.com/connect"
 
@@ -18,13 +21,10 @@ import (
 func (s *server) Publish(
 	ctx context.Context, request *connect.Request[controlv1.PublishRequest],
 ) (*connect.Response[controlv1.PublishResponse], error) {
-	err := s.confirmUploads(ctx, request.Msg.GetUnconfirmedPacks())
-	request.Msg.UnconfirmedPacks = nil
-	// A host of release 0.2.0 cannot wait for a slow store here. It keeps its copies of unconfirmed packs instead.
-	areConfirmed := err == nil
-	if err != nil && s.confirmer.IsStrict() {
+	if err := s.confirmPublication(ctx, request.Header(), request.Msg); err != nil {
 		return nil, newEarlyRejection(request.Header(), err)
 	}
+	request.Msg.UnconfirmedPacks = nil
 	// Only the catalog can reject a call of which an earlier try may still commit.
 	if request.Msg.GetKeepsForkable() && request.Header().Get(control.InDoubtHeader) == "" &&
 		s.forkCounts.isResident(request.Msg.GetWorkspaceId()) {
@@ -40,14 +40,18 @@ func (s *server) Publish(
 		return nil, err
 	}
 	response.Msg.HasWaiter = s.staging.HasWaiter(request.Msg.GetWorkspaceId())
-	response.Msg.ArePacksConfirmed = areConfirmed
+	response.Msg.ArePacksConfirmed = true
 	return response, nil
 }
 
 func (s *server) RecordStored(
 	ctx context.Context, request *connect.Request[controlv1.RecordStoredRequest],
 ) (*connect.Response[controlv1.RecordStoredResponse], error) {
-	if err := s.confirmUploads(ctx, request.Msg.GetUnconfirmedPacks()); err != nil {
+	unread := request.Msg.GetUnconfirmedPacks()
+	if isEarlierRelease(request.Header()) {
+		unread = request.Msg.GetPacks()
+	}
+	if err := s.confirmUploads(ctx, unread, nil); err != nil {
 		return nil, newEarlyRejection(request.Header(), err)
 	}
 	record := &catalogv1.RecordStored{}
@@ -64,13 +68,49 @@ func (s *server) RecordStored(
 	return response, nil
 }
 
-// confirmUploads precedes each command by which the catalog accepts a host's report of a PUT.
-func (s *server) confirmUploads(ctx context.Context, unconfirmed []*controlv1.PackID) error {
-	var ids []pack.ID
-	for _, id := range unconfirmed {
-		ids = append(ids, catalog.DecodePackID(id))
+// publicationWaitTimeout is below the 5 s after which a host of release 0.2.0 abandons one try of a call.
+const publicationWaitTimeout = 4 * time.Second
+
+// isEarlierRelease reports whether a request is from a host of release 0.2.0 or earlier.
+func isEarlierRelease(header http.Header) bool { return header.Get(control.CatalogVersionHeader) == "" }
+
+// confirmPublication confirms the packs of an earlier release that are not staged. Such a host lists only some as
+// unconfirmed: if the leader is slow, it takes its own store's reply for a confirmation.
+func (s *server) confirmPublication(ctx context.Context, header http.Header, request *controlv1.PublishRequest) error {
+	var others []pack.ID
+	if isEarlierRelease(header) {
+		isExempt := map[pack.ID]bool{}
+		for _, id := range request.GetUnconfirmedPacks() {
+			isExempt[catalog.DecodePackID(id)] = true
+		}
+		if request.GetStaging() != nil {
+			isExempt[catalog.DecodePackID(request.GetStaging().GetId())] = true
+		}
+		for _, listed := range request.GetPacks() {
+			if id := catalog.DecodePackID(listed.GetId()); !isExempt[id] {
+				others = append(others, id)
+			}
+		}
 	}
-	return s.confirmer.CheckPublication(ctx, ids)
+	return s.confirmUploads(ctx, request.GetUnconfirmedPacks(), others)
+}
+
+// confirmUploads precedes each command by which the catalog accepts a host's report of a PUT.
+func (s *server) confirmUploads(ctx context.Context, unread []*controlv1.PackID, others []pack.ID) error {
+	if len(unread) == 0 && len(others) == 0 {
+		return nil
+	}
+	var unreadIDs []pack.ID
+	for _, id := range unread {
+		unreadIDs = append(unreadIDs, catalog.DecodePackID(id))
+	}
+	ctx, cancel := context.WithTimeout(ctx, publicationWaitTimeout)
+	defer cancel()
+	err := s.confirmer.CheckPublication(ctx, unreadIDs, others)
+	if errors.Is(err, storeid.ErrCheckPending) {
+		return fmt.Errorf("%w: %w", errOverloaded, err) // The host repeats such a call for up to a minute.
+	}
+	return err
 }
 
 func (s *server) ConfirmPack(

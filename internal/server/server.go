@@ -83,7 +83,8 @@ func Run(ctx context.Context, config Config) (err error) {
 	s.removalSlot = make(chan struct{}, 1)
 	s.store = newVerifiedStore(config, s.guardDeletion)
 	s.forkCounts = newForkCounts()
-	s.confirmer = storeid.NewConfirmer(s.store.Verifier, confirmedCatalog{s})
+	s.confirmer = storeid.NewConfirmer(s.store.Verifier, confirmedCatalog{s},
+		func(ctx context.Context, key string) error { return s.staging.ConfirmKey(ctx, key) })
 	s.node, err = consensus.Open(config.buildConsensusConfig())
 	if err != nil {
 		return err
@@ -94,6 +95,7 @@ func Run(ctx context.Context, config Config) (err error) {
 		return err
 	}
 	defer func() { err = errors.Join(err, s.staging.Close()) }()
+	defer s.confirmer.Close()
 	s.metrics, err = registerMetrics(s)
 	if err != nil {
 		return err

@@ -71,8 +71,8 @@ func GetPromotion(ctx context.Context) <-chan struct{} {
 	return promoted
 }
 
-// WithRemotePacing returns a context whose requests do not wait for this process's limit. Each must follow a request
-// that another node's limit has admitted, and the caller must bound their concurrency.
+// WithRemotePacing returns a context whose requests do not wait for this process's limit. Each must serve or follow a
+// request that another node's limit has admitted, and the caller must bound their concurrency.
 func WithRemotePacing(ctx context.Context) context.Context {
 	return context.WithValue(ctx, pacedKey{}, true)
 }

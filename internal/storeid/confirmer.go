@@ -2,14 +2,14 @@ package storeid
 
 import (
 	"context"
-	"fmt"
 	"strings"
 	"sync"
 	"sync/atomic"
 	"time"
 
+	lru "github.com/hashicorp/golang-lru/v2"
 	"github.com/prometheus/client_golang/prometheus"
-	"golang.org/x/sync/errgroup"
+	"golang.org/x/sync/semaphore"
 
 	"github.com/nuvola-labs/tine/api/controlv1"
 	"github.com/nuvola-labs/tine/internal/errcode"
@@ -42,8 +42,11 @@ type Catalog interface {
 	IsGarbage(ctx context.Context, id pack.ID) (bool, error)
 }
 
-// Confirmer is the leader's test that a host's PUT went to the leader's store. The host's read-back cannot tell that
-// store from a copy, which has the marker too. It is safe for concurrent use.
+// KeyChecker returns nil once so many other voters have found key in their stores that the leader completes a majority.
+type KeyChecker func(ctx context.Context, key string) error
+
+// Confirmer is the leader's test that a host's PUT went to the store of the leader and a majority of the voters. No
+// single node can tell that store from a copy, which has the marker too. It is safe for concurrent use.
 //
 // A pack is missing only if a store has acknowledged the PUT of the tested key, and the pack is not garbage after the
 // test. Only the collector deletes keys, so neither a crash nor a change of leader makes a pack missing.
@@ -52,7 +55,14 @@ type Catalog interface {
 type Confirmer struct {
 	verifier *Verifier
 	catalog  Catalog
+	checkKey KeyChecker
 	results  *prometheus.CounterVec
+	// checks has the packChecks that are running or have succeeded. Each running one holds one of checkSlots, and ends
+	// with lifetime.
+	checks      *lru.Cache[pack.ID, *packCheck]
+	checkSlots  *semaphore.Weighted
+	lifetime    context.Context
+	endLifetime context.CancelFunc
 	// isLate is set by a confirmation that fails or reaches ConfirmationTimeout, and cleared by a successful one.
 	isLate      atomic.Bool
 	storedCount atomic.Uint64
@@ -61,14 +71,18 @@ type Confirmer struct {
 	strictUntil time.Time
 }
 
-// NewConfirmer returns a Confirmer that is not strict.
-func NewConfirmer(verifier *Verifier, catalog Catalog) *Confirmer {
-	return &Confirmer{
-		verifier: verifier, catalog: catalog,
+// NewConfirmer returns a Confirmer that is not strict. The caller must call Close.
+func NewConfirmer(verifier *Verifier, catalog Catalog, checkKey KeyChecker) *Confirmer {
+	c := &Confirmer{
+		verifier: verifier, catalog: catalog, checkKey: checkKey,
+		checkSlots: semaphore.NewWeighted(maxRunningCheckCount),
 		results: prometheus.NewCounterVec(prometheus.CounterOpts{
 			Name: "tine_server_pack_confirmations_total", Help: "Uploaded packs that the leader looked for, by result.",
 		}, []string{"result"}),
 	}
+	c.checks, _ = lru.New[pack.ID, *packCheck](maxRememberedCheckCount) // It fails only for a size below 1.
+	c.lifetime, c.endLifetime = context.WithCancel(context.Background())
+	return c
 }
 
 // NewCollector returns the Confirmer's metric.
@@ -93,31 +107,6 @@ func (c *Confirmer) becomeStrict() {
 	c.strictUntil = time.Now().Add(strictDuration)
 }
 
-// CheckPublication returns nil once it has read each of ids whole. Only a host of release 0.2.0 publishes packs that it
-// has not read back.
-func (c *Confirmer) CheckPublication(ctx context.Context, ids []pack.ID) error {
-	if len(ids) == 0 {
-		return nil
-	}
-	ctx, cancel := context.WithTimeout(ctx, ConfirmationTimeout)
-	defer cancel()
-	var group errgroup.Group
-	group.SetLimit(maxConcurrentProbes)
-	for _, id := range ids {
-		group.Go(func() error {
-			state, err := c.ConfirmPack(ctx, id, nil)
-			if state == controlv1.PackState_PACK_STATE_MISSING {
-				return NewMissingObjectError(id.Key(c.verifier.clusterID))
-			}
-			return err
-		})
-	}
-	if err := group.Wait(); err != nil {
-		return fmt.Errorf("nothing was saved, because the leader did not confirm the upload: %w", err)
-	}
-	return nil
-}
-
 // checkReason is why the leader looks for a pack.
 type checkReason int
 
@@ -131,9 +120,17 @@ const (
 
 // ConfirmReadBack returns the state of the pack id, which its host has uploaded and read back.
 func (c *Confirmer) ConfirmReadBack(ctx context.Context, id pack.ID) (controlv1.PackState, error) {
+	// The host's limit has admitted this call. On a slow store the leader's own limit falls below one request, which
+	// the whole fleet would wait for.
+	return c.confirmAwaitedPack(store.WithRemotePacing(ctx), id, reasonReadBack)
+}
+
+// confirmAwaitedPack is checkPack for a pack whose checkpoint waits for the result.
+func (c *Confirmer) confirmAwaitedPack(
+	ctx context.Context, id pack.ID, reason checkReason,
+) (controlv1.PackState, error) {
 	lateTimer := time.AfterFunc(ConfirmationTimeout, func() { c.isLate.Store(true) })
-	// On a slow store the leader's own limit falls below one request, which the whole fleet would wait for.
-	state, err := c.checkPack(store.WithRemotePacing(ctx), id, reasonReadBack)
+	state, err := c.checkPack(ctx, id, reason)
 	lateTimer.Stop()
 	c.isLate.Store(err != nil)
 	if state == controlv1.PackState_PACK_STATE_STORED {
@@ -142,16 +139,19 @@ func (c *Confirmer) ConfirmReadBack(ctx context.Context, id pack.ID) (controlv1.
 	return state, err
 }
 
-// IsLate reports whether the last call of ConfirmReadBack failed, or one is overdue.
+// IsLate reports whether the last confirmation that a checkpoint waited for failed, or one is overdue.
 func (c *Confirmer) IsLate() bool { return c.isLate.Load() }
 
-// GetStoredCount returns the number of packs that ConfirmReadBack has found.
+// GetStoredCount returns the number of such confirmations that have found their pack.
 func (c *Confirmer) GetStoredCount() uint64 { return c.storedCount.Load() }
 
 // ConfirmPack returns the state of the pack id, whose host's PUT a store has acknowledged.
 // If the pack is missing and data is not empty, it also uploads data.
 func (c *Confirmer) ConfirmPack(ctx context.Context, id pack.ID, data []byte) (controlv1.PackState, error) {
 	state, err := c.checkPack(ctx, id, reasonUpload)
+	if state == controlv1.PackState_PACK_STATE_STORED {
+		c.recordWholeRead(id)
+	}
 	if state == controlv1.PackState_PACK_STATE_MISSING && len(data) > 0 {
 		err = c.verifier.Put(ctx, id.Key(c.verifier.clusterID), data)
 	}
@@ -196,12 +196,8 @@ func (c *Confirmer) findPack(ctx context.Context, id pack.ID, reason checkReason
 		}
 		key = id.GetNumberedKey(c.verifier.clusterID, record.KeyNumber)
 	}
-	if reason == reasonUpload {
-		_, err = c.verifier.getWithMarker(ctx, key, store.ToEnd)
-	} else {
-		_, err = c.verifier.Get(ctx, key, 0, 1)
-	}
-	if errcode.Classify(err) != errcode.NotFound {
+	isFound, err := c.findKey(ctx, key, reason)
+	if isFound || err != nil {
 		return controlv1.PackState_PACK_STATE_STORED, err
 	}
 	isGarbage, err := c.catalog.IsGarbage(ctx, id)
@@ -209,4 +205,27 @@ func (c *Confirmer) findPack(ctx context.Context, id pack.ID, reason checkReason
 		return controlv1.PackState_PACK_STATE_ORPHANED, err
 	}
 	return controlv1.PackState_PACK_STATE_MISSING, err
+}
+
+// findKey reports whether the leader's store has key. For an upload, it fails unless a majority finds that key too.
+func (c *Confirmer) findKey(ctx context.Context, key string, reason checkReason) (isFound bool, err error) {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	majorityResult := make(chan error, 1)
+	if reason == reasonReadMiss {
+		majorityResult <- nil
+	} else {
+		go func() { majorityResult <- c.checkKey(ctx, key) }()
+	}
+	if reason == reasonUpload {
+		_, err = c.verifier.getWithMarker(ctx, key, store.ToEnd)
+	} else {
+		_, err = c.verifier.Get(ctx, key, 0, 1)
+	}
+	if errcode.Classify(err) == errcode.NotFound {
+		return false, nil
+	} else if err != nil {
+		return false, err
+	}
+	return true, <-majorityResult
 }

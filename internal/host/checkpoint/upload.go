@@ -18,7 +18,7 @@ type Uploader interface {
 // uploadState is what the concurrent uploads of one publication share.
 type uploadState struct {
 	hasSeveralPacks, hasRewrites atomic.Bool
-	// failingSince is the end of the first failed upload since the last successful one, or nil.
+	// failingSince is the last activity of the first attempt that has failed since the last served request, or nil.
 	failingSince atomic.Pointer[time.Time]
 }
 

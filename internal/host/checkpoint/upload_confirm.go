@@ -18,5 +18,5 @@ func NewConfirmingUploader(base Uploader, packs *unconfirmed.Packs) Uploader {
 }
 
 func (u *confirmingUploader) Upload(ctx context.Context, p *Publication, id pack.ID, data []byte) error {
-	return u.packs.Upload(ctx, id, p.Call.IdleTimeout, func() error { return u.base.Upload(ctx, p, id, data) })
+	return u.packs.Upload(ctx, p.Call, id, func() error { return u.base.Upload(ctx, p, id, data) })
 }

@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"strconv"
-	"time"
 
 	"github.com/nuvola-labs/tine/internal/errcode"
 	"github.com/nuvola-labs/tine/internal/host/unconfirmed"
@@ -33,19 +32,23 @@ func (u *queueingUploader) Upload(parent context.Context, p *Publication, id pac
 	if p.GetSource() == SourceCapture && p.ContentBytes <= maxSmallCheckpointBytes {
 		ctx = store.WithClass(ctx, store.ClassSmallUpload)
 	}
-	err := u.base.Upload(ctx, p, id, data)
-	if err != nil && ctx.Err() != nil && parent.Err() == nil && !errors.Is(err, unconfirmed.ErrNoConfirmation) {
-		return errcode.Unavailable.Errorf("no request to the store advanced for %v: %s", p.Call.IdleTimeout,
-			err.Error())
-	}
+	watchedCtx, timeout := startFailureTimeout(ctx, &p.uploads, p.Call.IdleTimeout)
+	defer timeout.stop()
+	err := u.base.Upload(watchedCtx, p, id, data)
 	if err == nil {
 		p.uploads.failingSince.Store(nil)
 		return nil
 	}
-	// The bytes of a retry count as progress, even if the store then fails it.
-	p.uploads.failingSince.CompareAndSwap(nil, new(time.Now()))
-	if since := p.uploads.failingSince.Load(); since != nil && time.Since(*since) >= p.Call.IdleTimeout &&
-		errors.Is(err, errcode.ErrWriteInDoubt) {
+	if errors.Is(err, errcode.ErrWriteInDoubt) {
+		timeout.handleEvent(store.EventFailed)
+	}
+	switch {
+	case parent.Err() != nil || errors.Is(err, unconfirmed.ErrNoConfirmation):
+		return err
+	case ctx.Err() != nil:
+		return errcode.Unavailable.Errorf("no request to the store advanced for %v: %s", p.Call.IdleTimeout,
+			err.Error())
+	case watchedCtx.Err() != nil:
 		return errcode.Unavailable.Errorf("every upload has failed for %v: %s", p.Call.IdleTimeout, err.Error())
 	}
 	return err

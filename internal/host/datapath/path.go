@@ -67,13 +67,16 @@ type Config struct {
 // Path is the chain of caches from the lower filesystem down to the object store.
 type Path struct {
 	Limiter *limit.Limiter
-	Store   *storeid.Verifier
-	Packs   *packstore.Reader
-	Disk    *cache.Disk
-	Peers   *peer.Node
-	Blocks  *cache.Cache
-	Reader  *snapshot.Reader
-	Lower   *lowerfs.Filesystem
+	// ConfirmationLimiter admits the calls that make the servers read the store. It is apart from Limiter, so that a
+	// slow control service delays no read.
+	ConfirmationLimiter *limit.Limiter
+	Store               *storeid.Verifier
+	Packs               *packstore.Reader
+	Disk                *cache.Disk
+	Peers               *peer.Node
+	Blocks              *cache.Cache
+	Reader              *snapshot.Reader
+	Lower               *lowerfs.Filesystem
 	// Profiles needs a StartJob for each new mount.
 	Profiles *profile.Service
 	// StoreUpstream reads packs from Store, past every cache.
@@ -98,6 +101,7 @@ func Open(config Config) (*Path, error) {
 	storeConfig.Logger = config.Logger
 	storeConfig.Registerer = registerer
 	p.Limiter = limit.New(limit.Config{HostCount: limit.UnknownHostCount, Registerer: registerer})
+	p.ConfirmationLimiter = limit.New(limit.Config{HostCount: limit.UnknownHostCount})
 	storeConfig.Limiter = p.Limiter
 	objects, err := backend.Open(storeConfig)
 	if err != nil {
@@ -148,6 +152,11 @@ func (p *Path) warmMissing(extents ...pack.Extent) {
 	p.Peers.Warm(slices.DeleteFunc(slices.Clone(extents), p.Disk.HasUpToEnd)...)
 }
 
+// GetStoreProgress returns a number that grows while the store serves this host, or the servers confirm its packs.
+func (p *Path) GetStoreProgress() uint64 {
+	return p.Limiter.GetProgressCount() + p.ConfirmationLimiter.GetProgressCount()
+}
+
 // GetPeerCount returns the number of live hosts in the last SetPeers.
 func (p *Path) GetPeerCount() uint64 { return p.peerCount.Load() }
 
@@ -161,6 +170,7 @@ func (p *Path) SetPeers(listed []*controlv1.Peer, removedNames []string) {
 	}
 	p.Peers.SetPeers(peers)
 	p.Limiter.SetHostCount(len(peers))
+	p.ConfirmationLimiter.SetHostCount(len(peers))
 	p.peerCount.Store(uint64(len(peers)))
 }
 

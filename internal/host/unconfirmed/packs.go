@@ -23,6 +23,7 @@ import (
 	"github.com/nuvola-labs/tine/internal/errcode"
 	"github.com/nuvola-labs/tine/internal/host/call"
 	"github.com/nuvola-labs/tine/internal/pack"
+	"github.com/nuvola-labs/tine/internal/store/limit"
 	"github.com/nuvola-labs/tine/internal/storeid"
 )
 
@@ -42,6 +43,8 @@ type Config struct {
 	ClusterID string
 	Store     *storeid.Verifier
 	Leader    Leader
+	// Limiter admits the confirmations of uploads, and nothing else.
+	Limiter *limit.Limiter
 	// MissingPacks has the packs that this host's reads did not find, of which another host may have a copy.
 	MissingPacks <-chan pack.ID
 	Logger       *slog.Logger
@@ -89,8 +92,7 @@ func (p *Packs) SetStrict(isStrict bool) {
 
 // Upload calls put, which stores the pack id with Verifier.Put, and then waits until the leader has found that pack.
 // The read-back alone is not enough, since it also passes on a copy of the store.
-// A failed confirmation is retried until retryTimeout after put has returned.
-func (p *Packs) Upload(ctx context.Context, id pack.ID, retryTimeout time.Duration, put func() error) error {
+func (p *Packs) Upload(ctx context.Context, c *call.Call, id pack.ID, put func() error) error {
 	err := put()
 	if errors.Is(err, storeid.ErrNotReadBack) && errcode.Classify(err) == errcode.FailedPrecondition {
 		return p.explainMissingPack(ctx, id, err)
@@ -98,9 +100,25 @@ func (p *Packs) Upload(ctx context.Context, id pack.ID, retryTimeout time.Durati
 	if err != nil {
 		return err
 	}
-	retryDeadline := time.Now().Add(retryTimeout)
-	for {
-		state, err := p.askLeader(ctx, &controlv1.ConfirmPackRequest{Id: catalog.EncodePackID(id), IsReadBack: true})
+	return p.waitForConfirmation(ctx, c, id)
+}
+
+// waitForConfirmation spends at most c.IdleTimeout on its tries and the delays between them. Besides, it waits for the
+// limit for as long as other confirmations succeed.
+func (p *Packs) waitForConfirmation(ctx context.Context, c *call.Call, id pack.ID) error {
+	ctx, cancel := c.WithSharedProgress(ctx, p.config.Limiter.GetProgressCount)
+	defer cancel()
+	request := &controlv1.ConfirmPackRequest{Id: catalog.EncodePackID(id), IsReadBack: true}
+	for remainingTime := c.IdleTimeout; ; remainingTime -= confirmationRetryDelay {
+		var state controlv1.PackState
+		err := p.config.Limiter.Run(ctx, func(ctx context.Context) (err error) {
+			deadline := time.Now().Add(remainingTime)
+			ctx, cancel := context.WithDeadline(ctx, deadline)
+			defer cancel()
+			state, err = p.askLeader(ctx, request)
+			remainingTime = time.Until(deadline)
+			return err
+		})
 		switch {
 		case state == controlv1.PackState_PACK_STATE_MISSING:
 			return fmt.Errorf("nothing was saved: %w", storeid.NewMissingObjectError(id.Key(p.config.ClusterID)))
@@ -108,7 +126,7 @@ func (p *Packs) Upload(ctx context.Context, id pack.ID, retryTimeout time.Durati
 			return nil // The pack is stored, or is an orphan, whose publication the catalog rejects.
 		case errcode.Classify(err) != errcode.Unavailable:
 			return fmt.Errorf("nothing was saved, because the leader cannot confirm pack %s: %w", id, err)
-		case time.Now().After(retryDeadline) || !call.Sleep(ctx, confirmationRetryDelay):
+		case remainingTime <= confirmationRetryDelay || !call.Sleep(ctx, confirmationRetryDelay):
 			return errcode.Unavailable.Errorf("nothing was saved, because %w: %s", ErrNoConfirmation, err.Error())
 		}
 	}

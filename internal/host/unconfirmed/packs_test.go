@@ -11,14 +11,18 @@ import (
 	"testing/synctest"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/nuvola-labs/tine/api/controlv1"
+	"github.com/nuvola-labs/tine/internal/caller"
 	"github.com/nuvola-labs/tine/internal/catalog"
 	"github.com/nuvola-labs/tine/internal/errcode"
+	"github.com/nuvola-labs/tine/internal/host/call"
 	"github.com/nuvola-labs/tine/internal/host/unconfirmed"
 	"github.com/nuvola-labs/tine/internal/pack"
 	"github.com/nuvola-labs/tine/internal/store"
+	"github.com/nuvola-labs/tine/internal/store/limit"
 	"github.com/nuvola-labs/tine/internal/store/memory"
 	"github.com/nuvola-labs/tine/internal/store/storetest"
 	"github.com/nuvola-labs/tine/internal/storeid"
@@ -42,7 +46,9 @@ func startFleet(t *testing.T) *fleet {
 	f.storeID, err = storeid.CreateMarker(t.Context(), f.right, clusterID)
 	require.NoError(t, err)
 	storetest.CopyObjects(t, f.right, f.copied)
-	f.confirmer = storeid.NewConfirmer(f.startVerifier(f.right), f)
+	f.confirmer = storeid.NewConfirmer(f.startVerifier(f.right), f,
+		func(context.Context, string) error { return nil })
+	t.Cleanup(f.confirmer.Close)
 	return f
 }
 
@@ -80,12 +86,14 @@ func (f *fleet) ConfirmPack(
 type host struct {
 	*unconfirmed.Packs
 	verifier *storeid.Verifier
+	limiter  *limit.Limiter
 }
 
 func (f *fleet) startHost(objects store.Store, directory string) host {
 	verifier := f.startVerifier(objects)
+	limiter := limit.New(limit.Config{HostCount: 1000})
 	packs, err := unconfirmed.Open(unconfirmed.Config{
-		Directory: directory, ClusterID: clusterID, Leader: f, Store: verifier,
+		Directory: directory, ClusterID: clusterID, Leader: f, Store: verifier, Limiter: limiter,
 	})
 	require.NoError(f.t, err)
 	ctx := f.t.Context()
@@ -100,11 +108,17 @@ func (f *fleet) startHost(objects store.Store, directory string) host {
 			}
 		}
 	}()
-	return host{Packs: packs, verifier: verifier}
+	return host{Packs: packs, verifier: verifier, limiter: limiter}
 }
 
 func (h host) uploadPack(ctx context.Context, id pack.ID) error {
-	return h.Upload(ctx, id, time.Hour, func() error {
+	return h.uploadWithin(ctx, id, time.Hour)
+}
+
+func (h host) uploadWithin(ctx context.Context, id pack.ID, timeout time.Duration) error {
+	c := call.New(caller.Identity{})
+	c.IdleTimeout = timeout
+	return h.Upload(ctx, c, id, func() error {
 		return h.verifier.Put(ctx, id.Key(clusterID), []byte(id.String()))
 	})
 }
@@ -196,11 +210,96 @@ func TestPublicationOfTheEarlierReleaseNeedsTheLeadersRead(t *testing.T) {
 		ids := []pack.ID{newPackID()}
 		require.NoError(t, f.right.Put(t.Context(), ids[0].Key(clusterID), []byte("pack")))
 		for range 1000 {
-			require.NoError(t, f.confirmer.CheckPublication(t.Context(), ids))
+			require.NoError(t, f.confirmer.CheckPublication(t.Context(), ids, nil))
 		}
 		f.right.SetError(errcode.Unavailable)
-		require.ErrorIs(t, f.confirmer.CheckPublication(t.Context(), ids), errcode.Unavailable)
+		require.ErrorIs(t, f.confirmer.CheckPublication(t.Context(), ids, nil), errcode.Unavailable)
 		f.right.SetError(nil)
-		require.ErrorIs(t, f.confirmer.CheckPublication(t.Context(), []pack.ID{newPackID()}), storeid.ErrWrongStore)
+		missingIDs := []pack.ID{newPackID()}
+		require.ErrorIs(t, f.confirmer.CheckPublication(t.Context(), missingIDs, nil), storeid.ErrWrongStore)
+		require.ErrorIs(t, f.confirmer.CheckPublication(t.Context(), nil, missingIDs), storeid.ErrWrongStore)
+	})
+}
+
+// delayGets delays each of the leader's reads by the result of getDelay, unless its context ends first.
+func (f *fleet) delayGets(getDelay func(key string) time.Duration) {
+	leaderStore := store.WithInterceptor(f.right, func(
+		ctx context.Context, _ store.Operation, key string, proceed func() error,
+	) error {
+		if !call.Sleep(ctx, getDelay(key)) {
+			return errcode.Unavailable
+		}
+		return proceed()
+	})
+	f.confirmer = storeid.NewConfirmer(f.startVerifier(leaderStore), f,
+		func(context.Context, string) error { return nil })
+	f.t.Cleanup(f.confirmer.Close)
+}
+
+func TestPublicationOfTheEarlierReleaseOutlastsItsTriesOnASlowStore(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f := startFleet(t)
+		f.delayGets(func(string) time.Duration { return 9 * time.Second })
+		ids := []pack.ID{newPackID(), newPackID()}
+		for _, id := range ids {
+			require.NoError(t, f.right.Put(t.Context(), id.Key(clusterID), []byte("pack")))
+		}
+		checkPublication := func() error {
+			ctx, cancel := context.WithTimeout(t.Context(), 4*time.Second)
+			defer cancel()
+			return f.confirmer.CheckPublication(ctx, ids[:1], ids[1:])
+		}
+		for range 4 { // The marker takes 9 s, and then the pack.
+			require.ErrorIs(t, checkPublication(), storeid.ErrCheckPending)
+		}
+		require.NoError(t, checkPublication())
+	})
+}
+
+func TestHungConfirmationEndsAtTheTimeoutWhileOthersSucceed(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const timeout = 3 * time.Second
+		f := startFleet(t)
+		hungID := newPackID()
+		f.delayGets(func(key string) time.Duration {
+			if key == hungID.Key(clusterID) {
+				return time.Hour
+			}
+			return time.Millisecond
+		})
+		h := f.startHost(f.right, t.TempDir())
+		h.limiter.SetHostCount(1)
+		var others sync.WaitGroup
+		defer others.Wait()
+		others.Go(func() {
+			for range 100 {
+				time.Sleep(100 * time.Millisecond)
+				assert.NoError(t, h.uploadWithin(t.Context(), newPackID(), timeout))
+			}
+		})
+		startedAt := time.Now()
+		require.ErrorIs(t, h.uploadWithin(t.Context(), hungID, timeout), unconfirmed.ErrNoConfirmation)
+		require.Equal(t, timeout, time.Since(startedAt))
+	})
+}
+
+func TestConfirmationsWaitForTheLimitWhileTheyAdvance(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const timeout = 3 * time.Second
+		f := startFleet(t)
+		var serialStore sync.Mutex
+		var idleAt time.Time
+		f.delayGets(func(string) time.Duration {
+			serialStore.Lock()
+			defer serialStore.Unlock()
+			idleAt = time.Now().Add(max(time.Until(idleAt), 0) + 500*time.Millisecond)
+			return time.Until(idleAt)
+		})
+		h := f.startHost(f.right, t.TempDir())
+		var uploads sync.WaitGroup
+		for range 100 { // Sent at once, the last confirmation would take 50 s.
+			uploads.Go(func() { assert.NoError(t, h.uploadWithin(t.Context(), newPackID(), timeout)) })
+		}
+		uploads.Wait()
 	})
 }

@@ -194,7 +194,7 @@ func (f *flusher) putObject(ctx context.Context, key string, data []byte) error 
 	if err := f.config.Store.Put(putCtx, key, data); err != nil {
 		return err
 	}
-	return f.confirmKey(ctx, key)
+	return f.ConfirmKey(ctx, key)
 }
 
 // writeBatch commits a new key number for each pack, writes each key once, and records those that it read back.

@@ -74,11 +74,13 @@ type Manager struct {
 	failures chan error
 	waiters  *waiters
 	missing  missingPacks
+	voters   *voterHistory
 	// inUse is closed by markInUse, once this server has a staging file or knows of another's.
 	inUse     chan struct{}
 	markInUse func()
-	// peerList is that of peers. Only refreshState uses it.
-	peerList *controlv1.StagingServers
+	// peerMutex guards peerList, which is that of peers.
+	peerMutex sync.Mutex
+	peerList  *controlv1.StagingServers
 
 	incarnation atomic.Uint64
 	// completeIndex is GetStateResponse.complete_index.
@@ -96,7 +98,7 @@ func Open(config Config) (*Manager, error) {
 	m := &Manager{
 		config: config, peers: staging.NewClient(staging.ClientConfig{TLS: config.TLS, Dial: config.Dial}),
 		packs: config.Store.NewPackReader(), failures: make(chan error, 1), waiters: newWaiters(),
-		inUse: make(chan struct{}),
+		inUse: make(chan struct{}), voters: newVoterHistory(),
 	}
 	m.markInUse = sync.OnceFunc(func() { close(m.inUse) })
 	m.state.Store(&catalogState{})

@@ -86,11 +86,18 @@ func (m *Manager) refreshState(context.Context) error {
 	if state.registry == nil {
 		return nil
 	}
+	m.refreshPeers()
+	return nil
+}
+
+// refreshPeers gives m.peers the present members.
+func (m *Manager) refreshPeers() {
+	m.peerMutex.Lock()
+	defer m.peerMutex.Unlock()
 	if list := m.listPeers(); !proto.Equal(list, m.peerList) {
 		m.peerList = list
 		m.peers.SetServers(list)
 	}
-	return nil
 }
 
 func (m *Manager) listPeers() *controlv1.StagingServers {

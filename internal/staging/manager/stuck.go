@@ -45,7 +45,7 @@ func (m *Manager) recordIfStuck(ctx context.Context, staged *catalogv1.StagedPac
 		key := id.GetNumberedKey(m.config.ClusterID, number)
 		err = m.config.Store.ReadBack(ctx, key, data)
 		if err == nil {
-			err = m.confirmKey(ctx, key)
+			err = m.ConfirmKey(ctx, key)
 		}
 		if err == nil {
 			stored := &catalogv1.StoredPack{Id: staged.GetId(), KeyNumber: number}

@@ -155,6 +155,7 @@ func (l *Limiter) acquire(ctx context.Context, r *request) error {
 	if err := l.enqueue(r); err != nil {
 		return err
 	}
+	store.ReportEvent(ctx, store.EventQueued)
 	for promoted := store.GetPromotion(ctx); ; {
 		select {
 		case <-r.admitted:

@@ -48,6 +48,14 @@ type call struct {
 	send func(ctx context.Context) (int64, error)
 }
 
+// Run calls send once l admits it as one small read. It is for a request that makes other nodes read the store.
+func (l *Limiter) Run(ctx context.Context, send func(ctx context.Context) error) error {
+	return (&limitedStore{limiter: l}).execute(ctx, call{
+		operation: store.OperationGet, defaultClass: store.ClassSmallUpload,
+		send: func(ctx context.Context) (int64, error) { return 0, send(ctx) },
+	})
+}
+
 func (s *limitedStore) execute(parent context.Context, c call) error {
 	stallTimeout := WriteStallTimeout
 	if c.operation == store.OperationGet {
@@ -74,11 +82,13 @@ func (s *limitedStore) execute(parent context.Context, c call) error {
 }
 
 func (s *limitedStore) send(ctx context.Context, r *request, c call) error {
+	store.ReportEvent(ctx, store.EventActive)
 	size, err := c.send(ctx)
 	hasFailed := err != nil && !errors.Is(err, errcode.NotFound)
 	cost := r.cost
 	if !hasFailed {
 		s.limiter.RecordProgress()
+		store.ReportEvent(ctx, store.EventServed)
 		cost = getCost(size)
 	}
 	s.limiter.release(r, cost, hasFailed)

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/nuvola-labs/tine/internal/hedge"
+	"github.com/nuvola-labs/tine/internal/store"
 )
 
 const (
@@ -112,7 +113,10 @@ func (c *call[Result]) startAttempt(ctx context.Context) {
 	c.store.attempts.WithLabelValues(c.operation).Inc()
 	go func() {
 		defer cancel()
-		a.result, a.err = c.send(ctx, &client{store: c.store, address: e.address, recordActivity: recordActivity})
+		a.result, a.err = c.send(ctx, &client{
+			store: c.store, address: e.address, recordActivity: recordActivity,
+			reportEvent: func(event store.Event) { store.ReportEvent(ctx, event) },
+		})
 		e.inFlightCount.Add(-1)
 		c.store.recordOutcome(e, a.startedAt, a.err)
 		c.finished <- a

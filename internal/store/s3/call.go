@@ -10,6 +10,7 @@ import (
 
 	"github.com/nuvola-labs/tine/internal/errcode"
 	"github.com/nuvola-labs/tine/internal/hedge"
+	"github.com/nuvola-labs/tine/internal/store"
 )
 
 const (
@@ -129,6 +130,9 @@ func (c *call[Result]) recordFailure(ctx context.Context, a *attempt[Result]) er
 	}
 	c.lastFailure = a
 	c.failureCount++
+	if isThrottled(a.err) || classifyError(a.err) == errcode.Unavailable {
+		store.ReportEvent(ctx, store.EventFailed)
+	}
 	var isFinal bool
 	switch {
 	case isThrottled(a.err):

@@ -19,6 +19,7 @@ import (
 	v4 "github.com/aws/aws-sdk-go-v2/aws/signer/v4"
 	"github.com/aws/smithy-go/encoding/httpbinding"
 
+	"github.com/nuvola-labs/tine/internal/store"
 	"github.com/nuvola-labs/tine/internal/version"
 )
 
@@ -36,6 +37,16 @@ type client struct {
 	address bucketAddress
 	// recordActivity is called whenever bytes move.
 	recordActivity func()
+	// reportEvent is nil for a probe.
+	reportEvent func(store.Event)
+}
+
+// recordProgress notes bytes that are neither in a socket's buffer nor those of an error.
+func (c *client) recordProgress() {
+	c.store.limiter.RecordProgress()
+	if c.reportEvent != nil {
+		c.reportEvent(store.EventActive)
+	}
 }
 
 // message is an HTTP request to an object, or to the bucket if key is empty.
@@ -173,7 +184,7 @@ func (b *requestBody) Read(buffer []byte) (int, error) {
 		b.client.recordActivity()
 	}
 	if b.offset > bufferedBytes {
-		b.client.store.limiter.RecordProgress()
+		b.client.recordProgress()
 	}
 	count := copy(buffer, b.data[b.offset:])
 	b.offset += count
@@ -202,7 +213,7 @@ func (b *responseBody) Read(buffer []byte) (int, error) {
 		b.client.recordActivity()
 	}
 	if count > 0 && b.offset > maxErrorBytes { // A shorter body may be an error, and else its call ends at once.
-		b.client.store.limiter.RecordProgress()
+		b.client.recordProgress()
 	}
 	return count, err
 }
