@@ -32,7 +32,7 @@ func newVerifyCommand(a *application) *cobra.Command {
 			if response.GetErrorCount() > 0 {
 				return resultError{result: output.ConvertMessage(response), error: errcode.Corrupt.Errorf(
 					"%d errors in %d objects; restore the packs from the store's backup, or import the content "+
-						"under a new name and without --base, since any other import reuses the lost objects:\n%s",
+						"again, from git with --force:\n%s",
 					response.GetErrorCount(), response.GetObjectCount(), strings.Join(response.GetErrors(), "\n"))}
 			}
 			return a.printResult(response, func() {

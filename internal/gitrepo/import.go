@@ -33,6 +33,8 @@ type Request struct {
 	// produced exactly that root. Without one, the import replaces everything.
 	Head       *tree.Entry
 	HeadCommit string
+	// IsHeadCorrupt makes Changes list every file, for a Build with no head. IsNoOp is then never set.
+	IsHeadCorrupt bool
 	// IsBase says that Head is another workspace's checkpoint, which the import starts from whatever its commit is.
 	// Build must then get it as the base.
 	IsBase bool
@@ -94,7 +96,7 @@ func (i *Import) prepare(ctx context.Context, request Request) error {
 		return err
 	}
 	i.Commit = source.commit
-	if source.commit == request.HeadCommit && !request.IsBase {
+	if source.commit == request.HeadCommit && !request.IsBase && !request.IsHeadCorrupt {
 		i.IsNoOp = true
 		return nil
 	}
@@ -110,6 +112,11 @@ func (i *Import) prepare(ctx context.Context, request Request) error {
 	isFastForward := request.HeadCommit != "" && repository.isAncestor(ctx, request.HeadCommit, source.commit)
 	if request.HeadCommit != "" && !isFastForward && !request.Force && !request.IsBase {
 		if repository.isAncestor(ctx, source.commit, request.HeadCommit) {
+			if request.IsHeadCorrupt {
+				return errcode.Corrupt.Errorf("the store has lost data of the workspace's later commit %s; "+
+					"import that commit again, or use --force to go back to commit %s", request.HeadCommit,
+					source.commit)
+			}
 			i.IsNoOp = true
 			return nil
 		}

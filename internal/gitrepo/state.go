@@ -3,7 +3,10 @@ package gitrepo
 import (
 	"context"
 	"encoding/hex"
+	"errors"
 	"strconv"
+
+	"github.com/nuvola-labs/tine/internal/errcode"
 )
 
 const (
@@ -56,6 +59,9 @@ func (m *importer) readPreviousState(ctx context.Context) (importState, error) {
 		return importState{}, nil
 	}
 	state, err := storedRepository{m.request.Reader, *m.request.Head}.readState(ctx)
+	if m.request.IsHeadCorrupt && (err == nil || errors.Is(err, errcode.Corrupt)) {
+		return importState{Branch: state.Branch}, nil
+	}
 	if err != nil || state.Commit != m.request.HeadCommit ||
 		(state.Version != stateVersion && state.Version != unconvertedStateVersion) {
 		return importState{}, err

@@ -110,7 +110,7 @@ func (d *daemon) openState(ctx context.Context) error {
 	hostName := d.credentials.Identity().Name
 	imports := importer.New(importer.Config{
 		HostID: d.host.Get().ID, Catalog: catalog, Publisher: publisher, Budget: builds,
-		Reader: d.data.Reader, Lower: d.data.Lower, Logger: d.logger,
+		Reader: d.data.Reader, Store: d.data.StoreUpstream, Lower: d.data.Lower, Logger: d.logger,
 	})
 	mounts := mount.NewManager(ctx, mount.Config{
 		HostName:       hostName,

@@ -9,7 +9,9 @@ type Event int
 const (
 	// EventQueued begins a wait for the limit on requests.
 	EventQueued Event = iota
-	// EventActive ends that wait, or reports that bytes of the request have moved.
+	// EventQueueServed precedes the end of that wait if the store has served a request of the same operation during it.
+	EventQueueServed
+	// EventActive ends the wait, or reports that bytes of the request have moved.
 	EventActive
 	// EventFailed ends an attempt that failed. Another may follow.
 	EventFailed

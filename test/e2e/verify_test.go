@@ -23,11 +23,11 @@ func TestImportThatVerifyAdvisesIsIntact(t *testing.T) {
 	first, second := startHosts(t, devcluster.Options{ServerCount: 1})
 	source := first.importScript("main", smallFilesScript)
 	first.deleteLargestPack()
-	first.requireError("corrupt", "import the content under a new name and without --base", "verify", "main")
-	first.runTine("import", source, "repaired")
-	first.runScript(first.runTine("fork", "repaired", "--name", "job").Path, "mv xaaa renamed; cp xaab copied")
+	first.requireError("corrupt", "import the content again", "verify", "main")
+	first.runTine("import", source, "main")
+	first.runScript(first.runTine("fork", "main", "--name", "job").Path, "mv xaaa renamed; cp xaab copied")
 	first.runTine("checkpoint", "job")
-	second.runTine("verify", "repaired")
+	second.runTine("verify", "main")
 	second.runTine("verify", "job")
 }
 

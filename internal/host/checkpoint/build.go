@@ -50,20 +50,10 @@ func (b *snapshotBuilder) Build(
 	if p.MayStage && b.isStoreLate() {
 		config.OptionalReadTimeout = cachedReadTimeout
 	}
-	config.Head, err = DecodeRoot(cmp.Or(p.Attempt.Head, p.Parent))
-	if err != nil {
-		return nil, nil, err
-	}
-	config.Base, err = DecodeRoot(p.Base)
-	if err != nil {
-		return nil, nil, err
-	}
-	for _, reference := range p.References {
-		root, err := DecodeRoot(reference)
-		if err != nil {
+	if !p.ReusesNothing {
+		if err := addReusedRoots(&config, p); err != nil {
 			return nil, nil, err
 		}
-		config.References = append(config.References, *root)
 	}
 	err = b.budget.Run(ctx, p.Call, p.GetSource(), p.ContentBytes, &config, func() (err error) {
 		changes := p.Changes
@@ -74,6 +64,26 @@ func (b *snapshotBuilder) Build(
 		return err
 	})
 	return result, config.Head, err
+}
+
+// addReusedRoots sets the Head, Base and References of config.
+func addReusedRoots(config *snapshot.BuildConfig, p *Publication) (err error) {
+	config.Head, err = DecodeRoot(cmp.Or(p.Attempt.Head, p.Parent))
+	if err != nil {
+		return err
+	}
+	config.Base, err = DecodeRoot(p.Base)
+	if err != nil {
+		return err
+	}
+	for _, reference := range p.References {
+		root, err := DecodeRoot(reference)
+		if err != nil {
+			return err
+		}
+		config.References = append(config.References, *root)
+	}
+	return nil
 }
 
 func convertHint(hint *controlv1.RewriteHint) snapshot.RewriteHint {

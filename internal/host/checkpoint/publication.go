@@ -62,6 +62,11 @@ type Publication struct {
 	// Base is what changes may name as an origin. References are other checkpoints to share data with.
 	Base       *controlv1.Checkpoint
 	References []*controlv1.Checkpoint
+	// ReusesNothing builds changes, which must then list every file, without the head, Base and References. The result
+	// is published even if it equals the head.
+	ReusesNothing bool
+	// CheckResult, if set, must accept the built snapshot before that is published, or found equal to the head.
+	CheckResult func(ctx context.Context, result *snapshot.BuildResult) error
 	// IsRestore says that the only reference is the target of a restore.
 	IsRestore bool
 	// RestoreTarget is that of the restore which the publication ends, if any, whether or not it is a reference.

@@ -48,10 +48,13 @@ func (l *leasePublisher) Publish(ctx context.Context, p *Publication) (Outcome, 
 		syncs.Go(p.SyncLocalState)
 	}
 	result, head, err := l.builder.Build(ctx, p)
+	if err == nil && p.CheckResult != nil {
+		err = p.CheckResult(ctx, result)
+	}
 	if err := errors.Join(err, syncs.Wait()); err != nil {
 		return Outcome{}, l.explainFailedBuild(ctx, p, err)
 	}
-	if p.Attempt.Head != nil &&
+	if p.Attempt.Head != nil && !p.ReusesNothing &&
 		(result.Root.IsEquivalent(head) || l.isOnlyGitRecordChanged(ctx, p, *head, result)) {
 		return ConfirmHead(ctx, p.Call, p.Lease, p.RequestID)
 	}

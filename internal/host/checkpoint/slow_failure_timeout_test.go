@@ -19,6 +19,7 @@ import (
 	"github.com/nuvola-labs/tine/internal/host/call"
 	"github.com/nuvola-labs/tine/internal/host/checkpoint"
 	"github.com/nuvola-labs/tine/internal/pack"
+	"github.com/nuvola-labs/tine/internal/store"
 	"github.com/nuvola-labs/tine/internal/store/limit"
 	"github.com/nuvola-labs/tine/internal/store/s3"
 )
@@ -68,7 +69,7 @@ func (f *failingTransport) RoundTrip(request *http.Request) (*http.Response, err
 	return reply.Result(), nil
 }
 
-// uploadOnBusyHost uploads a pack of size with a timeout of 20 s, while other requests of the host are served.
+// uploadOnBusyHost calls uploadPack while other requests of the host are served.
 func uploadOnBusyHost(t *testing.T, transport *failingTransport, size int) (time.Duration, error) {
 	limiter := limit.New(limit.Config{})
 	client, err := s3.Open(s3.Config{
@@ -76,16 +77,22 @@ func uploadOnBusyHost(t *testing.T, transport *failingTransport, size int) (time
 	})
 	require.NoError(t, err)
 	defer time.Sleep(time.Minute) // The last probes end.
-	getStoreProgress := func() uint64 { return uint64(time.Now().UnixNano()) }
 	uploader := checkpoint.NewStoreUploader(limiter.Wrap(client), "cluster")
-	uploader = checkpoint.NewQueueingUploader(uploader, getStoreProgress)
+	return uploadPack(t, checkpoint.NewQueueingUploader(uploader, readClock), size)
+}
+
+// readClock is the progress count of a host that the store serves without a pause.
+func readClock() uint64 { return uint64(time.Now().UnixNano()) }
+
+// uploadPack uploads a pack of size with a timeout of 20 s.
+func uploadPack(t *testing.T, uploader checkpoint.Uploader, size int) (time.Duration, error) {
 	p := &checkpoint.Publication{Call: call.New(caller.Identity{})}
 	p.Call.IdleTimeout = 20 * time.Second
 	startedAt := time.Now()
 	writer := pack.NewWriter(t.Context(), pack.WriterConfig{
 		Upload: func(ctx context.Context, id pack.ID, data []byte) error { return uploader.Upload(ctx, p, id, data) },
 	}, 0)
-	_, err = writer.Append(pack.LargeFiles, make([]byte, size))
+	_, err := writer.Append(pack.LargeFiles, make([]byte, size))
 	require.NoError(t, err)
 	_, err = writer.Finish()
 	return time.Since(startedAt), err
@@ -114,4 +121,34 @@ func TestOneFailureDoesNotEndAnUploadOnASlowLink(t *testing.T) {
 		require.NoError(t, err)
 		require.Greater(t, duration, 50*time.Second)
 	})
+}
+
+// queuedUploader fails twice. Each try first waits for a minute in a queue.
+type queuedUploader struct {
+	isQueueServed bool
+	tryCount      atomic.Int64
+}
+
+func (u *queuedUploader) Upload(ctx context.Context, _ *checkpoint.Publication, _ pack.ID, _ []byte) error {
+	store.ReportEvent(ctx, store.EventQueued)
+	time.Sleep(time.Minute)
+	if u.isQueueServed {
+		store.ReportEvent(ctx, store.EventQueueServed)
+	}
+	store.ReportEvent(ctx, store.EventActive)
+	if !call.Sleep(ctx, 5*time.Second) || u.tryCount.Add(1) <= 2 {
+		return errcode.Unavailable.Errorf("%w", errcode.ErrWriteInDoubt)
+	}
+	return nil
+}
+
+func TestWaitInAQueueThatIsServedIsNoTimeOfFailure(t *testing.T) {
+	t.Parallel()
+	for _, isQueueServed := range []bool{false, true} {
+		synctest.Test(t, func(t *testing.T) {
+			uploader := checkpoint.NewQueueingUploader(&queuedUploader{isQueueServed: isQueueServed}, readClock)
+			_, err := uploadPack(t, uploader, 1000)
+			require.Equal(t, isQueueServed, err == nil, "error: %v", err)
+		})
+	}
 }

@@ -14,18 +14,17 @@ const failureCheckCount = 10
 // failureTimeout ends an upload once its publication has had only failed attempts for timeout. The store's progress
 // cannot show that, since the bytes of an attempt count as progress before it fails.
 //
-// An attempt in progress gets its time in the queue besides, and continues while its bytes move in each tenth of
-// timeout. So one failure ends no upload on a slow link, or in an overload.
+// A wait in a queue that the store serves does not count, and an attempt continues while its bytes move in each tenth
+// of timeout. So one failure ends no upload in an overload, or on a slow link.
 type failureTimeout struct {
 	uploads *uploadState
 	timeout time.Duration
 	cancel  context.CancelFunc
 
 	// mutex guards the fields below.
-	mutex      sync.Mutex
-	activeAt   time.Time
-	isQueued   bool
-	queuedTime time.Duration
+	mutex    sync.Mutex
+	activeAt time.Time
+	isQueued bool
 }
 
 // startFailureTimeout returns the context for one upload. The caller must call stop.
@@ -61,11 +60,13 @@ func (f *failureTimeout) handleEvent(event store.Event) {
 	defer f.mutex.Unlock()
 	switch event {
 	case store.EventQueued, store.EventActive:
-		if f.isQueued {
-			f.queuedTime += time.Since(f.activeAt)
-		}
 		f.activeAt = time.Now()
 		f.isQueued = event == store.EventQueued
+	case store.EventQueueServed:
+		if since := f.uploads.failingSince.Load(); since != nil {
+			failedTime := max(f.activeAt.Sub(*since), 0)
+			f.uploads.failingSince.CompareAndSwap(since, new(time.Now().Add(-failedTime)))
+		}
 	case store.EventServed:
 		f.uploads.failingSince.Store(nil)
 	case store.EventFailed:
@@ -81,7 +82,7 @@ func (f *failureTimeout) checkIdleAttempt() time.Duration {
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
 	interval := max(f.timeout/failureCheckCount, time.Millisecond)
-	delay := max(f.getRemainingTime()+f.queuedTime, interval-time.Since(f.activeAt))
+	delay := max(f.getRemainingTime(), interval-time.Since(f.activeAt))
 	if f.isQueued {
 		return interval
 	} else if delay <= 0 {

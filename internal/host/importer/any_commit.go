@@ -133,7 +133,8 @@ func (i *Importer) importAncestor(
 	} else if err != nil {
 		return nil, err
 	}
-	outcome, err := i.ensureDetached(ctx, c, request, commit, history)
+	// The source is in the store itself, so no check of the reused packs could save a copy that is outside it.
+	outcome, err := i.ensureDetached(ctx, c, request, commit, history, i.publishCommit)
 	return outcome.Checkpoint, err
 }
 
@@ -169,7 +170,7 @@ func (i *Importer) importDetached(
 	w := newDetachedWorkspace(request.GetName(), commit)
 	w.ttl = getDetachedTTL(request)
 	for deadline := time.Now().Add(c.IdleTimeout); ; {
-		outcome, err := i.ensureDetached(ctx, c, request, commit, history)
+		outcome, err := i.ensureDetached(ctx, c, request, commit, history, i.importCommit)
 		if err != nil {
 			return checkpoint.Outcome{}, err
 		}
@@ -226,6 +227,7 @@ func (i *Importer) resolveRevision(
 // ensureDetached imports commit on top of the trunk's newest import of one of its ancestors, or else of its head.
 func (i *Importer) ensureDetached(
 	ctx context.Context, c *call.Call, request *tinev1.ImportRequest, commit string, history gitrepo.History,
+	publishCommit func(context.Context, *checkpoint.Publication, *tinev1.ImportRequest) (checkpoint.Outcome, error),
 ) (checkpoint.Outcome, error) {
 	trunk := request.GetName()
 	found, err := i.Catalog.Resolve(ctx, c, trunk+"@git:"+commit)
@@ -254,7 +256,7 @@ func (i *Importer) ensureDetached(
 		p.Message = request.GetMessage()
 		// The revision may have moved since it was resolved.
 		exact := &tinev1.ImportRequest{Path: request.GetPath(), Revision: commit, Detached: true}
-		return i.importCommit(ctx, p, exact)
+		return publishCommit(ctx, p, exact)
 	}
 	return i.ensureShared(ctx, c, w)
 }

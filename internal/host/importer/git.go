@@ -13,9 +13,21 @@ import (
 	"github.com/nuvola-labs/tine/internal/gitrepo"
 	"github.com/nuvola-labs/tine/internal/host/call"
 	"github.com/nuvola-labs/tine/internal/host/checkpoint"
+	"github.com/nuvola-labs/tine/internal/snapshot"
 )
 
+// importCommit costs about the difference from the head, so it reads the reused objects only if request has force.
 func (i *Importer) importCommit(
+	ctx context.Context, p *checkpoint.Publication, request *tinev1.ImportRequest,
+) (checkpoint.Outcome, error) {
+	check := i.checkReusedPacks
+	if request.GetForce() {
+		check = i.checkReusedObjects
+	}
+	return publishIntact(p, check, func() (checkpoint.Outcome, error) { return i.publishCommit(ctx, p, request) })
+}
+
+func (i *Importer) publishCommit(
 	ctx context.Context, p *checkpoint.Publication, request *tinev1.ImportRequest,
 ) (checkpoint.Outcome, error) {
 	// Starting from the base, the import shares its packs and mtimes, and so costs only the commits' difference.
@@ -40,6 +52,7 @@ func (i *Importer) importCommit(
 	gitRequest := i.newGitRequest(p.Call, request)
 	gitRequest.Head = head
 	gitRequest.HeadCommit = start.GetGitCommit()
+	gitRequest.IsHeadCorrupt = p.ReusesNothing
 	gitRequest.IsBase = p.Base != nil
 	gitRequest.ScratchDirectory = scratchDirectory
 	prepared, err := gitrepo.Prepare(ctx, gitRequest)
@@ -48,7 +61,10 @@ func (i *Importer) importCommit(
 	}
 	defer func() { _ = prepared.Close() }()
 	if prepared.IsNoOp {
-		return checkpoint.Outcome{Checkpoint: p.Attempt.Head}, nil
+		if p.CheckResult != nil {
+			err = p.CheckResult(ctx, &snapshot.BuildResult{Root: *head})
+		}
+		return checkpoint.Outcome{Checkpoint: p.Attempt.Head}, err
 	}
 	p.Changes = prepared.Changes
 	p.GitCommit = prepared.Commit

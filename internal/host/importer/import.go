@@ -15,6 +15,7 @@ import (
 
 	"github.com/nuvola-labs/tine/api/controlv1"
 	"github.com/nuvola-labs/tine/api/tinev1"
+	"github.com/nuvola-labs/tine/internal/cache"
 	"github.com/nuvola-labs/tine/internal/caller"
 	"github.com/nuvola-labs/tine/internal/errcode"
 	"github.com/nuvola-labs/tine/internal/exclude"
@@ -39,6 +40,8 @@ type Config struct {
 	// Budget is the one within which Publisher builds.
 	Budget *checkpoint.Budget
 	Reader *snapshot.Reader
+	// Store reads packs past every cache.
+	Store cache.Upstream
 	// Lower shows git the repository of an import.
 	Lower  *lowerfs.Filesystem
 	Logger *slog.Logger
@@ -47,7 +50,8 @@ type Config struct {
 // Importer runs a host's imports. It is safe for concurrent use.
 type Importer struct {
 	Config
-	gitSlots *semaphore.Weighted
+	gitSlots, objectCheckSlots *semaphore.Weighted
+	packLister                 *snapshot.PackLister
 	// sharedCalls maps the name of a sharedWorkspace to its *sharedCall.
 	sharedCalls sync.Map
 	// missedCommits spares the jobs that wait for a commit from running git until the head moves.
@@ -56,7 +60,10 @@ type Importer struct {
 
 // New removes what the imports of an earlier worker left behind, so that worker must have exited.
 func New(config Config) *Importer {
-	i := &Importer{Config: config, gitSlots: semaphore.NewWeighted(maxGitImportCount)}
+	i := &Importer{
+		Config: config, gitSlots: semaphore.NewWeighted(maxGitImportCount),
+		objectCheckSlots: semaphore.NewWeighted(maxObjectCheckCount), packLister: snapshot.NewPackLister(config.Reader),
+	}
 	i.missedCommits, _ = lru.New[missedCommit, struct{}](maxMissedCommitCount) // It fails only for a size below 1.
 	i.removeGitScratch()
 	return i
@@ -144,7 +151,9 @@ func (i *Importer) importWithLease(
 		if request.GetGit() {
 			return i.importCommit(ctx, p, request)
 		}
-		return i.importDirectory(ctx, p, request.GetPath(), c.Identity, callerPaths)
+		return publishIntact(p, i.checkReusedObjects, func() (checkpoint.Outcome, error) {
+			return i.importDirectory(ctx, p, request.GetPath(), c.Identity, callerPaths)
+		})
 	})
 }
 

@@ -169,6 +169,8 @@ type verifier struct {
 	staged                  *stagedPacks
 	// These let checkpoints skip the subtrees and the blobs that they share.
 	visitedNodes, intactBlobs *objectSet
+	// skippedPacks has the packs whose blobs are not read.
+	skippedPacks map[pack.ID]bool
 	// largeTraceMutex is that of each traceGate.
 	largeTraceMutex sync.Mutex
 
@@ -252,7 +254,7 @@ func (v *verifier) traceRoot(
 // readBlob reads and checks a blob, unless that has succeeded before. A checkpoint that changes one file refers to all
 // of its siblings again, which lie in other packs. A corrupt blob is read and reported for each reference.
 func (v *verifier) readBlob(ctx context.Context, ref tree.Ref, shouldReadAhead bool) error {
-	if v.intactBlobs.contains(ref) {
+	if v.skippedPacks[ref.Locator.Pack] || v.intactBlobs.contains(ref) {
 		return nil
 	}
 	reader := v.reader

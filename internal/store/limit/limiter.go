@@ -63,8 +63,10 @@ type Limiter struct {
 	// limitedAt is the last time at which a request waited, or up to which the window has decayed.
 	limitedAt time.Time
 	// pauseTimer is not nil during a pause, in which nothing is sent.
-	pauseTimer    *time.Timer
-	pressureAt    time.Time
+	pauseTimer *time.Timer
+	pressureAt time.Time
+	// servedAt is when the last request of each operation succeeded.
+	servedAt      map[store.Operation]time.Time
 	extraRequests float64
 }
 
@@ -81,6 +83,7 @@ func New(config Config) *Limiter {
 		window:         window{hostCount: max(config.HostCount, 1)},
 		baseLatencies:  map[requestKind]*baseLatency{},
 		limitedAt:      time.Now(),
+		servedAt:       map[store.Operation]time.Time{},
 	}
 	l.window.size = l.window.getIdleSize()
 	l.progressAt.Store(&time.Time{})
@@ -225,6 +228,9 @@ func (l *Limiter) release(r *request, cost float64, hasFailed bool) {
 		weight: r.cost / max(r.costAtSend, l.getInFlightCost()),
 	}
 	l.recordSample(r, &s, now)
+	if !hasFailed {
+		l.servedAt[r.operation] = now
+	}
 
 	inFlight := &l.inFlight[r.class]
 	inFlight.count--
@@ -289,6 +295,7 @@ func (l *Limiter) dispatch(now time.Time) {
 		l.inFlight[r.class].cost += r.cost
 		l.sentAt = now
 		r.sentAt = now
+		r.wasQueueServed = l.servedAt[r.operation].After(r.createdAt)
 		r.costAtSend = l.getInFlightCost()
 		l.recordWait(r, now)
 		l.metrics.waitTimes[r.class].Observe(now.Sub(r.createdAt).Seconds())

@@ -25,10 +25,11 @@ type request struct {
 	cost      float64
 
 	createdAt time.Time
-	// admitted is closed when the request may be sent, and sentAt and costAtSend are set then.
-	admitted   chan struct{}
-	sentAt     time.Time
-	costAtSend float64
+	// admitted is closed when the request may be sent, and the three fields below are set then.
+	admitted       chan struct{}
+	sentAt         time.Time
+	costAtSend     float64
+	wasQueueServed bool
 	// element is the request's entry in its mountQueue, or nil once it has left the queue.
 	element *list.Element
 }

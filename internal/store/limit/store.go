@@ -82,6 +82,9 @@ func (s *limitedStore) execute(parent context.Context, c call) error {
 }
 
 func (s *limitedStore) send(ctx context.Context, r *request, c call) error {
+	if r.wasQueueServed {
+		store.ReportEvent(ctx, store.EventQueueServed)
+	}
 	store.ReportEvent(ctx, store.EventActive)
 	size, err := c.send(ctx)
 	hasFailed := err != nil && !errors.Is(err, errcode.NotFound)

@@ -1,0 +1,64 @@
+package e2e
+
+import (
+	"fmt"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/nuvola-labs/tine/internal/devcluster"
+)
+
+// These scripts run in the embedded store.
+const (
+	largestPack    = `"$(ls -S */packs/*/* | sed -n 1p)"`
+	deleteAllPacks = "rm */packs/*/*"
+	overwritePack  = "dd if=/dev/zero bs=100 seek=500 count=1 conv=notrunc status=none of=" + largestPack
+)
+
+func TestImportOntoAHeadWithALostPackIsIntact(t *testing.T) {
+	t.Parallel()
+	first, second := startHosts(t, devcluster.Options{ServerCount: 1})
+	source := first.importScript("main", smallFilesScript)
+	first.deleteLargestPack()
+	first.requireError("corrupt", "", "verify", "main")
+	first.runScript(source, "echo added > added")
+	first.runTine("import", source, "main")
+	require.Zero(t, second.tryTine("verify", "main@2").ErrorCount, "the acknowledged import is corrupt")
+	second.runTine("verify", "main@2")
+
+	first.runScript(first.getStoreDirectory(), overwritePack)
+	first.requireError("corrupt", "", "verify", "main")
+	second.runTine("import", source, "based", "--base", "main")
+	first.runTine("verify", "based")
+
+	first.runScript(first.getStoreDirectory(), deleteAllPacks)
+	require.EqualValues(t, 3, first.runTine("import", source, "main").Sequence)
+	second.runTine("verify", "main")
+	require.EqualValues(t, 3, second.runTine("import", source, "main").Sequence)
+}
+
+func TestGitImportOntoAHeadWithALostPackIsIntact(t *testing.T) {
+	t.Parallel()
+	const commit = "git add -A && git -c user.name=test -c user.email=test@example.com commit -qm commit"
+	first, second := startHosts(t, devcluster.Options{ServerCount: 1})
+	source := t.TempDir()
+	first.runScript(source, "git init -qb trunk && "+smallFilesScript+" && "+commit)
+	first.runTine("import", "--git", source, "main")
+	requireRepair := func(corruptStore string, arguments ...string) {
+		t.Helper()
+		first.runScript(first.getStoreDirectory(), corruptStore)
+		first.requireError("corrupt", "", "verify", "main")
+		imported := first.runTine(append([]string{"import", "--git", source, "main"}, arguments...)...)
+		ref := fmt.Sprintf("%s@%d", imported.Workspace, imported.Sequence)
+		second.runTine("verify", ref)
+		second.runScript(second.runTine("fork", ref).Path, `git fsck --full && test -z "$(git status --porcelain)"`)
+	}
+	requireRepair(overwritePack, "--force")
+	requireRepair(`for pack in */packs/*/*; do truncate -s 100 "$pack"; done`)
+	first.runScript(source, "echo second > added && "+commit)
+	requireRepair(deleteAllPacks)
+	first.runScript(source, "echo third > added && "+commit)
+	requireRepair(deleteAllPacks, "--detached")
+	first.requireError("corrupt", "import that commit again", "import", "--git", source, "main", "--rev", "HEAD~2")
+}
