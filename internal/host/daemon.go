@@ -22,6 +22,7 @@ import (
 	"github.com/nuvola-labs/tine/internal/host/mount"
 	"github.com/nuvola-labs/tine/internal/host/record"
 	"github.com/nuvola-labs/tine/internal/host/unconfirmed"
+	"github.com/nuvola-labs/tine/internal/host/verify"
 	"github.com/nuvola-labs/tine/internal/layer"
 	"github.com/nuvola-labs/tine/internal/lease"
 	"github.com/nuvola-labs/tine/internal/pki"
@@ -107,10 +108,11 @@ func (d *daemon) openState(ctx context.Context) error {
 		Stager: d.staging, RecordStored: d.control.RecordStored, Registerer: d.registry,
 	})
 	publisher := d.newPublisher(builds)
+	reuseChecker := verify.NewReuseChecker(d.data, d.logger)
 	hostName := d.credentials.Identity().Name
 	imports := importer.New(importer.Config{
 		HostID: d.host.Get().ID, Catalog: catalog, Publisher: publisher, Budget: builds,
-		Reader: d.data.Reader, Store: d.data.StoreUpstream, Lower: d.data.Lower, Logger: d.logger,
+		Reader: d.data.Reader, ReuseChecker: reuseChecker, Lower: d.data.Lower, Logger: d.logger,
 	})
 	mounts := mount.NewManager(ctx, mount.Config{
 		HostName:       hostName,
@@ -121,7 +123,7 @@ func (d *daemon) openState(ctx context.Context) error {
 		Records:        d.records,
 		Leases:         mount.NewLeases(d.keeper),
 		Catalog:        catalog,
-		Publisher:      publisher,
+		Publisher:      verify.NewReferenceCheckingPublisher(publisher, reuseChecker),
 		Importer:       imports,
 		Layers:         mount.NewLayers(d.layers),
 		Lower:          d.data.Lower,

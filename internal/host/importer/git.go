@@ -20,9 +20,9 @@ import (
 func (i *Importer) importCommit(
 	ctx context.Context, p *checkpoint.Publication, request *tinev1.ImportRequest,
 ) (checkpoint.Outcome, error) {
-	check := i.checkReusedPacks
+	check := i.ReuseChecker.CheckPacks
 	if request.GetForce() {
-		check = i.checkReusedObjects
+		check = i.ReuseChecker.CheckObjects
 	}
 	return publishIntact(p, check, func() (checkpoint.Outcome, error) { return i.publishCommit(ctx, p, request) })
 }

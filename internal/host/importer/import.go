@@ -15,7 +15,6 @@ import (
 
 	"github.com/nuvola-labs/tine/api/controlv1"
 	"github.com/nuvola-labs/tine/api/tinev1"
-	"github.com/nuvola-labs/tine/internal/cache"
 	"github.com/nuvola-labs/tine/internal/caller"
 	"github.com/nuvola-labs/tine/internal/errcode"
 	"github.com/nuvola-labs/tine/internal/exclude"
@@ -23,6 +22,7 @@ import (
 	"github.com/nuvola-labs/tine/internal/gitrepo/gitmount"
 	"github.com/nuvola-labs/tine/internal/host/call"
 	"github.com/nuvola-labs/tine/internal/host/checkpoint"
+	"github.com/nuvola-labs/tine/internal/host/verify"
 	"github.com/nuvola-labs/tine/internal/lease"
 	"github.com/nuvola-labs/tine/internal/localdir"
 	"github.com/nuvola-labs/tine/internal/lowerfs"
@@ -40,8 +40,8 @@ type Config struct {
 	// Budget is the one within which Publisher builds.
 	Budget *checkpoint.Budget
 	Reader *snapshot.Reader
-	// Store reads packs past every cache.
-	Store cache.Upstream
+	// ReuseChecker is needed for an import that has a head or a base.
+	ReuseChecker *verify.ReuseChecker
 	// Lower shows git the repository of an import.
 	Lower  *lowerfs.Filesystem
 	Logger *slog.Logger
@@ -50,8 +50,7 @@ type Config struct {
 // Importer runs a host's imports. It is safe for concurrent use.
 type Importer struct {
 	Config
-	gitSlots, objectCheckSlots *semaphore.Weighted
-	packLister                 *snapshot.PackLister
+	gitSlots *semaphore.Weighted
 	// sharedCalls maps the name of a sharedWorkspace to its *sharedCall.
 	sharedCalls sync.Map
 	// missedCommits spares the jobs that wait for a commit from running git until the head moves.
@@ -60,10 +59,7 @@ type Importer struct {
 
 // New removes what the imports of an earlier worker left behind, so that worker must have exited.
 func New(config Config) *Importer {
-	i := &Importer{
-		Config: config, gitSlots: semaphore.NewWeighted(maxGitImportCount),
-		objectCheckSlots: semaphore.NewWeighted(maxObjectCheckCount), packLister: snapshot.NewPackLister(config.Reader),
-	}
+	i := &Importer{Config: config, gitSlots: semaphore.NewWeighted(maxGitImportCount)}
 	i.missedCommits, _ = lru.New[missedCommit, struct{}](maxMissedCommitCount) // It fails only for a size below 1.
 	i.removeGitScratch()
 	return i
@@ -151,7 +147,7 @@ func (i *Importer) importWithLease(
 		if request.GetGit() {
 			return i.importCommit(ctx, p, request)
 		}
-		return publishIntact(p, i.checkReusedObjects, func() (checkpoint.Outcome, error) {
+		return publishIntact(p, i.ReuseChecker.CheckObjects, func() (checkpoint.Outcome, error) {
 			return i.importDirectory(ctx, p, request.GetPath(), c.Identity, callerPaths)
 		})
 	})

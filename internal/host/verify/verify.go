@@ -169,8 +169,8 @@ type verifier struct {
 	staged                  *stagedPacks
 	// These let checkpoints skip the subtrees and the blobs that they share.
 	visitedNodes, intactBlobs *objectSet
-	// skippedPacks has the packs whose blobs are not read.
-	skippedPacks map[pack.ID]bool
+	// isSkipped, if set, selects objects that are not read, with all that is below them.
+	isSkipped func(context.Context, snapshot.Object) bool
 	// largeTraceMutex is that of each traceGate.
 	largeTraceMutex sync.Mutex
 
@@ -235,6 +235,9 @@ func (v *verifier) traceRoot(
 	gate := &traceGate{largeTraceMutex: &v.largeTraceMutex}
 	defer gate.finishTrace()
 	visitObject := func(ctx context.Context, object snapshot.Object) (bool, error) {
+		if v.isSkipped != nil && v.isSkipped(ctx, object) {
+			return false, nil
+		}
 		if !object.Ref.IsNode(object.Type) {
 			v.countObject(object)
 			return false, recordFailure(object, v.readBlob(ctx, object.Ref, gate.isLarge()))
@@ -254,7 +257,7 @@ func (v *verifier) traceRoot(
 // readBlob reads and checks a blob, unless that has succeeded before. A checkpoint that changes one file refers to all
 // of its siblings again, which lie in other packs. A corrupt blob is read and reported for each reference.
 func (v *verifier) readBlob(ctx context.Context, ref tree.Ref, shouldReadAhead bool) error {
-	if v.skippedPacks[ref.Locator.Pack] || v.intactBlobs.contains(ref) {
+	if v.intactBlobs.contains(ref) {
 		return nil
 	}
 	reader := v.reader

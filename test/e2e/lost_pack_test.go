@@ -62,3 +62,33 @@ func TestGitImportOntoAHeadWithALostPackIsIntact(t *testing.T) {
 	requireRepair(deleteAllPacks, "--detached")
 	first.requireError("corrupt", "import that commit again", "import", "--git", source, "main", "--rev", "HEAD~2")
 }
+
+func TestCheckpointSharesNoLostPackOfAnotherWorkspace(t *testing.T) {
+	t.Parallel()
+	first, second := startHosts(t, devcluster.Options{ServerCount: 1})
+	first.importScript("main", "echo base > base")
+	packages := t.TempDir()
+	first.runScript(packages, "head -c 2000000 /dev/urandom | split -b 50000")
+	install := func(name string) {
+		first.runScript(first.runTine("fork", "main", "--name", name).Path, "cp -rp "+packages+" packages")
+		first.runTine("unmount", name, "--checkpoint")
+	}
+	install("lost")
+	first.deleteLargestPack()
+	install("job")
+	second.runTine("verify", "job")
+}
+
+func TestRescueSharesNoLostPackOfItsHead(t *testing.T) {
+	t.Parallel()
+	first, second := startHosts(t, devcluster.Options{ServerCount: 1})
+	first.importScript("main", "echo base > base")
+	path := first.runTine("fork", "main", "--name", "job").Path
+	first.runScript(path, "head -c 150000 /dev/urandom > saved")
+	first.runTine("checkpoint", "job")
+	second.runTine("mount", "job", "--force")
+	first.waitForState("job", "fenced")
+	first.runScript(first.getStoreDirectory(), overwritePack)
+	first.runTine("rescue", "job", "--name", "rescued")
+	second.runTine("verify", "rescued")
+}

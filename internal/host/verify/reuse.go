@@ -1,0 +1,140 @@
+package verify
+
+import (
+	"context"
+	"log/slog"
+
+	"golang.org/x/sync/errgroup"
+	"golang.org/x/sync/semaphore"
+
+	"github.com/nuvola-labs/tine/internal/cache"
+	"github.com/nuvola-labs/tine/internal/caller"
+	"github.com/nuvola-labs/tine/internal/errcode"
+	"github.com/nuvola-labs/tine/internal/host/call"
+	"github.com/nuvola-labs/tine/internal/host/datapath"
+	"github.com/nuvola-labs/tine/internal/pack"
+	"github.com/nuvola-labs/tine/internal/snapshot"
+	"github.com/nuvola-labs/tine/internal/tree"
+)
+
+const (
+	// maxObjectCheckCount bounds the memory of the reads of reused objects. Each takes up to 160 MB.
+	maxObjectCheckCount = 4
+	// packCheckConcurrency only fills the store's queue, whose limit decides how many requests are sent.
+	packCheckConcurrency = 256
+)
+
+// ReuseChecker tests that the store still has what a build has taken from earlier checkpoints instead of uploading it.
+// Its checks fail with errcode.Corrupt otherwise. It is safe for concurrent use.
+type ReuseChecker struct {
+	data             *datapath.Path
+	logger           *slog.Logger
+	packLister       *snapshot.PackLister
+	objectCheckSlots *semaphore.Weighted
+}
+
+// NewReuseChecker returns the ReuseChecker of the host that has data.
+func NewReuseChecker(data *datapath.Path, logger *slog.Logger) *ReuseChecker {
+	return &ReuseChecker{
+		data: data, logger: logger, packLister: snapshot.NewPackLister(data.Reader),
+		objectCheckSlots: semaphore.NewWeighted(maxObjectCheckCount),
+	}
+}
+
+func listNewPacks(result *snapshot.BuildResult) map[pack.ID]bool {
+	isNew := map[pack.ID]bool{}
+	for _, info := range result.Packs {
+		isNew[info.ID] = true
+	}
+	return isNew
+}
+
+// CheckPacks reads the last referenced byte of each reused pack.
+func (r *ReuseChecker) CheckPacks(ctx context.Context, result *snapshot.BuildResult) error {
+	extents, err := r.packLister.ListPacks(ctx, result.Root)
+	if err != nil {
+		return err
+	}
+	isNew := listNewPacks(result)
+	group, ctx := errgroup.WithContext(ctx)
+	group.SetLimit(packCheckConcurrency)
+	for _, extent := range extents {
+		if !isNew[extent.Pack] {
+			group.Go(func() error { return r.checkPackEnd(ctx, extent) })
+		}
+	}
+	return group.Wait()
+}
+
+func (r *ReuseChecker) checkPackEnd(ctx context.Context, extent pack.Extent) error {
+	data, err := r.data.StoreUpstream.Fetch(ctx, pack.Extent{Pack: extent.Pack, Offset: extent.End() - 1, Length: 1})
+	if errcode.Classify(err) == errcode.NotFound || (err == nil && len(data) == 0) {
+		return errcode.Corrupt.Errorf("pack %s is missing from the store, or has fewer than %d bytes", extent.Pack,
+			extent.End())
+	}
+	return err
+}
+
+// CheckObjects reads every reused object, and checks it against its digest.
+func (r *ReuseChecker) CheckObjects(ctx context.Context, result *snapshot.BuildResult) error {
+	return r.checkObjectsOutside(ctx, result, nil)
+}
+
+// checkObjectsOutside is CheckObjects without the entries that one of origins has at the same path and location.
+func (r *ReuseChecker) checkObjectsOutside(
+	ctx context.Context, result *snapshot.BuildResult, origins []tree.Entry,
+) error {
+	if err := r.objectCheckSlots.Acquire(ctx, 1); err != nil {
+		return errcode.Unavailable.Errorf("wait for the checks of other builds: %w", err)
+	}
+	defer r.objectCheckSlots.Release(1)
+	disk, err := cache.OpenDisk(cache.DiskConfig{MaxBytes: verifyCacheBytes, Logger: r.logger})
+	if err != nil {
+		return err
+	}
+	defer disk.Close()
+	stored := cache.New(cache.Config{Disk: disk, Upstream: &missCache{base: r.data.StoreUpstream}})
+	defer stored.Close()
+	isNew := listNewPacks(result)
+	v := newVerifier(call.New(caller.Identity{}), splitSource{stored, r.data.Blocks, isNew}, false)
+	v.isSkipped = func(ctx context.Context, object snapshot.Object) bool {
+		if isNew[object.Ref.Locator.Pack] {
+			return !object.Ref.IsNode(object.Type)
+		}
+		for _, origin := range origins {
+			entry, _ := r.data.Reader.ResolvePath(ctx, origin, object.Path) // After an error the object is read.
+			if entry != nil && entry.Ref.Locator == object.Ref.Locator {
+				return true
+			}
+		}
+		return false
+	}
+	return v.traceRoot(ctx, result.Root.Ref, func(_ snapshot.Object, err error) error { return err })
+}
+
+// splitSource reads a build's new packs, which may be only staged, from cached, and all others from stored.
+type splitSource struct {
+	stored, cached pack.Source
+	isNew          map[pack.ID]bool
+}
+
+func (s splitSource) selectSource(extent pack.Extent) pack.Source {
+	if s.isNew[extent.Pack] {
+		return s.cached
+	}
+	return s.stored
+}
+
+func (s splitSource) Read(ctx context.Context, extent pack.Extent) ([]byte, error) {
+	return s.selectSource(extent).Read(ctx, extent)
+}
+
+func (s splitSource) Reread(ctx context.Context, extent pack.Extent) ([]byte, error) {
+	return s.selectSource(extent).Reread(ctx, extent)
+}
+
+func (s splitSource) Prefetch(extents ...pack.Extent) {
+	for _, extent := range extents {
+		s.selectSource(extent).Prefetch(extent)
+	}
+}
