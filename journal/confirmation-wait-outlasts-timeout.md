@@ -7,6 +7,7 @@ kept saving small checkpoints. `checkpoint --timeout 3s` was still running when 
 
 **Fix.** A failed confirmation is not retried once the call's timeout has passed since the read-back. A staged pack then waits for the leader's flush, as on an idle host.
 
-**What remains.** A try in progress is not interrupted, so that a slow store fails no more uploads than before. On a busy host, a try that hangs can therefore still outlast the timeout. That was not run.
+**A second fix.** A try in progress was at first not interrupted, so that a slow store would fail no more uploads than before. One that hung could then outlast the timeout on a busy host.
+Confirmations now [wait for a limit on their host](confirmation-load.md), so a backlog waits there and not in a try. The tries of one confirmation together get the call's timeout.
 
-**Test.** `TestWaitForConfirmationEndsAtTheTimeoutOnABusyHost` is the tester's reproduction. It failed before the fix, and passes now.
+**Tests.** `TestWaitForConfirmationEndsAtTheTimeoutOnABusyHost` is the tester's reproduction. `unconfirmed.TestHungConfirmationEndsAtTheTimeoutWhileOthersSucceed` has the hung try.

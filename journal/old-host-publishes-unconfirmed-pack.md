@@ -1,10 +1,18 @@
-# While the leader cannot read the store, a host of release 0.2.0 gets a checkpoint acknowledged whose pack the store lacks.
+# While the leader could not read the store, a host of release 0.2.0 got a checkpoint acknowledged whose pack the store lacked.
 
 The model that [let such hosts save on a slow store](old-host-cannot-save-on-slow-store.md) noted this, and a model tester wrote the test.
-If the PUT went to a copy of the store, or was dropped, only the host's local copy can repair the checkpoint. It is lost with that host's disk.
+If the PUT went to a copy of the store, or was dropped, only the host's local copy could repair the checkpoint.
 
-**Cause.** An old host does not read its packs back. If the leader's read fails or takes over 2 s, `Publish` commits anyway, unless the leader has recently missed a pack or the marker.
+**Cause.** An old host does not read its packs back. If the leader's read failed or took over 2 s, `Publish` committed anyway.
+The same kind had a second case. Such a host keeps no copy of a pack above 2 MiB, and if the leader is slow it takes its own store's reply for the confirmation.
 
-**Open.** Rejecting the publication was tried, and stopped every small checkpoint of an old host on a slow store. Upgrading the host ends the bug.
+**A failed attempt.** Rejecting the publication after 2 s stopped every small checkpoint of an old host on a slow store.
 
-**Test.** `gc.TestHostOfTheEarlierReleaseCannotPublishAMissingPack` is marked as expected to fail. It sends an old host's request. No reproduction with the released binary was run.
+**Fix.** `Publish` and `RecordStored` commit only once every unstaged pack of an old host is confirmed, whatever the host says of it. The leader knows such a host by a header that it lacks.
+After 4 s, which is within one try of the old client, the leader replies that it is overloaded, and keeps reading. The old client repeats such a call for up to a minute, and the repetition joins the same reads.
+The leader remembers the large packs that it has confirmed during an import, so its publication reads few again.
+
+**Cost.** An old host's unstaged checkpoints are `unavailable` while the servers cannot read the store, as those of a new host are.
+
+**Tests.** `gc.TestHostOfTheEarlierReleaseCannotPublishAMissingPack`, which was expected to fail, `gc.TestHostOfTheEarlierReleaseCannotPublishAMissingPackThatItCallsConfirmed`,
+and `unconfirmed.TestPublicationOfTheEarlierReleaseOutlastsItsTriesOnASlowStore`.

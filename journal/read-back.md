@@ -37,11 +37,11 @@ A storm had 600 jobs in 15 s. The burst had 5,000 checkpoints in 3 s on 600 moun
 | MinIO | This change | 59 | 8 / 14 | 8 / 15 | 753 / 2,590 | 1,200 |
 
 The loads differ too much for a close comparison, and the old MinIO row shows only the load. The burst on the limited store is clearly slower.
-By computation that store now takes about 260 checkpoints a second instead of 580, against a design peak of 250. `test/overload` still models a bare PUT.
+By computation that store now takes about 260 checkpoints a second instead of 580, against a design peak of 250. [A later fix](confirmation-load.md) added a GET.
 
 MinIO was also killed for ten minutes under 10 checkpoints a second on 200 mounts. All 6,400 checkpoints succeeded and were read back, and `verify --all` then found no error
 in 336,135 objects, in 8 s. The earlier run that did not finish had 25 times that rate.
 
 ## What remains
 
-A copy that has the marker, and that both a host and the leader reach, cannot be told from a move of the store.
+A copy that has the marker, and that a host and [most servers](leader-confirms-pack-in-store-copy.md) reach, cannot be told from a move of the store.

@@ -15,6 +15,6 @@ a failover happens exactly when the leader cannot read the original.
 - An import pauses in a control outage, and fails if that outlasts its timeout.
 
 **A failed attempt.** The confirmations first waited for the leader's own limit, which a slow store shrinks below one request. Forks and `mount --force` then starved again.
-They now bypass it: each follows a PUT that a host's limit has admitted, and at most 256 run at once. That was run on 4 hosts, and not on 600.
+They now bypass it, and [wait for a limit on their host](confirmation-load.md) instead.
 
 **Tests.** `TestHostOnACopyOfTheStoreSavesNothingWhileTheLeaderCannotRead` and `gc.TestLeaderThatCannotConfirmResignsWithStagingOff`. The tester's reproduction passes.

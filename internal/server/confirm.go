@@ -134,6 +134,14 @@ func (s *server) ConfirmPack(
 	return connect.NewResponse(&controlv1.ConfirmPackResponse{State: state}), err
 }
 
+// confirmKey implements storeid.KeyChecker.
+func (s *server) confirmKey(ctx context.Context, key string) error {
+	if err := s.staging.ConfirmKey(ctx, key); err != nil {
+		return fmt.Errorf("%w: %w", errStoreFailure, err)
+	}
+	return nil
+}
+
 // confirmedCatalog implements storeid.Catalog.
 type confirmedCatalog struct{ server *server }
 

@@ -83,8 +83,7 @@ func Run(ctx context.Context, config Config) (err error) {
 	s.removalSlot = make(chan struct{}, 1)
 	s.store = newVerifiedStore(config, s.guardDeletion)
 	s.forkCounts = newForkCounts()
-	s.confirmer = storeid.NewConfirmer(s.store.Verifier, confirmedCatalog{s},
-		func(ctx context.Context, key string) error { return s.staging.ConfirmKey(ctx, key) })
+	s.confirmer = storeid.NewConfirmer(s.store.Verifier, confirmedCatalog{s}, s.confirmKey)
 	s.node, err = consensus.Open(config.buildConsensusConfig())
 	if err != nil {
 		return err
