@@ -16,3 +16,4 @@ The leader remembers the large packs that it has confirmed during an import, so 
 
 **Tests.** `gc.TestHostOfTheEarlierReleaseCannotPublishAMissingPack`, which was expected to fail, `gc.TestHostOfTheEarlierReleaseCannotPublishAMissingPackThatItCallsConfirmed`,
 and `unconfirmed.TestPublicationOfTheEarlierReleaseOutlastsItsTriesOnASlowStore`.
+The released 0.2.0 was also run as the host, on MinIO, with packs of 1 KB and 3 MiB. It saved both while each GET of the servers took 3 s, and neither while its PUTs went elsewhere and the servers got 503.
