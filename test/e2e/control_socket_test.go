@@ -145,3 +145,29 @@ func TestRestoreOnAControlSocketKeepsItsOutcomeAfterItsWorkspaceIsDeleted(t *tes
 	job.requireError("fenced", "", "restore", "job", "job@1")
 	require.NoFileExists(t, path+"/other")
 }
+
+// A bind mount rejects an unmount before that has closed the control socket.
+func TestControlSocketClosesWithItsMountAfterRejectedUnmount(t *testing.T) {
+	t.Parallel()
+	h, _ := startHosts(t, devcluster.Options{ServerCount: 1})
+	path, job := h.forkWithControlSocket()
+	// Like a container's bind mount of the socket, the link outlasts the removal of the original name.
+	linkedJob := job.withSocket(job.node.Socket + "-link")
+	require.NoError(t, os.Link(job.node.Socket, linkedJob.node.Socket))
+	unbind := h.bindMount(path, h.newDirectory())
+	h.requireError("busy", "", "unmount", "job", "--checkpoint")
+	linkedJob.runTine("status", "job")
+	unbind()
+	h.runTine("discard", "job")
+	h.runTine("fork", "main", path, "--name", "later", "--owner", jobOwner)
+	linkedJob.requireError("unavailable", "cannot reach", "status", "job")
+}
+
+func TestControlSocketInsideItsMountAllowsUnmountAfterBindMount(t *testing.T) {
+	t.Parallel()
+	h, _ := startHosts(t, devcluster.Options{ServerCount: 1})
+	unbind := h.bindMount(h.forkWithSocketInside(), h.newDirectory())
+	h.requireError("busy", "", "unmount", "job", "--checkpoint")
+	unbind()
+	h.runTine("unmount", "job", "--checkpoint")
+}

@@ -65,12 +65,13 @@ func newForeignError(scope mount.Scope, name string) error {
 	return errcode.PermissionDenied.Errorf("this socket reaches only workspace %q, not %q", scope.Name, name)
 }
 
-// restrictSelector accepts any path, since a container sees the mount at a path of its own.
+// restrictSelector accepts any path, since a container sees the mount at a path of its own. It selects by
+// scope.MountID, because a later mount may have the same name and path.
 func restrictSelector(scope mount.Scope, selector *string) error {
 	if *selector != "" && *selector != scope.Name && !filepath.IsAbs(*selector) {
 		return newForeignError(scope, *selector)
 	}
-	*selector = scope.Path
+	*selector = scope.MountID
 	return nil
 }
 

@@ -106,14 +106,13 @@ func listenAtControlSocket(ctx context.Context, saved *record.Mount) (*net.UnixL
 
 // Scope is what a mount's control socket reaches.
 type Scope struct {
-	MountID, Name, Path string
-	WorkspaceID         uint64
-	Owner               caller.Identity
+	MountID, Name string
+	WorkspaceID   uint64
+	Owner         caller.Identity
 }
 
 func (m *Mount) getScope() Scope {
 	return Scope{
-		MountID: m.record.ID, Name: m.getName(), Path: m.record.Path,
-		WorkspaceID: m.record.Base.GetWorkspaceId(), Owner: m.record.Owner,
+		MountID: m.record.ID, Name: m.getName(), WorkspaceID: m.record.Base.GetWorkspaceId(), Owner: m.record.Owner,
 	}
 }

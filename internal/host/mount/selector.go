@@ -80,7 +80,11 @@ func (g *Manager) listMatches(selector string, preferredPhase lease.Phase) []*Mo
 		}
 		return nil
 	}
-	matches := g.mounts.filter(func(m *Mount) bool { return m.getName() == selector || m.record.ID == selector })
+	// An id takes precedence over a workspace that has it as its name.
+	if m := g.mounts.findByID(selector); m != nil && m.getLifecycle().IsListed() {
+		return []*Mount{m}
+	}
+	matches := g.mounts.filter(func(m *Mount) bool { return m.getName() == selector })
 	preferred := slices.DeleteFunc(slices.Clone(matches), func(m *Mount) bool {
 		return m.lease.GetState().Phase != preferredPhase
 	})

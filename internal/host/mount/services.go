@@ -17,7 +17,11 @@ import (
 const resumeDelay = 250 * time.Millisecond
 
 // startServices starts what runs beside a mount: its autosave, an interrupted restore, and its control socket.
+// It does nothing while they run, since only the current stopServices can end them.
 func (m *Mount) startServices() error {
+	if m.stopServices != nil {
+		return nil
+	}
 	ctx, cancel := context.WithCancel(m.lifetime)
 	m.stopServices = cancel
 	if m.record.Autosave > 0 {
