@@ -10,8 +10,6 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"github.com/nuvola-labs/tine/internal/errcode"
-	"github.com/nuvola-labs/tine/internal/failpoint"
 	"github.com/nuvola-labs/tine/internal/snapshot"
 	"github.com/nuvola-labs/tine/internal/watch"
 )
@@ -24,10 +22,6 @@ const (
 	pausedCopyBytes = 16 << 20
 	// optimisticTimeout is how long a small capture looks for a gap in the writes.
 	optimisticTimeout = 5 * time.Millisecond
-	// A pause that has missed a writer ends after minRoundCount scans and its timeout, which grows fourfold each time.
-	firstPauseTimeout = 5 * time.Millisecond
-	minRoundCount     = 3
-	maxPauseCount     = 5
 	copierCount       = 4
 )
 
@@ -74,6 +68,8 @@ type Capture struct {
 	// hasBusyLargeFile is true once a large open file has changed during a try.
 	hasBusyLargeFile   bool
 	isPaused, isFrozen bool
+	// busyPaths are the files and directories that have changed during the capture, the latest first.
+	busyPaths []string
 	// hasExclusions is false if the policy excludes nothing in root.
 	hasExclusions bool
 	// previous is the committed version that Change applies to, and links the plan of root.
@@ -134,7 +130,7 @@ func (c *Capture) Commit() {
 func (c *Capture) Close() { c.spool.close() }
 
 func (c *Capture) findChanges(ctx context.Context) error {
-	if err := c.tracker.scan(ctx); err != nil {
+	if err := c.scan(ctx); err != nil {
 		return err
 	}
 	defer c.tracker.progress.beginComputation()()
@@ -186,16 +182,8 @@ func (c *Capture) take(ctx context.Context) error {
 	for errors.Is(err, snapshot.ErrChanged) && c.isSmall() && time.Now().Before(deadline) {
 		err = c.tryOnce(ctx, nil)
 	}
-	for pauseCount := 0; errors.Is(err, snapshot.ErrChanged); pauseCount++ {
-		if pauseCount == maxPauseCount {
-			return errcode.Unavailable.Errorf("the mount changed during each of %d pauses of its writers; "+
-				"retry, or stop the job's writes: %s", maxPauseCount, err.Error())
-		}
-		// The pause then has to examine and copy only what changes from here on.
-		err = c.tryOnce(ctx, nil)
-		if errors.Is(err, snapshot.ErrChanged) {
-			err = c.tryPaused(ctx, pauseCount)
-		}
+	if errors.Is(err, snapshot.ErrChanged) {
+		err = c.takePaused(ctx)
 	}
 	if err != nil || !c.options.CopyAll || c.options.NeverFreeze || c.mustCopyOpenFiles {
 		return err
@@ -206,38 +194,6 @@ func (c *Capture) take(ctx context.Context) error {
 	}
 	c.mustCopyOpenFiles = true
 	return c.take(ctx)
-}
-
-func (c *Capture) tryPaused(ctx context.Context, earlierPauseCount int) (err error) {
-	idle := make(map[signature]bool, len(c.files))
-	for _, file := range c.files {
-		idle[file.node.signature] = true
-	}
-	// A freeze stalls every mount of the volume, so the first pause holds only opens. That would read a busy large file
-	// in vain.
-	isFreezing := earlierPauseCount > 0 || c.hasBusyLargeFile
-	resume, err := c.tracker.config.StartPause(ctx, isFreezing)
-	if err != nil {
-		return err
-	}
-	start := time.Now()
-	c.isPaused = true
-	c.isFrozen = isFreezing
-	c.WasPaused = true
-	defer func() {
-		resume()
-		c.isPaused = false
-		c.isFrozen = false
-		c.tracker.config.ObservePause(time.Since(start))
-	}()
-	for round := 0; round < minRoundCount || time.Since(start) < firstPauseTimeout<<(2*earlierPauseCount); round++ {
-		failpoint.Reach("capture-frozen")
-		err = c.tryOnce(ctx, idle)
-		if !errors.Is(err, snapshot.ErrChanged) {
-			break
-		}
-	}
-	return err
 }
 
 // tryOnce returns snapshot.ErrChanged if a writer interferes. Its copies then shorten the next try.
@@ -268,7 +224,7 @@ func (c *Capture) tryOnce(ctx context.Context, idle map[signature]bool) error {
 		err = c.readOpenFiles(ctx, open)
 	}
 	if err == nil {
-		err = c.tracker.scan(ctx)
+		err = c.scan(ctx)
 	}
 	if err == nil && c.tracker.index.root != c.root {
 		err = snapshot.ErrChanged

@@ -18,12 +18,16 @@ const maxRereadBytes = 64 << 20
 // Access says how the processes that have a file open can write to it.
 type Access uint8
 
-// The kinds of Access, from the weakest restriction to the strongest.
+// The kinds of Access. A file with several writers has the greatest of their kinds.
 const (
-	// AnyAccess includes mappings and direct I/O, whose writes can end long after they set the ctime.
-	AnyAccess Access = iota
+	// UnknownAccess can be any of the others.
+	UnknownAccess Access = iota
 	// BufferedAccess is through system calls that hold the inode lock from the ctime's change to their end.
 	BufferedAccess
+	// DirectAccess is direct I/O, whose writes can end long after they set the ctime.
+	DirectAccess
+	// MappedAccess is a shared mapping, whose page faults can do so too. Its stores take no inode lock.
+	MappedAccess
 )
 
 // openFile is what one capture knows of a file that is open for writing.
@@ -48,7 +52,7 @@ func (f *openFile) getPrefixBytes() int64 { return f.hashed.size - f.hashed.size
 
 // isSettled reports whether version will have another signature after any further write.
 func (f *openFile) isSettled(version signature) bool {
-	return f.access != AnyAccess && f.inspected == version
+	return f.access == BufferedAccess && f.inspected == version
 }
 
 // readOpenFiles fixes the content of files that are open for writing, or returns snapshot.ErrChanged.

@@ -48,7 +48,7 @@ func newUnpausedTracker(t *testing.T, writers *gate.Gate) (*Tracker, string) {
 	require.NoError(t, os.Mkdir(upper, 0o700))
 	return NewTracker(Config{
 		Root: int(root.Fd()), Gate: writers, SpoolDirectory: root.Name(), ReserveSpace: func(int64) {},
-		StartPause:  func(context.Context, bool) (func(), error) { return func() {}, nil },
+		StartPause:  func(context.Context, Pause) (func(), error) { return func() {}, nil },
 		SpoolMemory: semaphore.NewWeighted(0), MaxNameCount: 100,
 		FindAccess:  func(paths []string) []Access { return make([]Access, len(paths)) },
 		ObserveScan: func(bool, int64) {}, ObservePause: func(time.Duration) {},

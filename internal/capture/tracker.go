@@ -34,8 +34,9 @@ type Config struct {
 	SpoolMemory *semaphore.Weighted
 	// ReserveSpace is called before byteCount bytes are spooled.
 	ReserveSpace func(byteCount int64)
-	// StartPause holds the mount's opens until resume is called. If isFreezing, it holds every write to the volume too.
-	StartPause func(ctx context.Context, isFreezing bool) (resume func(), err error)
+	// StartPause holds the mount's opens, and what pause names, until resume is called.
+	// It gives errcode.Unavailable if the volume cannot be frozen.
+	StartPause func(ctx context.Context, pause Pause) (resume func(), err error)
 	// FindAccess returns the Access to each path, relative to the mount's root.
 	FindAccess func(paths []string) []Access
 	// ObserveScan and ObservePause feed metrics.

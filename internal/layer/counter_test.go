@@ -38,6 +38,14 @@ var counterMethods = map[string]func(file *os.File) (storeFunc, error){
 			return err
 		}, nil
 	},
+	"direct": func(file *os.File) (storeFunc, error) {
+		block, mapErr := unix.Mmap(-1, 0, 4096, unix.PROT_READ|unix.PROT_WRITE, unix.MAP_PRIVATE|unix.MAP_ANON)
+		direct, openErr := os.OpenFile(file.Name(), os.O_WRONLY|unix.O_DIRECT, 0)
+		return func(value []byte) error {
+			copy(block, fmt.Sprintf("%-4096s", value))
+			return getError(direct.WriteAt(block, 0))
+		}, errors.Join(mapErr, openErr)
+	},
 	"mapping": func(file *os.File) (storeFunc, error) {
 		memory, err := unix.Mmap(int(file.Fd()), 0, counterDigits, unix.PROT_WRITE, unix.MAP_SHARED)
 		return func(value []byte) error {

@@ -18,6 +18,7 @@ import (
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sys/unix"
 
+	"github.com/nuvola-labs/tine/internal/capture"
 	"github.com/nuvola-labs/tine/internal/errcode"
 	"github.com/nuvola-labs/tine/internal/fd"
 )
@@ -160,7 +161,7 @@ func TestFreezeDoesNotStartBehindRingSplice(t *testing.T) {
 
 // requireFreezeRejected also checks that the attempt leaves the volume writable.
 func (f *fixture) requireFreezeRejected() {
-	resume, err := f.layer.startPause(f.Context(), true)
+	resume, err := f.layer.startPause(f.Context(), capture.Pause{IsFreezing: true})
 	if err == nil {
 		resume()
 	}

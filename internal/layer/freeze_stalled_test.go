@@ -12,14 +12,14 @@ import (
 	"github.com/nuvola-labs/tine/internal/knownbug"
 )
 
-func TestBusyWriterIsSavedBesideStalledWrite(t *testing.T) {
+func TestBusyMappingIsSavedBesideStalledWrite(t *testing.T) {
 	t.Parallel()
 	if knownbug.ExpectFailure(t, "stalled-write-fails-busy-checkpoints", "to the layers' filesystem is stalled") {
 		return
 	}
 	f := startMemoryFixture(t, nil)
 	defer f.addLayers(1, CreateOptions{})[0].startStalledWrite()()
-	f.startCounter(newChildCommand("write-counters", "pwrite", f.root, "0s"))
+	f.startCounter(newChildCommand("write-counters", "mapping", f.root, "0s"))
 	// With each of its steps delayed, a capture finds no gap between two writes.
 	ctx := stallingContext{t.Context(), func() { time.Sleep(5 * time.Millisecond) }}
 	for deadline := time.Now().Add(conditionTimeout); time.Now().Before(deadline); {

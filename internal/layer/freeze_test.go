@@ -13,10 +13,12 @@ import (
 
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sys/unix"
+
+	"github.com/nuvola-labs/tine/internal/capture"
 )
 
 func (f *fixture) freezeVolume() (resume func()) {
-	resume, err := f.layer.startPause(f.Context(), true)
+	resume, err := f.layer.startPause(f.Context(), capture.Pause{IsFreezing: true})
 	require.NoError(f, err)
 	return resume
 }
@@ -70,12 +72,12 @@ func TestPauseTracesNoWriter(t *testing.T) {
 }
 
 func TestBusyLayersOfOneVolumeAreSavedConcurrently(t *testing.T) {
-	fixtures := startMemoryFixture(t, nil).addLayers(2, CreateOptions{})
-	for index, f := range fixtures {
+	methods := []string{"pwrite", "pwrite", "mapping", "mapping"}
+	for index, f := range startMemoryFixture(t, nil).addLayers(len(methods), CreateOptions{}) {
 		t.Run(fmt.Sprint("layer=", index), func(t *testing.T) {
 			t.Parallel()
 			f.TB = t
-			f.verifyCountersWithPause(f.startCounter(newChildCommand("write-counters", "pwrite", f.root, "0s")))
+			f.verifyCountersWithPause(f.startCounter(newChildCommand("write-counters", methods[index], f.root, "0s")))
 		})
 	}
 }
@@ -92,23 +94,28 @@ func TestReadOnlySwitchEndsFreeze(t *testing.T) {
 	require.ErrorIs(t, err, unix.EPERM)
 }
 
-// findFreezeHelper returns the pid of the helper among the children of the process parentPID.
-func findFreezeHelper(t *testing.T, parentPID int) int {
-	paths, err := filepath.Glob("/proc/[0-9]*")
-	require.NoError(t, err)
+// listChildren returns the children of the process parentPID whose first argument is name.
+func listChildren(parentPID int, name string) (pids []int) {
+	paths, _ := filepath.Glob("/proc/[0-9]*") // The pattern is valid.
 	for _, path := range paths {
 		// The process may have exited.
-		arguments, _ := os.ReadFile(path + "/cmdline")
 		status, _ := os.ReadFile(path + "/status")
-		isChild := strings.Contains(string(status), fmt.Sprintf("PPid:\t%d\n", parentPID))
-		if isChild && string(arguments) == "layer-freezer\x00" {
-			pid, err := strconv.Atoi(filepath.Base(path))
-			require.NoError(t, err)
-			return pid
+		if !strings.Contains(string(status), fmt.Sprintf("PPid:\t%d\n", parentPID)) {
+			continue
+		}
+		if arguments, _ := os.ReadFile(path + "/cmdline"); strings.HasPrefix(string(arguments), name+"\x00") {
+			pid, _ := strconv.Atoi(filepath.Base(path)) // It is a number.
+			pids = append(pids, pid)
 		}
 	}
-	require.Fail(t, "no helper is running")
-	panic("unreachable")
+	return pids
+}
+
+// findFreezeHelper returns the pid of the helper among the children of the process parentPID.
+func findFreezeHelper(t *testing.T, parentPID int) int {
+	pids := listChildren(parentPID, "layer-freezer")
+	require.NotEmpty(t, pids, "no helper is running")
+	return pids[0]
 }
 
 func TestVolumeIsThawedAfterHelperIsKilled(t *testing.T) {

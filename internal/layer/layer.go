@@ -42,6 +42,8 @@ type Layer struct {
 	usage        usage
 	isRestricted atomic.Bool
 	deadline     writeDeadline
+	// releaseHold ends the latest pause's hold of the overlay. It is idempotent.
+	releaseHold atomic.Pointer[func()]
 
 	// lifetime is read-locked by every use of volume and root, and locked to set isClosed.
 	lifetime sync.RWMutex

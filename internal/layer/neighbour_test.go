@@ -7,6 +7,8 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/nuvola-labs/tine/internal/capture"
 )
 
 func TestNeighbourCostsNoScan(t *testing.T) {
@@ -44,7 +46,7 @@ func TestHeldOpensLeaveNeighbourRunning(t *testing.T) {
 	f := startMemoryFixture(t, nil)
 	neighbour := f.addLayers(1, CreateOptions{})[0]
 	writer := neighbour.startCounter(newChildCommand("write-counters", "rename", neighbour.root, "0s"))
-	resume, err := f.layer.startPause(t.Context(), false)
+	resume, err := f.layer.startPause(t.Context(), capture.Pause{})
 	require.NoError(t, err)
 	defer resume()
 	first, _ := writer.readProgress()

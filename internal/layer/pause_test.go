@@ -15,6 +15,7 @@ import (
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sys/unix"
 
+	"github.com/nuvola-labs/tine/internal/capture"
 	"github.com/nuvola-labs/tine/internal/snapshot"
 )
 
@@ -86,6 +87,7 @@ func TestWriterUnderDebuggerIsFrozen(t *testing.T) {
 
 func init() {
 	// pause-layer is a worker that opens a layer, pauses its writers, and waits to be killed.
+	// It locks the paths that follow its two arguments, or else freezes.
 	childPrograms["pause-layer"] = func(arguments []string) error {
 		manager, err := NewManager(context.Background(), newTestConfig(arguments[0]))
 		if err != nil {
@@ -95,7 +97,8 @@ func init() {
 		if err != nil {
 			return err
 		}
-		_, err = layer.startPause(context.Background(), true)
+		pause := capture.Pause{LockedPaths: arguments[2:], IsFreezing: len(arguments) == 2}
+		_, err = layer.startPause(context.Background(), pause)
 		fmt.Println(err)
 		_, err = io.Copy(io.Discard, os.Stdin)
 		return err
@@ -114,11 +117,11 @@ func waitUntilStopped(t *testing.T, counter *os.File) {
 }
 
 func TestWritersResumeAfterWorkerDiesInPause(t *testing.T) {
-	for _, isDebugged := range []bool{false, true} {
-		t.Run(fmt.Sprint("debugged=", isDebugged), func(t *testing.T) {
+	for _, kind := range []string{"frozen", "debugged", "locked"} {
+		t.Run(kind, func(t *testing.T) {
 			f := startMemoryFixture(t, nil)
 			var writer counterWriter
-			if isDebugged {
+			if kind == "debugged" {
 				writer = f.startDebuggedCounter()
 			} else {
 				writer = f.startCounter(newChildCommand("write-counters", "epoll", f.root, "0s"))
@@ -126,7 +129,11 @@ func TestWritersResumeAfterWorkerDiesInPause(t *testing.T) {
 			counter := f.openFile(getCounterName(0), os.O_RDONLY)
 			require.NoError(t, f.layer.Sync(7))
 			f.stopManager()
-			worker := startProcess(t, newChildCommand("pause-layer", f.config.Directory, f.id))
+			arguments := []string{f.config.Directory, f.id}
+			if kind == "locked" {
+				arguments = append(arguments, getCounterName(1))
+			}
+			worker := startProcess(t, newChildCommand("pause-layer", arguments...))
 			require.Equal(t, "<nil>", worker.readLine())
 			written := make(chan error, 1)
 			go func() { written <- os.WriteFile(f.getPath("held"), []byte("data"), 0o644) }()

@@ -83,6 +83,7 @@ func (l *Layer) setReadOnly(ctx context.Context) error {
 		return nil
 	}
 	l.setDeadlineSealed(true)
+	l.endHold() // It would hold the switch's own opens.
 	l.stopTask()
 	l.isSealed = true
 	l.isSealComplete = false

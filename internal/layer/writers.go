@@ -2,6 +2,9 @@ package layer
 
 import (
 	"context"
+	"errors"
+	"sync"
+	"time"
 
 	"golang.org/x/sys/unix"
 
@@ -13,6 +16,9 @@ import (
 	"github.com/nuvola-labs/tine/internal/writers/gate"
 	"github.com/nuvola-labs/tine/internal/writers/handles"
 )
+
+// maxHoldDuration ends the pause of a capture that hangs.
+const maxHoldDuration = 10 * time.Second
 
 // HasWriter reports whether the file at path, relative to the mount's root, is open for writing or has a shared
 // writable mapping. The same test on the overlay misses a mapping, which refers only to the layer's file.
@@ -66,8 +72,8 @@ func (l *Layer) findHandles() []handles.Handle {
 	return found
 }
 
-// startPause is capture.Config.StartPause. During a freeze it takes no lock, whose holder could be waiting to write.
-func (l *Layer) startPause(ctx context.Context, isFreezing bool) (resume func(), err error) {
+// startPause is capture.Config.StartPause. During a pause it takes no lock, whose holder could be waiting to write.
+func (l *Layer) startPause(ctx context.Context, pause capture.Pause) (resume func(), err error) {
 	overlayRoot := -1
 	target := freeze.Target{Root: l.root}
 	l.useOverlay(func(mount *overlay.Mount) {
@@ -77,22 +83,60 @@ func (l *Layer) startPause(ctx context.Context, isFreezing bool) (resume func(),
 		}
 	})
 	defer fd.Close(overlayRoot)
-	thaw := func() {}
-	// A hidden thread that sleeps inside a write would hold the freeze, and with it every writer.
-	if isFreezing && !l.subscription.HasHiddenWriter() {
-		thaw, err = l.volume.freezer.Freeze(ctx, target)
-		if err != nil && ctx.Err() != nil {
-			return nil, err
-		} else if err != nil {
-			return nil, errcode.Unavailable.Errorf("hold the writers of layer %s; retry, or stop the job's writes: %w",
-				l.id, err)
-		}
+	if !pause.IsFreezing {
+		return l.holdWriters(ctx, overlayRoot, pause.LockedPaths), nil
 	}
-	admitOpens := gate.HoldOpens(overlayRoot)
+	thaw, err := l.startFreeze(ctx, target)
+	if err != nil && ctx.Err() != nil {
+		return nil, err
+	} else if err != nil {
+		return nil, errcode.Unavailable.Errorf("hold the writers of layer %s; retry, or stop the job's writes: %w",
+			l.id, err)
+	}
+	release := l.holdWriters(ctx, overlayRoot, nil)
 	return func() {
-		admitOpens()
+		release()
 		thaw()
 	}, nil
+}
+
+func (l *Layer) startFreeze(ctx context.Context, target freeze.Target) (thaw func(), err error) {
+	// A hidden thread that sleeps inside a write would hold the freeze, and with it every writer.
+	if l.subscription.HasHiddenWriter() {
+		return nil, errors.New("a process outside the daemon's PID namespace has written to the layers' filesystem, " +
+			"so that cannot be frozen")
+	}
+	return l.volume.freezer.Freeze(ctx, target)
+}
+
+// holdWriters holds the opens of the overlay whose root is overlayRoot, which may be -1, and the changes of lockedPaths.
+// That lasts until release or endHold is called, and at most for maxHoldDuration.
+func (l *Layer) holdWriters(ctx context.Context, overlayRoot int, lockedPaths []string) (release func()) {
+	var admit func()
+	if overlayRoot < 0 || len(lockedPaths) == 0 {
+		admit = gate.HoldOpens(overlayRoot)
+	} else {
+		upper, _ := fd.OpenDirectory(l.root, overlay.UpperDirectory) // HoldWriters fails with -1.
+		defer fd.Close(upper)
+		var err error
+		if admit, err = gate.HoldWriters(ctx, overlayRoot, upper, lockedPaths); err != nil && ctx.Err() == nil {
+			l.manager.config.Logger.Warn("cannot lock the busy files of a layer", "layer", l.id, "error", err)
+		}
+	}
+	admitOnce := sync.OnceFunc(admit)
+	l.releaseHold.Store(&admitOnce)
+	timer := time.AfterFunc(maxHoldDuration, admitOnce)
+	return func() {
+		timer.Stop()
+		admitOnce()
+	}
+}
+
+// endHold ends the present result of holdWriters, if there is one. The capture's scans then notice the writers.
+func (l *Layer) endHold() {
+	if release := l.releaseHold.Load(); release != nil {
+		(*release)()
+	}
 }
 
 // changeFlags is capture.Tracker.ChangeFlags, which holds a lock that the scans of all layers need.
@@ -104,12 +148,12 @@ func (l *Layer) findAccess(paths []string) []capture.Access {
 	byInode := map[uint64]capture.Access{}
 	for _, handle := range l.findHandles() {
 		access := capture.BufferedAccess
-		if handle.Kind != handles.Descriptor || handle.Flags&unix.O_DIRECT != 0 {
-			access = capture.AnyAccess
+		if handle.Kind == handles.Mapping {
+			access = capture.MappedAccess
+		} else if handle.Flags&unix.O_DIRECT != 0 {
+			access = capture.DirectAccess
 		}
-		if known, isKnown := byInode[handle.Inode]; !isKnown || access < known {
-			byInode[handle.Inode] = access
-		}
+		byInode[handle.Inode] = max(byInode[handle.Inode], access)
 	}
 	accesses := make([]capture.Access, len(paths))
 	root, err := l.OpenAttachedRoot()

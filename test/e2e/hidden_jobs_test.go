@@ -23,24 +23,36 @@ func TestDrainLeavesJobOutsideThePIDNamespaceOfTheDaemon(t *testing.T) {
 	require.Equal(t, "1\n", mountCount, "the drain has unmounted a running job")
 }
 
-func TestBusyWriterOutsideThePIDNamespaceOfTheDaemonIsSaved(t *testing.T) {
-	t.Parallel()
-	if knownbug.ExpectFailure(t, "hidden-writer-fails-busy-checkpoints", "pauses of its writers") {
-		return
-	}
+// verifyHiddenWriterIsSaved takes checkpoints while a process outside the daemon's PID namespace repeats statement,
+// which is Python and changes the descriptor table or the mapping memory.
+func verifyHiddenWriterIsSaved(t *testing.T, statement string, checkpointCount int) {
 	h, namespacePID := startHostInPIDNamespace(t)
 	h.importScript("main", "echo data > file")
 	path := fmt.Sprint("/proc/", namespacePID, "/root", h.runTine("fork", "main", "--name", "job").Path)
-	writer := h.newCommand(path, "python3", "-c", `import os
-table = os.open("table", os.O_WRONLY | os.O_CREAT)
+	writer := h.newCommand(path, "python3", "-c", `import mmap, os
+table = os.open("table", os.O_RDWR | os.O_CREAT)
 os.write(table, os.urandom(32 << 20))
+memory = mmap.mmap(table, 8)
 os.mkdir("started")
-while True: os.pwrite(table, os.urandom(8), 0)`)
+while True: `+statement)
 	require.NoError(t, writer.Start())
 	t.Cleanup(func() { _ = writer.Wait() }) // The end of the test kills it.
 	h.waitUntil("the writer", func() bool { return os.Remove(path+"/started") == nil })
 	// A checkpoint finds a gap in the writes if the writer is not scheduled.
-	for range 100 {
+	for range checkpointCount {
 		h.runTine("checkpoint", "job")
 	}
+}
+
+func TestBusyWriterOutsideThePIDNamespaceOfTheDaemonIsSaved(t *testing.T) {
+	t.Parallel()
+	verifyHiddenWriterIsSaved(t, "os.pwrite(table, os.urandom(8), 0)", 10)
+}
+
+func TestBusyMappingOutsideThePIDNamespaceOfTheDaemonIsSaved(t *testing.T) {
+	t.Parallel()
+	if knownbug.ExpectFailure(t, "hidden-writer-fails-busy-checkpoints", "outside the daemon's PID namespace") {
+		return
+	}
+	verifyHiddenWriterIsSaved(t, "memory[:] = os.urandom(8)", 100)
 }

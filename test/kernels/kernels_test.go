@@ -28,6 +28,7 @@ const (
 var slowLayerTests = []string{
 	"TestAcceptedWritesSurviveFullDiskWithNoManager",
 	"TestBusyLayerSurvivesDiskFilledByAnotherProgram",
+	"TestBusyMappingIsSavedBesideStalledWrite",
 	"TestBusyWriterIsSavedBesideStalledWrite",
 	"TestChangedSinceCoversRandomOperations",
 	"TestCheckpointsConvergeAfterConcurrentOperations",

@@ -1,0 +1,166 @@
+package layer
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"runtime"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+	"golang.org/x/sys/unix"
+
+	"github.com/nuvola-labs/tine/internal/capture"
+)
+
+// lockPaths returns once a pause has the inode locks of paths, which the job must not have.
+func (f *fixture) lockPaths(paths ...string) (resume func()) {
+	resume, err := f.layer.startPause(f.Context(), capture.Pause{LockedPaths: paths})
+	require.NoError(f, err)
+	f.Cleanup(resume)
+	require.Eventually(f, func() bool { return countHeldLockRequests() >= len(paths) }, conditionTimeout, time.Millisecond)
+	return resume
+}
+
+// countHeldLockRequests counts the threads of this process's children that wait for fanotify in an ioctl.
+func countHeldLockRequests() (requestCount int) {
+	for _, child := range listChildren(os.Getpid(), "layer-locker") {
+		threads, _ := os.ReadDir(fmt.Sprint("/proc/", child, "/task")) // The child may have exited.
+		for _, thread := range threads {
+			stack, _ := os.ReadFile(fmt.Sprint("/proc/", child, "/task/", thread.Name(), "/stack"))
+			if strings.Contains(string(stack), " fanotify_") {
+				requestCount++
+			}
+		}
+	}
+	return requestCount
+}
+
+// startHeldCall returns once call sleeps uninterruptibly, and fails if it returns first.
+func startHeldCall(t *testing.T, call func() error) (result <-chan error) {
+	threadID := make(chan int)
+	returned := make(chan error, 1)
+	go func() {
+		runtime.LockOSThread()
+		defer runtime.UnlockOSThread()
+		threadID <- unix.Gettid()
+		returned <- call()
+	}()
+	statusPath := fmt.Sprint("/proc/", <-threadID, "/status")
+	require.Eventually(t, func() bool {
+		status, _ := os.ReadFile(statusPath) // It stays empty.
+		return len(returned) > 0 || strings.Contains(string(status), "State:\tD")
+	}, conditionTimeout, time.Millisecond)
+	require.Empty(t, returned, "the call was not held")
+	return returned
+}
+
+func TestInodeLocksHoldEveryChangeBySystemCall(t *testing.T) {
+	f := startMemoryFixture(t, map[string]string{"merged/file": "data"})
+	f.runShell("mkdir new; touch new/first new/second; echo -n 0 > merged/file")
+	file := f.openFile("merged/file", os.O_RDWR)
+	stores := map[string]storeFunc{}
+	for _, method := range []string{"pwrite", "direct"} {
+		var err error
+		stores[method], err = counterMethods[method](file)
+		require.NoError(t, err)
+	}
+	for name, change := range map[string]func() error{
+		"pwrite":    func() error { return stores["pwrite"]([]byte("1")) },
+		"direct":    func() error { return stores["direct"]([]byte("2")) },
+		"truncate":  func() error { return file.Truncate(1) },
+		"fallocate": func() error { return unix.Fallocate(int(file.Fd()), 0, 0, 8192) },
+		"chmod":     func() error { return file.Chmod(0o600) },
+		"link":      func() error { return os.Link(file.Name(), f.getPath("link")) },
+		"mkdir":     func() error { return os.Mkdir(f.getPath("merged/directory"), 0o755) },
+		"create":    func() error { return os.WriteFile(f.getPath("new/created"), nil, 0o644) },
+		"rename":    func() error { return unix.Rename(f.getPath("new/first"), f.getPath("new/renamed")) },
+		"unlink":    func() error { return unix.Unlink(f.getPath("new/second")) },
+	} {
+		t.Log(name)
+		resume := f.lockPaths("merged/file", "merged", "new")
+		result := startHeldCall(t, change)
+		// A capture needs no lock that the pause has, or that the held call waits for.
+		require.NoError(t, f.publishCapture(f.takeCapture(CaptureOptions{FullScan: true})))
+		require.Empty(t, result)
+		resume()
+		require.NoError(t, <-result)
+		f.waitForLockHelpers()
+	}
+	f.verifyCheckpoint()
+}
+
+func (f *fixture) waitForLockHelpers() {
+	require.Eventually(f, func() bool { return len(listChildren(os.Getpid(), "layer-locker")) == 0 }, conditionTimeout,
+		time.Millisecond)
+}
+
+func TestInodeLocksChangeNothingAndHoldNoReadOrNeighbour(t *testing.T) {
+	f := startMemoryFixture(t, nil)
+	neighbour := f.addLayers(1, CreateOptions{})[0]
+	f.writeFile("directory/file", "data")
+	file := f.openFile("directory/file", os.O_RDONLY)
+	const describe = "stat -c '%n %a %y %z' . directory directory/file; lsattr -d . directory directory/file"
+	expected := f.runShell(describe)
+	resume := f.lockPaths("", "directory", "directory/file")
+	data, err := io.ReadAll(file)
+	require.NoError(t, err)
+	require.Equal(t, "data", string(data))
+	neighbour.writeFile("directory/file", "other")
+	require.Equal(t, 3, countHeldLockRequests(), "the read or the neighbour has waited for the pause's timeout")
+	resume()
+	f.waitForLockHelpers()
+	require.Equal(t, expected, f.runShell(describe))
+}
+
+// A splice keeps its file's lock while it waits for input.
+func TestInodeLocksEndWhileJobHasOne(t *testing.T) {
+	f := startMemoryFixture(t, nil)
+	logger := f.startSplice()
+	require.NoError(t, unix.Mkfifo(f.getPath("queue"), 0o644))
+	resume, err := f.layer.startPause(t.Context(), capture.Pause{LockedPaths: []string{"log", "", "queue", "absent"}})
+	require.NoError(t, err)
+	resume()
+	f.writeFile("other", "data")
+	_, err = io.WriteString(logger.input, "line")
+	require.NoError(t, err)
+	require.Equal(t, "4 <nil>", logger.readLine())
+	f.waitForLockHelpers()
+	require.Equal(t, "line", f.readFile("log"))
+}
+
+func TestInodeLocksEndWithTheirHelperOrTheReadOnlySwitch(t *testing.T) {
+	f := startMemoryFixture(t, nil)
+	file := f.openFile("log", os.O_WRONLY|os.O_CREATE)
+	write := func() error { return getError(file.WriteString("data")) }
+	startTime := time.Now()
+	resume := f.lockPaths("log")
+	result := startHeldCall(t, write)
+	require.NoError(t, errors.Join(unix.Kill(listChildren(os.Getpid(), "layer-locker")[0], unix.SIGKILL), <-result))
+	require.Less(t, time.Since(startTime), maxHoldDuration, "the write waited for the pause's timeout")
+	resume()
+	f.waitForLockHelpers()
+
+	startTime = time.Now()
+	f.lockPaths("log")
+	require.NoError(t, f.layer.SetReadOnly(t.Context()))
+	require.ErrorIs(t, write(), unix.EPERM)
+	require.Less(t, time.Since(startTime), maxHoldDuration, "the switch waited for the pause's timeout")
+}
+
+// No freeze can start behind the neighbour's write, so the locks alone must hold the job.
+func TestBusyWriterIsSavedBesideStalledWrite(t *testing.T) {
+	for method := range counterMethods {
+		if method == "mapping" {
+			continue
+		}
+		t.Run(method, func(t *testing.T) {
+			f := startMemoryFixture(t, nil)
+			defer f.addLayers(1, CreateOptions{})[0].startStalledWrite()()
+			f.verifyCountersWithPause(f.startCounter(newChildCommand("write-counters", method, f.root, "0s")))
+		})
+	}
+}
