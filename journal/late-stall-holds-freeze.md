@@ -5,6 +5,8 @@ The model that wrote [the search for stalled writes](freeze-waits-for-store.md) 
 `FIFREEZE` holds new writes and then waits for the running ones, and neither a signal nor `FITHAW` ends that wait. The search precedes it, so it misses a write that stalls in between. Before Linux 6.7 it also misses a copy-up that waits for the store.
 A wait for the store ends after about 30 s. One for a job's own FUSE server that writes to the volume ends only when that server is killed. A slow disk lengthens the freeze's flush in the same way.
 
-**Open.** Another search in the helper would shorten the interval and not close it. Interrupting the write would shorten it, and a page fault yields only to a fatal signal. It needs [another way to hold writers](stalled-write-fails-busy-checkpoints.md).
+**Open.** Another search in the helper would shorten the interval and not close it. Interrupting the write would shorten it, and a page fault yields only to a fatal signal.
+
+[Inode locks](inode-lock-pauses.md) were built to replace the freeze. They can be ended at any time, and hold every job that writes by system calls. So this now takes the checkpoint of a job that [still needs the freeze](inode-lock-pauses.md#what-still-needs-the-freeze), chiefly one that stores through a mapping without a gap.
 
 `TestWriteThatStallsAsFreezeStartsHoldsNoNeighbour` starts the helper behind a stalled write, and is marked as expected to fail.

@@ -30,6 +30,8 @@ The two scans are still the proof.
 
 A model tester then found two ways in which a freeze did not start: [a splice](freeze-deadlocks-with-splice.md) and [a stalled write](freeze-waits-for-store.md).
 
+[Inode locks](inode-lock-pauses.md) have since replaced the freeze for writers that use system calls.
+
 ## Cost
 
 A freeze stalls the writes and forks of every mount in the shared volume, for three RCU grace periods and the writeback of what was dirtied since the sync. The earlier prototype measured 74 to 81 ms, against 9 ms for one mount with ptrace.
