@@ -21,5 +21,19 @@ The job must also restore each value between the reads of its file. `TestCapture
 |---|---|
 | Wait for pending faults | ext4 sets the ctime before it takes any lock that a system call can wait for, except the freeze's |
 | Ask `cachestat` for dirty pages after the reads | `msync` hides them, and Linux 6.1 lacks the call |
-| Freeze if `/proc` shows a mapping | It adds a search to every checkpoint with an open file, and misses a mapping that begins or ends meanwhile |
+| Freeze if `/proc` shows a mapping | Built; see below |
+| [The inode locks](inode-lock-pauses.md) | Built. A fault takes none, and a store passed them |
 | Freeze whenever a changed file is open | This is sound. But most jobs keep a log open, so most checkpoints would stall all writers of their host, and [take over 120 ms instead of 6](point-in-time-capture.md) |
+
+### The attempt
+
+Each try searched `/proc` after its first scan, and asked for a freeze unless every writer of an open file was buffered. A pending fault keeps its mapping, so that search finds it in any process that the daemon can see.
+These are medians of 15 captures in three alternating runs, with about 950 processes on 32 cores at a load of over 200:
+
+| The job | Capture today, ms | With the attempt, ms |
+|---|---|---|
+| Has written one byte to an open log | 1.5, 0.9, 1.3 | 497, 494, 391 |
+| Has also stored one byte through a mapping | 0.9, 1.5, 1.1 | 2,182, 1,973, 1,502 |
+
+It was dropped, because it makes ordinary use worse than the bug. The search must fit between two writes, so a log with a few lines a second would always need a pause, which then lasts as long as the search.
+Every checkpoint of a job with SQLite's `-shm` file would freeze all mounts of its host, and [could fail](stalled-write-fails-busy-checkpoints.md) or [hold them](late-stall-holds-freeze.md) in a store outage.
