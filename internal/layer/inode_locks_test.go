@@ -21,7 +21,8 @@ func (f *fixture) lockPaths(paths ...string) (resume func()) {
 	resume, err := f.layer.startPause(f.Context(), capture.Pause{LockedPaths: paths})
 	require.NoError(f, err)
 	f.Cleanup(resume)
-	require.Eventually(f, func() bool { return countHeldLockRequests() >= len(paths) }, conditionTimeout, time.Millisecond)
+	require.Eventually(f, func() bool { return countHeldLockRequests() >= len(paths) }, conditionTimeout,
+		time.Millisecond)
 	return resume
 }
 

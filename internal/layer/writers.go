@@ -109,7 +109,7 @@ func (l *Layer) startFreeze(ctx context.Context, target freeze.Target) (thaw fun
 	return l.volume.freezer.Freeze(ctx, target)
 }
 
-// holdWriters holds the opens of the overlay whose root is overlayRoot, which may be -1, and the changes of lockedPaths.
+// holdWriters holds the opens of the overlay at overlayRoot, which may be -1, and the changes of lockedPaths.
 // That lasts until release or endHold is called, and at most for maxHoldDuration.
 func (l *Layer) holdWriters(ctx context.Context, overlayRoot int, lockedPaths []string) (release func()) {
 	var admit func()

@@ -58,7 +58,8 @@ func openForLocking(root int, paths []string) (files []*os.File) {
 		}
 		var stat unix.Stat_t
 		_ = unix.Fstat(entry, &stat) // The type stays 0.
-		if fileType := stat.Mode & unix.S_IFMT; !isOpen[stat.Ino] && (fileType == unix.S_IFREG || fileType == unix.S_IFDIR) {
+		fileType := stat.Mode & unix.S_IFMT
+		if !isOpen[stat.Ino] && (fileType == unix.S_IFREG || fileType == unix.S_IFDIR) {
 			if file, err := unix.Open(fd.GetPath(entry), unix.O_RDONLY|unix.O_NONBLOCK|unix.O_CLOEXEC, 0); err == nil {
 				isOpen[stat.Ino] = true
 				files = append(files, os.NewFile(uintptr(file), "./"+path))
@@ -72,7 +73,8 @@ func openForLocking(root int, paths []string) (files []*os.File) {
 // lockFiles returns once the helper has the locks of files, or lockTimeout after it has asked for them.
 func lockFiles(ctx context.Context, group, upper int, files []*os.File) error {
 	// The overlay reaches the upper files through a mount of its own, which this mark does not exempt.
-	const exempt = unix.FAN_MARK_ADD | unix.FAN_MARK_MOUNT | unix.FAN_MARK_IGNORED_MASK | unix.FAN_MARK_IGNORED_SURV_MODIFY
+	const exempt = unix.FAN_MARK_ADD | unix.FAN_MARK_MOUNT | unix.FAN_MARK_IGNORED_MASK |
+		unix.FAN_MARK_IGNORED_SURV_MODIFY
 	if err := unix.FanotifyMark(group, exempt, unix.FAN_OPEN_PERM, upper, "."); err != nil {
 		return fmt.Errorf("exempt the upper directory's mount from a hold: %w", err)
 	}

@@ -44,7 +44,8 @@ func runLockHelper(fileCount int) {
 			attributes := [7]uint32{invalidAttributeFlags} // struct fsxattr
 			started.Done()
 			// It always fails.
-			_, _, _ = unix.Syscall(unix.SYS_IOCTL, uintptr(file), setAttributesRequest, uintptr(unsafe.Pointer(&attributes)))
+			_, _, _ = unix.Syscall(unix.SYS_IOCTL, uintptr(file), setAttributesRequest,
+				uintptr(unsafe.Pointer(&attributes)))
 		})
 	}
 	started.Wait()
@@ -57,7 +58,9 @@ func runLockHelper(fileCount int) {
 // The requests need a process of their own, because no signal ends a wait for an inode lock. A job keeps that lock for
 // as long as its splice waits for input, and this process could not exit meanwhile.
 func startLockHelper(ctx context.Context, files []*os.File) error {
-	helper := &exec.Cmd{Path: "/proc/self/exe", Args: []string{lockHelperName, strconv.Itoa(len(files))}, ExtraFiles: files}
+	helper := &exec.Cmd{
+		Path: "/proc/self/exe", Args: []string{lockHelperName, strconv.Itoa(len(files))}, ExtraFiles: files,
+	}
 	output, err := helper.StdoutPipe()
 	if err == nil {
 		err = helper.Start()
