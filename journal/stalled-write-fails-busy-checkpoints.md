@@ -15,4 +15,4 @@ A write stalls if its buffer maps a file that the store cannot deliver. So does 
 
 A mount with `--max-bytes` has a volume of its own, so only its own writes can do this to it.
 
-`TestBusyMappingIsSavedBesideStalledWrite` shows the rest, and is marked as expected to fail.
+The test's `mapping` case shows the rest, and is marked as expected to fail.

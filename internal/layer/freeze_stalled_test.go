@@ -12,8 +12,23 @@ import (
 	"github.com/nuvola-labs/tine/internal/knownbug"
 )
 
-func TestBusyMappingIsSavedBesideStalledWrite(t *testing.T) {
+// No freeze can start behind the neighbour's write, so the inode locks alone must hold the job.
+func TestBusyWriterIsSavedBesideStalledWrite(t *testing.T) {
 	t.Parallel()
+	for method := range counterMethods {
+		t.Run(method, func(t *testing.T) {
+			if method == "mapping" {
+				verifyMappingIsSavedBesideStalledWrite(t)
+				return
+			}
+			f := startMemoryFixture(t, nil)
+			defer f.addLayers(1, CreateOptions{})[0].startStalledWrite()()
+			f.verifyCountersWithPause(f.startCounter(newChildCommand("write-counters", method, f.root, "0s")))
+		})
+	}
+}
+
+func verifyMappingIsSavedBesideStalledWrite(t *testing.T) {
 	if knownbug.ExpectFailure(t, "stalled-write-fails-busy-checkpoints", "to the layers' filesystem is stalled") {
 		return
 	}

@@ -21,14 +21,14 @@ func (f *fixture) lockPaths(paths ...string) (resume func()) {
 	resume, err := f.layer.startPause(f.Context(), capture.Pause{LockedPaths: paths})
 	require.NoError(f, err)
 	f.Cleanup(resume)
-	require.Eventually(f, func() bool { return countHeldLockRequests() >= len(paths) }, conditionTimeout,
-		time.Millisecond)
+	require.Eventually(f, func() bool { return countHeldLockRequests(os.Getpid()) >= len(paths) },
+		conditionTimeout, time.Millisecond)
 	return resume
 }
 
-// countHeldLockRequests counts the threads of this process's children that wait for fanotify in an ioctl.
-func countHeldLockRequests() (requestCount int) {
-	for _, child := range listChildren(os.Getpid(), "layer-locker") {
+// countHeldLockRequests counts the threads of the helpers of parentPID that wait for fanotify in an ioctl.
+func countHeldLockRequests(parentPID int) (requestCount int) {
+	for _, child := range listChildren(parentPID, "layer-locker") {
 		threads, _ := os.ReadDir(fmt.Sprint("/proc/", child, "/task")) // The child may have exited.
 		for _, thread := range threads {
 			stack, _ := os.ReadFile(fmt.Sprint("/proc/", child, "/task/", thread.Name(), "/stack"))
@@ -111,7 +111,7 @@ func TestInodeLocksChangeNothingAndHoldNoReadOrNeighbour(t *testing.T) {
 	require.NoError(t, err)
 	require.Equal(t, "data", string(data))
 	neighbour.writeFile("directory/file", "other")
-	require.Equal(t, 3, countHeldLockRequests(), "the read or the neighbour has waited for the pause's timeout")
+	require.Equal(t, 3, countHeldLockRequests(os.Getpid()), "the read or the neighbour waited for the pause's timeout")
 	resume()
 	f.waitForLockHelpers()
 	require.Equal(t, expected, f.runShell(describe))
@@ -152,16 +152,17 @@ func TestInodeLocksEndWithTheirHelperOrTheReadOnlySwitch(t *testing.T) {
 	require.Less(t, time.Since(startTime), maxHoldDuration, "the switch waited for the pause's timeout")
 }
 
-// No freeze can start behind the neighbour's write, so the locks alone must hold the job.
-func TestBusyWriterIsSavedBesideStalledWrite(t *testing.T) {
-	for method := range counterMethods {
-		if method == "mapping" {
-			continue
-		}
-		t.Run(method, func(t *testing.T) {
-			f := startMemoryFixture(t, nil)
-			defer f.addLayers(1, CreateOptions{})[0].startStalledWrite()()
-			f.verifyCountersWithPause(f.startCounter(newChildCommand("write-counters", method, f.root, "0s")))
-		})
-	}
+func TestInodeLocksEndWithTheirWorker(t *testing.T) {
+	f := startMemoryFixture(t, nil)
+	file := f.openFile("log", os.O_WRONLY|os.O_CREATE)
+	f.stopManager()
+	worker := startProcess(t, newChildCommand("pause-layer", f.config.Directory, f.id, "log"))
+	require.Equal(t, "<nil>", worker.readLine())
+	require.Eventually(t, func() bool { return countHeldLockRequests(worker.command.Process.Pid) == 1 },
+		conditionTimeout, time.Millisecond)
+	result := startHeldCall(t, func() error { return getError(file.WriteString("data")) })
+	worker.kill()
+	require.NoError(t, <-result)
+	f.reopenLayer()
+	f.verifyCheckpoint()
 }

@@ -117,11 +117,11 @@ func waitUntilStopped(t *testing.T, counter *os.File) {
 }
 
 func TestWritersResumeAfterWorkerDiesInPause(t *testing.T) {
-	for _, kind := range []string{"frozen", "debugged", "locked"} {
-		t.Run(kind, func(t *testing.T) {
+	for _, isDebugged := range []bool{false, true} {
+		t.Run(fmt.Sprint("debugged=", isDebugged), func(t *testing.T) {
 			f := startMemoryFixture(t, nil)
 			var writer counterWriter
-			if kind == "debugged" {
+			if isDebugged {
 				writer = f.startDebuggedCounter()
 			} else {
 				writer = f.startCounter(newChildCommand("write-counters", "epoll", f.root, "0s"))
@@ -129,11 +129,7 @@ func TestWritersResumeAfterWorkerDiesInPause(t *testing.T) {
 			counter := f.openFile(getCounterName(0), os.O_RDONLY)
 			require.NoError(t, f.layer.Sync(7))
 			f.stopManager()
-			arguments := []string{f.config.Directory, f.id}
-			if kind == "locked" {
-				arguments = append(arguments, getCounterName(1))
-			}
-			worker := startProcess(t, newChildCommand("pause-layer", arguments...))
+			worker := startProcess(t, newChildCommand("pause-layer", f.config.Directory, f.id))
 			require.Equal(t, "<nil>", worker.readLine())
 			written := make(chan error, 1)
 			go func() { written <- os.WriteFile(f.getPath("held"), []byte("data"), 0o644) }()

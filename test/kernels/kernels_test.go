@@ -28,7 +28,6 @@ const (
 var slowLayerTests = []string{
 	"TestAcceptedWritesSurviveFullDiskWithNoManager",
 	"TestBusyLayerSurvivesDiskFilledByAnotherProgram",
-	"TestBusyMappingIsSavedBesideStalledWrite",
 	"TestBusyWriterIsSavedBesideStalledWrite",
 	"TestChangedSinceCoversRandomOperations",
 	"TestCheckpointsConvergeAfterConcurrentOperations",
