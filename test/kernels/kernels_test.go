@@ -93,7 +93,7 @@ var (
 		{"e2e", "TestGraceDeadlineHoldsWhileTheDaemonIsPausedOrDead"},
 		{"e2e", "TestRenewalsExtendTheKernelsDeadline"},
 	}
-	// pauseTests are slow too, but only an old kernel has coarse ctimes, so they get a guest of their own.
+	// pauseTests are slow too, but only an old kernel has coarse ctimes, so each gets a guest of its own.
 	pauseTests = []testCase{
 		{"layer", "TestCheckpointIsPointInTimeUnderEveryWriter"},
 		{"layer", "TestWritersResumeAfterWorkerDiesInPause"},
@@ -173,7 +173,9 @@ func TestOldKernels(t *testing.T) {
 		startGuest(version, "main-job", bpfCoreCount, mainJobTests)
 		startGuest(version, "deadline", bpfCoreCount, deadlineTests)
 		startGuest(version, "shared-directory", layerCoreCount, sharedDirectoryTests)
-		startGuest(version, "pause", layerCoreCount, pauseTests)
+		for index, test := range pauseTests {
+			startGuest(version, fmt.Sprint("pause", index), layerCoreCount, []testCase{test})
+		}
 		var shards [layerGuestCount][]testCase
 		for index, test := range listLayerTests(t, programs, excluded) {
 			shards[index%layerGuestCount] = append(shards[index%layerGuestCount], test)
