@@ -28,10 +28,12 @@ type linker struct {
 	isUsed bool
 }
 
-// stagedFile is a hard link of which some names are yet to be created. Its mutex is held while one is.
+// stagedFile is a hard link, of which a snapshot can have more names than Link.Count. Its mutex is held while a name
+// is created.
 type stagedFile struct {
 	mutex     sync.Mutex
 	nameCount uint32
+	isStaged  bool
 }
 
 // newLinker returns a linker for the filesystem of parent. The caller must close it.
@@ -71,20 +73,23 @@ func (l *linker) createLeafWith(
 	file.mutex.Lock()
 	defer file.mutex.Unlock()
 	stagedName := hex.EncodeToString(id[:])
-	if file.nameCount%entry.Link.Count == 0 {
+	if !file.isStaged {
 		if err := w.createLeaf(ctx, staging, stagedName, entry); err != nil {
 			return err
 		}
 	} else {
 		l.writer.reportProgress(1, 0)
 	}
+	file.isStaged = true
 	file.nameCount++
 	return l.writer.identity.Do(func() error {
-		// The last name takes the place of the staged one, so that a file may have as many as the filesystem allows.
-		if file.nameCount%entry.Link.Count == 0 {
-			return os.NewSyscallError("rename", unix.Renameat(int(staging.Fd()), stagedName, int(directory.Fd()), name))
+		err := unix.Linkat(int(staging.Fd()), stagedName, int(directory.Fd()), name, 0)
+		if !errors.Is(err, unix.EMLINK) || file.nameCount%entry.Link.Count != 0 {
+			return os.NewSyscallError("link", err)
 		}
-		return os.NewSyscallError("link", unix.Linkat(int(staging.Fd()), stagedName, int(directory.Fd()), name, 0))
+		// The last name takes the place of the staged one, so that a file may have as many as the filesystem allows.
+		file.isStaged = false
+		return os.NewSyscallError("rename", unix.Renameat(int(staging.Fd()), stagedName, int(directory.Fd()), name))
 	})
 }
 

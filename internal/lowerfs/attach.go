@@ -53,7 +53,7 @@ func newAttachments(maxIdleCount int) *attachments {
 func formatName(id inode.SnapshotID) string { return hex.EncodeToString(id[:]) }
 
 // Attach returns the path of a directory that shows the snapshot root, with every inode owned by uid and gid.
-// It does no I/O. The path depends on the arguments alone, so a restarted worker gets the directory that existing
+// It waits for no I/O. The path depends on the arguments alone, so a restarted worker gets the directory that existing
 // overlays use. Each call needs one Detach.
 func (f *Filesystem) Attach(root tree.Entry, uid, gid uint32) (string, error) {
 	if root.Type != tree.Directory {
@@ -67,6 +67,7 @@ func (f *Filesystem) Attach(root tree.Entry, uid, gid uint32) (string, error) {
 	for {
 		isAcquired, dropped := f.attachments.acquire(added.name, added)
 		if isAcquired {
+			f.queueLinkCounting(root)
 			return f.getSnapshotPath(added.name), nil
 		}
 		<-dropped

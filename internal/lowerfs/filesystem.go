@@ -21,6 +21,7 @@ import (
 	"github.com/nuvola-labs/tine/internal/processors"
 	"github.com/nuvola-labs/tine/internal/restore/view"
 	"github.com/nuvola-labs/tine/internal/snapshot"
+	"github.com/nuvola-labs/tine/internal/tree"
 )
 
 const drainTimeout = 200 * time.Millisecond
@@ -71,6 +72,8 @@ type Filesystem struct {
 	failedReads failedReads
 	errorLog    rate.Sometimes
 	sweepLimit  rate.Sometimes
+
+	uncountedRoots chan tree.Ref
 }
 
 // New prepares to serve config.Connection, in constant time. Call Serve next.
@@ -103,6 +106,8 @@ func New(config Config) (*Filesystem, error) {
 		callers:     callers{requests: map[*request]struct{}{}},
 		errorLog:    rate.Sometimes{Interval: errorLogInterval},
 		sweepLimit:  rate.Sometimes{Interval: sweepInterval},
+
+		uncountedRoots: make(chan tree.Ref, maxQueuedRootCount),
 	}
 	f.observeAccess = config.ObserveAccess
 	if f.observeAccess == nil {
@@ -121,6 +126,7 @@ func (f *Filesystem) Serve(ctx context.Context) error {
 	_ = raiseSysmonTimerSlack() // It needs CAP_SYS_NICE, and a failure costs only CPU time.
 	serving, stopServing := context.WithCancel(context.WithoutCancel(ctx))
 	var background sync.WaitGroup
+	background.Go(func() { f.countAttachedLinks(serving) })
 	background.Go(func() {
 		f.runMaintenance(ctx, serving.Done())
 		f.populator.drain(drainTimeout)

@@ -132,11 +132,16 @@ func (f *Filesystem) LoadLinks(ctx context.Context, path string, nodeIDs []uint6
 	if len(missing) == 0 {
 		return nil
 	}
-	err := f.reader.VisitLinks(ctx, &attached.root, "", func(_ string, entry *tree.Entry) error {
+	counts, err := f.reader.CountLinks(ctx, attached.root.Ref)
+	if err != nil {
+		return err
+	}
+	err = f.reader.VisitLinks(ctx, &attached.root, "", func(_ string, entry *tree.Entry) error {
 		key := attached.key.DeriveChild(entry)
 		if !missing[key.ComputeLinkID()] {
 			return nil
 		}
+		correctLinkCount(counts, &key)
 		id, err := f.inodes.Acquire(&key, 0)
 		f.inodes.Release(id, 1)
 		delete(missing, id)

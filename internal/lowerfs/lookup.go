@@ -71,6 +71,9 @@ func (h *handler) Lookup(_ <-chan struct{}, header *fuse.InHeader, name string, 
 		return fuse.OK
 	}
 	child, err := h.deriveChild(&key, entry)
+	if err == nil && child.LinkCount > 0 {
+		err = h.setLinkCount(request, inode.ID(header.NodeId), &child)
+	}
 	if err != nil {
 		return h.reportError(header, err)
 	}

@@ -81,7 +81,10 @@ func (h *handler) appendEntries(
 			return false
 		}
 		// On failure out stays zero: the name is listed without a dentry, and its own lookup reports the error.
-		h.fillEntry(header, &key, out)
+		// A listing does not wait for the count of a hard link either.
+		if key.LinkCount == 0 || h.setCachedLinkCount(inode.ID(header.NodeId), &key) {
+			h.fillEntry(header, &key, out)
+		}
 	}
 	return true
 }

@@ -41,10 +41,26 @@ func (c *sizedCache[K, V]) peek(key K) (V, bool) {
 	return item.value, isCached
 }
 
-func (c *sizedCache[K, V]) put(key K, value V, size int64) {
-	const itemOverhead = 256
+// getOrPut returns the value of key. If there is none, it adds the result of create, with size 0.
+func (c *sizedCache[K, V]) getOrPut(key K, create func() V) V {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
+	item, isCached := c.items.Get(key)
+	if !isCached {
+		item.value = create()
+		c.putLocked(key, item.value, 0)
+	}
+	return item.value
+}
+
+func (c *sizedCache[K, V]) put(key K, value V, size int64) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.putLocked(key, value, size)
+}
+
+func (c *sizedCache[K, V]) putLocked(key K, value V, size int64) {
+	const itemOverhead = 256
 	c.items.Remove(key)
 	c.items.Add(key, sizedValue[V]{value: value, size: size + itemOverhead})
 	for c.freeBytes -= size + itemOverhead; c.freeBytes < 0; {

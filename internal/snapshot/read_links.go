@@ -33,8 +33,8 @@ type LinkedName struct {
 }
 
 // ListLinkedNames returns all names in root of each file that names has one name of.
-// It searches all hard links. The cycle of Link.Next can be whole and still lack names, because a checkpoint can have
-// an excluded entry both at its old path and at the one that it was moved to.
+// It follows Link.Next, and takes the result as complete only if CountLinks agrees. The other files share one search of
+// all hard links.
 func (r *Reader) ListLinkedNames(
 	ctx context.Context, root tree.Entry, names []LinkedName,
 ) (map[tree.FileID][]LinkedName, error) {
@@ -42,20 +42,52 @@ func (r *Reader) ListLinkedNames(
 	if len(names) == 0 {
 		return files, nil
 	}
-	linkIDs := map[tree.LinkID]bool{}
-	for _, name := range names {
-		files[name.Entry.ComputeFileID()] = nil
-		linkIDs[name.Entry.Link.ID] = true
+	counts, err := r.CountLinks(ctx, root.Ref)
+	if err != nil {
+		return nil, err
 	}
-	err := r.VisitLinks(ctx, &root, "", func(path string, entry *tree.Entry) error {
-		if !linkIDs[entry.Link.ID] {
-			return nil
+	isIncomplete := map[tree.FileID]bool{}
+	for _, name := range names {
+		id := name.Entry.ComputeFileID()
+		if files[id] != nil || isIncomplete[id] {
+			continue
 		}
-		id := entry.ComputeFileID()
-		if found, isRequested := files[id]; isRequested {
-			files[id] = append(found, LinkedName{path, entry})
+		found, err := r.followLinks(ctx, root, name, id)
+		if err != nil {
+			return nil, err
+		}
+		if counts.isPartial || len(found) != int(counts.GetCount(id, name.Entry.Link.Count)) {
+			isIncomplete[id] = true
+		} else {
+			files[id] = found
+		}
+	}
+	if len(isIncomplete) == 0 {
+		return files, nil
+	}
+	err = r.VisitLinks(ctx, &root, "", func(path string, entry *tree.Entry) error {
+		if id := entry.ComputeFileID(); isIncomplete[id] {
+			files[id] = append(files[id], LinkedName{path, entry})
 		}
 		return nil
 	})
 	return files, err
+}
+
+// followLinks returns first and the other names of the file id that Link.Next leads to from there.
+func (r *Reader) followLinks(
+	ctx context.Context, root tree.Entry, first LinkedName, id tree.FileID,
+) ([]LinkedName, error) {
+	found := []LinkedName{first}
+	isVisited := map[string]bool{first.Path: true}
+	for path := first.Entry.Link.Next; !isVisited[path]; {
+		entry, err := r.ResolvePath(ctx, root, path)
+		if entry == nil || entry.Link == nil || entry.ComputeFileID() != id {
+			return found, err
+		}
+		found = append(found, LinkedName{path, entry})
+		isVisited[path] = true
+		path = entry.Link.Next
+	}
+	return found, nil
 }

@@ -41,6 +41,7 @@ type Reader struct {
 	retryTimeout time.Duration
 	nodes        *sizedCache[nodeKey, *tree.Node]
 	frames       *sizedCache[pack.Extent, []byte]
+	linkCounters *sizedCache[nodeKey, *linkCounter]
 	// unstoredNodes holds the nodes of a preview, which have no locator.
 	unstoredNodes map[object.Digest]*tree.Node
 }
@@ -63,6 +64,7 @@ func NewReader(source pack.Source, config ReaderConfig) *Reader {
 		retryTimeout: config.RetryTimeout,
 		nodes:        newSizedCache[nodeKey, *tree.Node](cmp.Or(config.NodeCacheBytes, defaultCacheBytes)),
 		frames:       newSizedCache[pack.Extent, []byte](cmp.Or(config.FrameCacheBytes, defaultCacheBytes)),
+		linkCounters: newSizedCache[nodeKey, *linkCounter](linkCacheBytes),
 	}
 }
 

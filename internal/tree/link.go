@@ -19,7 +19,8 @@ type LinkID [16]byte
 // so a snapshot's digest does not depend on inode numbers or on the order in which the links were made.
 //
 // Two entries are one file if their LinkIDs are equal and so are their type, mode, mtime and content. A snapshot may
-// have fewer than Count such entries, because an excluded path keeps its entry while the other names change.
+// have fewer than Count such entries, because an excluded path keeps its entry while the other names change, or
+// more, if that entry was also saved where its directory was moved.
 type Link struct {
 	ID    LinkID
 	Count uint32

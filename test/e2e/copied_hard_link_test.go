@@ -1,12 +1,12 @@
 package e2e
 
 import (
+	"path/filepath"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/nuvola-labs/tine/internal/devcluster"
-	"github.com/nuvola-labs/tine/internal/knownbug"
 )
 
 // startWithCopiedHardLink creates the workspace "parent", which has one hard link both at its old, excluded paths and
@@ -40,9 +40,6 @@ func TestCheckpointHasAWriteToACopiedHardLinkThatIsNoLongerExcluded(t *testing.T
 
 func TestLastNameOfACopiedHardLinkKeepsAWrite(t *testing.T) {
 	t.Parallel()
-	if knownbug.ExpectFailure(t, "excluded-hard-link-has-wrong-count", "the write is lost") {
-		return
-	}
 	h := startWithCopiedHardLink(t)
 	path := h.runTine("fork", "parent").Path
 	expected := h.runScript(h.runTine("fork", "parent").Path, "echo edit >> cache/a; cat moved/cache/sub/b")
@@ -52,12 +49,36 @@ func TestLastNameOfACopiedHardLinkKeepsAWrite(t *testing.T) {
 
 func TestForkCountsTheNamesOfAnExcludedHardLink(t *testing.T) {
 	t.Parallel()
-	if knownbug.ExpectFailure(t, "excluded-hard-link-has-wrong-count", "st_nlink differs from the name count") {
-		return
-	}
 	h, _ := startHosts(t, devcluster.Options{ServerCount: 1})
 	h.importScript("main", "mkdir cache; echo base > a; ln a cache/b; ln a cache/c")
 	h.runScript(h.runTine("fork", "main", "--name", "job", "--exclude", "cache/").Path, "rm a; tine checkpoint")
 	linkCount := h.runScript(h.runTine("fork", "job").Path, "stat -c %h cache/b")
 	require.Equal(t, "2\n", linkCount, "st_nlink differs from the name count")
+}
+
+func TestCopiedHardLinkIsOneFileInAForkAnExportAndARestore(t *testing.T) {
+	t.Parallel()
+	h := startWithCopiedHardLink(t)
+	h.runTine("set", "parent", "--clear-exclude")
+	exportPath := filepath.Join(h.newDirectory(), "export")
+	h.runTine("export", "parent", exportPath)
+	h.importScript("empty", "true")
+	restoredPath := h.runTine("fork", "empty", "--name", "restored").Path
+	h.runTine("restore", "restored", "parent")
+	for _, path := range []string{h.runTine("fork", "parent").Path, exportPath, restoredPath} {
+		require.Equal(t, "3\n3\n3\n", h.runScript(path, "stat -c %h cache/a cache/cache/sub/b moved/cache/sub/b"), path)
+	}
+}
+
+func TestOnlyRemainingNameOfAHardLinkKeepsAWrite(t *testing.T) {
+	t.Parallel()
+	h, _ := startHosts(t, devcluster.Options{ServerCount: 1})
+	h.importScript("main", "mkdir cache; echo base > a; ln a cache/b")
+	h.runScript(h.runTine("fork", "main", "--name", "parent", "--exclude", "cache/").Path, "rm a; tine checkpoint")
+	h.runTine("set", "parent", "--clear-exclude")
+	const script = "stat -c %h cache/*; cat cache/*"
+	path := h.runTine("fork", "parent", "--name", "job").Path
+	require.Equal(t, "1\nbase\n", h.runScript(path, script))
+	h.runScript(path, "echo edit >> cache/b; ln cache/b cache/c; tine checkpoint")
+	require.Equal(t, "2\n2\nbase\nedit\nbase\nedit\n", h.runScript(h.runTine("fork", "job").Path, script))
 }

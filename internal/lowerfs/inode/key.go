@@ -52,7 +52,7 @@ type Key struct {
 	Snapshot SnapshotID
 	Owner    Owner
 	Mode     uint32
-	// LinkCount is 0 unless the inode is a hard link.
+	// LinkCount is 0 unless the inode is a hard link. DeriveChild gives it the stored count, which can be wrong.
 	LinkCount uint32
 	Type      tree.Type
 }

@@ -16,6 +16,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/nuvola-labs/tine/internal/errcode"
+	"github.com/nuvola-labs/tine/internal/tree"
 )
 
 const (
@@ -226,6 +227,18 @@ func (t *Table) FindSnapshot(id ID) (SnapshotID, bool) {
 		}
 	}
 	return SnapshotID{}, false
+}
+
+// FindRoot returns the root directory of the snapshot in which id and its ancestors were last looked up.
+func (t *Table) FindRoot(id ID) (tree.Ref, bool) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	for r := t.getRecord(id); r != nil; r = t.getRecord(r.parent) {
+		if r.key.Type == tree.Directory && r.key.Path == (PathHash{}) {
+			return r.key.Ref, true
+		}
+	}
+	return tree.Ref{}, false
 }
 
 // Release subtracts count from the lookup count of id, and frees the record at zero. It ignores an unknown id.
