@@ -137,7 +137,9 @@ func sleep(ctx context.Context, duration time.Duration) {
 // deleteTree deletes a name in the shared volume's scratch directory, while a job may still be adding to it.
 func (m *Manager) deleteTree(name string) {
 	walker := fd.Walker{
-		Enter: func(directory int, _ fd.Entry) error { return immutable.SetFlags(directory, immutable.Flag, false) },
+		Enter: func(directory int, _ fd.Entry) error {
+			return errors.Join(immutable.SetFlags(directory, immutable.Flag, false), immutable.SetAppendOnly(directory, false))
+		},
 		Visit: deleteFile,
 		Leave: func(_ int, entry fd.Entry) error { return unix.Unlinkat(entry.Parent, entry.Name, unix.AT_REMOVEDIR) },
 	}

@@ -118,21 +118,31 @@ func (d slotDeleter) deleteChildren(ctx context.Context, at location, expected s
 		return newPathError("open", expected.Path, err)
 	}
 	defer closeFile(directory)
+	if err := d.config.Layer.ClearUpperProtection(at.actualPath, directory); err != nil {
+		return newPathError("clear the flags of", expected.Path, err)
+	}
 	baseStatuses, err := d.listChildren(directory, at.actualPath)
+	if err != nil {
+		return err
+	}
+	if err := d.deleteBaseFiles(directory, at.actualPath, baseStatuses); err != nil {
+		return newPathError("clear the flags of", expected.Path, err)
+	}
 	var group errgroup.Group
 	for name, baseStatus := range baseStatuses {
 		d.config.ReportProgress(1, 0)
+		childAt := location{directory, name, snapshot.JoinPath(at.actualPath, name)}
 		deleteChild := func() error {
+			if isHardLink(baseStatus) {
+				return ignoreConflict(newPathError("delete", childAt.actualPath, d.deleteVerifiedFile(childAt, baseStatus)))
+			}
 			child, err := d.lookUpChild(ctx, expected, name)
 			if err != nil {
 				return err
 			}
-			childAt := location{directory, name, snapshot.JoinPath(at.actualPath, name)}
 			return d.deleteEntry(ctx, childAt, child, baseStatus != nil)
 		}
-		if baseStatus == nil || getType(baseStatus) == tree.Directory || !deleteBaseFile(directory, name, baseStatus) {
-			err = cmp.Or(err, d.remover.runTask(&group, deleteChild))
-		}
+		err = cmp.Or(err, d.remover.runTask(&group, deleteChild))
 	}
 	return cmp.Or(err, group.Wait())
 }
@@ -163,20 +173,51 @@ func (d slotDeleter) listChildren(directory *os.File, actualPath string) (map[st
 	return statuses, nil
 }
 
-// deleteBaseFile reports whether it has deleted name, which it does if that still has baseStatus and no writer.
-// The rename of deleteVerifiedFile would copy the file up.
-func deleteBaseFile(directory *os.File, name string, baseStatus *unix.Stat_t) bool {
-	if getType(baseStatus) == tree.File {
+// isHardLink reports whether removing the name of a base's entry copies it up. baseStatus may be nil.
+func isHardLink(baseStatus *unix.Stat_t) bool {
+	return baseStatus != nil && getType(baseStatus) != tree.Directory && baseStatus.Nlink > 1
+}
+
+// deleteBaseFiles deletes the files of the base in directory without a copy-up, which the rename of deleteVerifiedFile
+// would cause, and removes them from baseStatuses. It leaves any other file to the caller.
+//
+// A job can rename a file over a name between any check and the unlink. Its file is then an entry of the layer, so the
+// protection of those fails either that rename or the unlink.
+func (d slotDeleter) deleteBaseFiles(directory *os.File, actualPath string, baseStatuses map[string]*unix.Stat_t) error {
+	var names []string
+	for name, status := range baseStatuses {
+		if status != nil && getType(status) != tree.Directory && !isHardLink(status) {
+			names = append(names, name)
+		}
+	}
+	if len(names) == 0 || copyUp(directory, ".") != nil {
+		return nil
+	}
+	failpoint.Pause("restore-before-protection")
+	release, err := d.config.Layer.ProtectUpperEntries(actualPath, directory)
+	if err != nil {
+		return nil //nolint:nilerr // The caller deletes the files safely, at the cost of their copies.
+	}
+	for _, name := range names {
+		if deleteBaseFile(directory, name, getType(baseStatuses[name])) {
+			d.config.ReportProgress(1, 0)
+			delete(baseStatuses, name)
+		}
+	}
+	return release()
+}
+
+// deleteBaseFile reports whether it has deleted name, which it does if that has no writer and no entry in the layer.
+func deleteBaseFile(directory *os.File, name string, fileType tree.Type) bool {
+	if fileType == tree.File {
 		leased, err := openWithLease(directory, name)
 		if err != nil {
 			return false
 		}
 		defer closeLeasedFile(leased)
 	}
-	status, _ := readStatus(directory, name)
 	failpoint.Pause("restore-before-base-unlink")
-	return status != nil && status.Ino == baseStatus.Ino && status.Ctim == baseStatus.Ctim &&
-		unlinkAt(directory, name, 0) == nil
+	return unlinkAt(directory, name, 0) == nil
 }
 
 // openWithLease fails with EAGAIN while any process has name open for writing, or is opening it so. A later open for

@@ -40,6 +40,10 @@ var ErrLeftover = errors.New("the old files are back")
 type Layer interface {
 	// ListUpper returns the names that the layer itself has in a directory, whiteouts included.
 	ListUpper(path string) ([]string, error)
+	// ProtectUpperEntries lets no process remove or replace what the layer itself has in the directory merged, which
+	// is at path, until release is called. ClearUpperProtection does that for a process that has died.
+	ProtectUpperEntries(path string, merged *os.File) (release func() error, err error)
+	ClearUpperProtection(path string, merged *os.File) error
 	// HasWriter reports whether a process can still write to a regular file.
 	HasWriter(path string) (bool, error)
 	// SetResidueMarker marks a directory of the layer that stays only if it holds excluded files.

@@ -77,6 +77,12 @@ func (f *fixture) ListUpper(path string) (names []string, err error) {
 	return names, f.onCall("ListUpper " + path)
 }
 
+func (f *fixture) ProtectUpperEntries(string, *os.File) (func() error, error) {
+	return nil, errors.ErrUnsupported
+}
+
+func (f *fixture) ClearUpperProtection(string, *os.File) error { return nil }
+
 func (f *fixture) HasWriter(path string) (bool, error) { return false, f.onCall("HasWriter " + path) }
 
 func (f *fixture) HasJobFlag(string) (bool, error) { return true, nil }

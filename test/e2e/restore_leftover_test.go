@@ -6,7 +6,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/nuvola-labs/tine/internal/devcluster"
-	"github.com/nuvola-labs/tine/internal/knownbug"
 )
 
 // startDirectoryRemoval starts a restore of the workspace job that removes its directory out, and returns once that has
@@ -67,14 +66,37 @@ func TestWriteOutlastsAFailedCleanUp(t *testing.T) {
 
 func TestRestoreKeepsARenameOverAFileOfTheBaseThatItDeletes(t *testing.T) {
 	t.Parallel()
-	if knownbug.ExpectFailure(t, "restore-unlinks-renamed-file", "the job's file is lost") {
-		return
+	for stepName, test := range map[string]struct{ script, expected string }{
+		"restore-before-protection":  {"mv draft base", "out/base:job\n"},
+		"restore-before-base-unlink": {"if mv draft base; then exit 1; fi", "out/draft:job\n"},
+	} {
+		t.Run(stepName, func(t *testing.T) {
+			t.Parallel()
+			h, _ := startHosts(t, devcluster.Options{ServerCount: 1})
+			slotPath, step, waitForReply := h.startDirectoryRemoval(stepName)
+			h.runScript(slotPath, "echo job > draft; "+test.script)
+			step.resume()
+			require.Zero(t, waitForReply().Error)
+			require.Equal(t, test.expected, h.runScript(h.runTine("fork", "job").Path, "grep -r ."))
+		})
 	}
-	h, _ := startHosts(t, devcluster.Options{ServerCount: 1})
-	slotPath, step, waitForReply := h.startDirectoryRemoval("restore-before-base-unlink")
-	h.runScript(slotPath, "echo job > draft; mv draft base")
-	step.resume()
-	require.Zero(t, waitForReply().Error)
-	saved := h.runScript(h.runTine("fork", "job").Path, "find -type f -exec cat {} +")
-	require.Equal(t, "job\n", saved, "the job's file is lost")
+}
+
+func TestCrashAmongTheUnlinksOfARestoreLeavesNoFlag(t *testing.T) {
+	t.Parallel()
+	for name, crash := range map[string]func(host){"worker": host.killWorker, "daemon": host.restartDaemon} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			h, _ := startHosts(t, devcluster.Options{ServerCount: 1})
+			slotPath, step, waitForReply := h.startDirectoryRemoval("restore-before-base-unlink")
+			h.runScript(slotPath, "echo job > new")
+			crash(h)
+			step.resume()
+			waitForReply()
+			h.waitForState("job", "writable")
+			h.runTine("checkpoint", "job")
+			const script = "mv out/new out/moved; grep -r .; ls -A"
+			require.Equal(t, "out/moved:job\nout\n", h.runScript(h.runTine("status", "job").Path, script))
+		})
+	}
 }

@@ -46,6 +46,8 @@ type Layer interface {
 	HasWriter(path string) (bool, error)
 	HasJobFlag(path string) (bool, error)
 	ListUpper(path string) ([]string, error)
+	ProtectUpperEntries(path string, merged *os.File) (release func() error, err error)
+	ClearUpperProtection(path string, merged *os.File) error
 	SetResidueMarker(path string) error
 	HasResidueMarker(path string) (bool, error)
 	Sync(attempt uint64) error

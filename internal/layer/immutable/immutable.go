@@ -64,7 +64,7 @@ func (l Layer) SetDirectories(ctx context.Context) (int64, error) {
 	err := l.walk(ctx, fd.Walker{
 		Enter: func(directory int, _ fd.Entry) error {
 			var stat unix.Stat_t
-			err := errors.Join(SetFlags(directory, Flag, true), unix.Fstat(directory, &stat))
+			err := errors.Join(setDirectoryFlags(directory, Flag, true), unix.Fstat(directory, &stat))
 			if now := time.Now(); now.Sub(time.Unix(stat.Mtim.Unix())).Abs() < creationTimeout {
 				lastChange.Store(&now)
 			}
