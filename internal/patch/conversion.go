@@ -11,17 +11,15 @@ import (
 	"sync"
 	"unicode/utf8"
 
-	"golang.org/x/text/encoding"
-	"golang.org/x/text/encoding/ianaindex"
-	"golang.org/x/text/encoding/unicode"
-	"golang.org/x/text/encoding/unicode/utf32"
-
 	"github.com/nuvola-labs/tine/internal/errcode"
 	"github.com/nuvola-labs/tine/internal/gitrepo/gitattr"
 )
 
 // `git apply` takes a patch as one of blobs. It converts the file that it reads, and the result that it writes, by
 // their attributes. So a patch has each file as `git add` would store it.
+
+// alternatives ends the message about a file that no patch can carry.
+const alternatives = "carry the change with `tine export` or as a commit"
 
 var compileExpandedIdent = sync.OnceValue(func() *regexp.Regexp { return regexp.MustCompile(`\$Id:[^$\n]*\$`) })
 
@@ -39,7 +37,7 @@ func (w *writer) findConversions(path string, before, after *blob) error {
 		after.conversion = newConversion
 		if oldConversion.Encoding != newConversion.Encoding {
 			return errcode.Unsupported.Errorf("its working-tree-encoding changes too, and `git apply` may use " +
-				"either; carry the change with `tine export` or as a commit")
+				"either; " + alternatives)
 		}
 	}
 	return nil
@@ -63,9 +61,12 @@ func (w *writer) readBlob(side blob, visit func(data []byte) error) error {
 		return err
 	}
 	defer content.Close()
-	var input io.Reader = bufio.NewReaderSize(io.NewSectionReader(content, 0, int64(side.content.Size)), 1<<20)
+	buffered := bufio.NewReaderSize(io.NewSectionReader(content, 0, int64(side.content.Size)), 1<<20)
+	var input io.Reader = buffered
 	if charset != nil {
-		input = charset.NewDecoder().Reader(input)
+		if input, err = charset.newReader(buffered); err != nil {
+			return err
+		}
 	}
 	lines := bufio.NewScanner(input)
 	lines.Buffer(nil, 2*MaxTextSize)
@@ -73,7 +74,8 @@ func (w *writer) readBlob(side blob, visit func(data []byte) error) error {
 	for lines.Scan() {
 		data := lines.Bytes()
 		if charset != nil && bytes.Contains(data, []byte(string(utf8.RuneError))) {
-			return errcode.Unsupported.Errorf("it is not valid in its encoding %.100q", side.conversion.Encoding)
+			return errcode.Unsupported.Errorf("it is not valid in its encoding %.100q, or has a character that git "+
+				"may not write back; "+alternatives, side.conversion.Encoding)
 		}
 		if side.normalizesLineEnds {
 			data = bytes.ReplaceAll(data, []byte("\r\n"), []byte("\n"))
@@ -100,26 +102,6 @@ func splitAfterLastLine(data []byte, isAtEnd bool) (length int, token []byte, _ 
 		return 0, nil, nil
 	}
 	return length, data[:length], nil
-}
-
-// findCharset returns nil if git converts nothing for that value of working-tree-encoding.
-func findCharset(name string) (encoding.Encoding, error) {
-	switch strings.Replace(strings.ToUpper(name), "UTF-", "UTF", 1) {
-	case "", "UTF8":
-		return nil, nil
-	case "UTF16", "UTF16LE-BOM", "UTF16BE-BOM":
-		return unicode.UTF16(unicode.LittleEndian, unicode.UseBOM), nil
-	case "UTF32":
-		return utf32.UTF32(utf32.LittleEndian, utf32.UseBOM), nil
-	case "UTF32LE":
-		return utf32.UTF32(utf32.LittleEndian, utf32.IgnoreBOM), nil
-	case "UTF32BE":
-		return utf32.UTF32(utf32.BigEndian, utf32.IgnoreBOM), nil
-	}
-	if charset, _ := ianaindex.IANA.Encoding(name); charset != nil {
-		return charset, nil
-	}
-	return nil, errcode.Unsupported.Errorf("its working-tree-encoding %.100q is unknown; use the IANA name", name)
 }
 
 // normalizeLineEnds prepares file for a binary patch. git keeps the CRLFs that a text patch has, and no others.
