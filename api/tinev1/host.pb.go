@@ -930,6 +930,8 @@ type ForkRequest struct {
 	// The ref of an import from git. The fork starts with the tracked files of that commit, and the other files of `ref`.
 	// If `ref` is only a name, it stands for that workspace's newest checkpoint of the commit or of an ancestor.
 	AdvanceTo string `protobuf:"bytes,20,opt,name=advance_to,json=advanceTo,proto3" json:"advance_to,omitempty"`
+	// As in AdvanceRequest, for advance_to.
+	GitSettings *GitSettings `protobuf:"bytes,21,opt,name=git_settings,json=gitSettings,proto3" json:"git_settings,omitempty"`
 	// If not 0, the daemon discards the mount and deletes the workspace once this process has exited. It is the caller or
 	// one of its ancestors, by its id in the caller's PID namespace. The call is unsupported if the daemon cannot see it.
 	OwnerPid      uint32 `protobuf:"varint,30,opt,name=owner_pid,json=ownerPid,proto3" json:"owner_pid,omitempty"`
@@ -1028,6 +1030,13 @@ func (x *ForkRequest) GetAdvanceTo() string {
 		return x.AdvanceTo
 	}
 	return ""
+}
+
+func (x *ForkRequest) GetGitSettings() *GitSettings {
+	if x != nil {
+		return x.GitSettings
+	}
+	return nil
 }
 
 func (x *ForkRequest) GetOwnerPid() uint32 {
@@ -2135,8 +2144,9 @@ type AdvanceRequest struct {
 	// Replace local changes to tracked files, which stay in the checkpoint before the advance, instead of failing.
 	Force bool `protobuf:"varint,4,opt,name=force,proto3" json:"force,omitempty"`
 	// As in ForkRequest.
-	Wait          bool   `protobuf:"varint,5,opt,name=wait,proto3" json:"wait,omitempty"`
-	Message       string `protobuf:"bytes,6,opt,name=message,proto3" json:"message,omitempty"`
+	Wait          bool         `protobuf:"varint,5,opt,name=wait,proto3" json:"wait,omitempty"`
+	Message       string       `protobuf:"bytes,6,opt,name=message,proto3" json:"message,omitempty"`
+	GitSettings   *GitSettings `protobuf:"bytes,7,opt,name=git_settings,json=gitSettings,proto3" json:"git_settings,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2213,6 +2223,78 @@ func (x *AdvanceRequest) GetMessage() string {
 	return ""
 }
 
+func (x *AdvanceRequest) GetGitSettings() *GitSettings {
+	if x != nil {
+		return x.GitSettings
+	}
+	return nil
+}
+
+// What `git checkout` depends on outside the repository. An advance fails if git would write other bytes with it.
+// The keys have the form of `git config --list`.
+type GitSettings struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The system's and the user's variables, which those of the repository override.
+	Defaults map[string]string `protobuf:"bytes,1,rep,name=defaults,proto3" json:"defaults,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
+	// The variables that override the repository's, as those of `git -c` do.
+	Overrides map[string]string `protobuf:"bytes,2,rep,name=overrides,proto3" json:"overrides,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
+	// The text of the system's attribute file, and then of the user's.
+	Attributes    []byte `protobuf:"bytes,3,opt,name=attributes,proto3" json:"attributes,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *GitSettings) Reset() {
+	*x = GitSettings{}
+	mi := &file_tine_v1_host_proto_msgTypes[27]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *GitSettings) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*GitSettings) ProtoMessage() {}
+
+func (x *GitSettings) ProtoReflect() protoreflect.Message {
+	mi := &file_tine_v1_host_proto_msgTypes[27]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use GitSettings.ProtoReflect.Descriptor instead.
+func (*GitSettings) Descriptor() ([]byte, []int) {
+	return file_tine_v1_host_proto_rawDescGZIP(), []int{27}
+}
+
+func (x *GitSettings) GetDefaults() map[string]string {
+	if x != nil {
+		return x.Defaults
+	}
+	return nil
+}
+
+func (x *GitSettings) GetOverrides() map[string]string {
+	if x != nil {
+		return x.Overrides
+	}
+	return nil
+}
+
+func (x *GitSettings) GetAttributes() []byte {
+	if x != nil {
+		return x.Attributes
+	}
+	return nil
+}
+
 type AdvanceResponse struct {
 	state      protoimpl.MessageState `protogen:"open.v1"`
 	Checkpoint *Checkpoint            `protobuf:"bytes,1,opt,name=checkpoint,proto3" json:"checkpoint,omitempty"`
@@ -2224,7 +2306,7 @@ type AdvanceResponse struct {
 
 func (x *AdvanceResponse) Reset() {
 	*x = AdvanceResponse{}
-	mi := &file_tine_v1_host_proto_msgTypes[27]
+	mi := &file_tine_v1_host_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2236,7 +2318,7 @@ func (x *AdvanceResponse) String() string {
 func (*AdvanceResponse) ProtoMessage() {}
 
 func (x *AdvanceResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tine_v1_host_proto_msgTypes[27]
+	mi := &file_tine_v1_host_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2249,7 +2331,7 @@ func (x *AdvanceResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AdvanceResponse.ProtoReflect.Descriptor instead.
 func (*AdvanceResponse) Descriptor() ([]byte, []int) {
-	return file_tine_v1_host_proto_rawDescGZIP(), []int{27}
+	return file_tine_v1_host_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *AdvanceResponse) GetCheckpoint() *Checkpoint {
@@ -2278,7 +2360,7 @@ type ListCheckpointsRequest struct {
 
 func (x *ListCheckpointsRequest) Reset() {
 	*x = ListCheckpointsRequest{}
-	mi := &file_tine_v1_host_proto_msgTypes[28]
+	mi := &file_tine_v1_host_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2290,7 +2372,7 @@ func (x *ListCheckpointsRequest) String() string {
 func (*ListCheckpointsRequest) ProtoMessage() {}
 
 func (x *ListCheckpointsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tine_v1_host_proto_msgTypes[28]
+	mi := &file_tine_v1_host_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2303,7 +2385,7 @@ func (x *ListCheckpointsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListCheckpointsRequest.ProtoReflect.Descriptor instead.
 func (*ListCheckpointsRequest) Descriptor() ([]byte, []int) {
-	return file_tine_v1_host_proto_rawDescGZIP(), []int{28}
+	return file_tine_v1_host_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *ListCheckpointsRequest) GetName() string {
@@ -2338,7 +2420,7 @@ type ListCheckpointsResponse struct {
 
 func (x *ListCheckpointsResponse) Reset() {
 	*x = ListCheckpointsResponse{}
-	mi := &file_tine_v1_host_proto_msgTypes[29]
+	mi := &file_tine_v1_host_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2350,7 +2432,7 @@ func (x *ListCheckpointsResponse) String() string {
 func (*ListCheckpointsResponse) ProtoMessage() {}
 
 func (x *ListCheckpointsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tine_v1_host_proto_msgTypes[29]
+	mi := &file_tine_v1_host_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2363,7 +2445,7 @@ func (x *ListCheckpointsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListCheckpointsResponse.ProtoReflect.Descriptor instead.
 func (*ListCheckpointsResponse) Descriptor() ([]byte, []int) {
-	return file_tine_v1_host_proto_rawDescGZIP(), []int{29}
+	return file_tine_v1_host_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *ListCheckpointsResponse) GetCheckpoints() []*Checkpoint {
@@ -2395,7 +2477,7 @@ type ListWorkspacesRequest struct {
 
 func (x *ListWorkspacesRequest) Reset() {
 	*x = ListWorkspacesRequest{}
-	mi := &file_tine_v1_host_proto_msgTypes[30]
+	mi := &file_tine_v1_host_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2407,7 +2489,7 @@ func (x *ListWorkspacesRequest) String() string {
 func (*ListWorkspacesRequest) ProtoMessage() {}
 
 func (x *ListWorkspacesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tine_v1_host_proto_msgTypes[30]
+	mi := &file_tine_v1_host_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2420,7 +2502,7 @@ func (x *ListWorkspacesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListWorkspacesRequest.ProtoReflect.Descriptor instead.
 func (*ListWorkspacesRequest) Descriptor() ([]byte, []int) {
-	return file_tine_v1_host_proto_rawDescGZIP(), []int{30}
+	return file_tine_v1_host_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *ListWorkspacesRequest) GetSelector() string {
@@ -2469,7 +2551,7 @@ type ListWorkspacesResponse struct {
 
 func (x *ListWorkspacesResponse) Reset() {
 	*x = ListWorkspacesResponse{}
-	mi := &file_tine_v1_host_proto_msgTypes[31]
+	mi := &file_tine_v1_host_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2481,7 +2563,7 @@ func (x *ListWorkspacesResponse) String() string {
 func (*ListWorkspacesResponse) ProtoMessage() {}
 
 func (x *ListWorkspacesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tine_v1_host_proto_msgTypes[31]
+	mi := &file_tine_v1_host_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2494,7 +2576,7 @@ func (x *ListWorkspacesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListWorkspacesResponse.ProtoReflect.Descriptor instead.
 func (*ListWorkspacesResponse) Descriptor() ([]byte, []int) {
-	return file_tine_v1_host_proto_rawDescGZIP(), []int{31}
+	return file_tine_v1_host_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *ListWorkspacesResponse) GetWorkspaces() []*Workspace {
@@ -2526,7 +2608,7 @@ type DiffRequest struct {
 
 func (x *DiffRequest) Reset() {
 	*x = DiffRequest{}
-	mi := &file_tine_v1_host_proto_msgTypes[32]
+	mi := &file_tine_v1_host_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2538,7 +2620,7 @@ func (x *DiffRequest) String() string {
 func (*DiffRequest) ProtoMessage() {}
 
 func (x *DiffRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tine_v1_host_proto_msgTypes[32]
+	mi := &file_tine_v1_host_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2551,7 +2633,7 @@ func (x *DiffRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DiffRequest.ProtoReflect.Descriptor instead.
 func (*DiffRequest) Descriptor() ([]byte, []int) {
-	return file_tine_v1_host_proto_rawDescGZIP(), []int{32}
+	return file_tine_v1_host_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *DiffRequest) GetOldRef() string {
@@ -2595,7 +2677,7 @@ type DiffResponse struct {
 
 func (x *DiffResponse) Reset() {
 	*x = DiffResponse{}
-	mi := &file_tine_v1_host_proto_msgTypes[33]
+	mi := &file_tine_v1_host_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2607,7 +2689,7 @@ func (x *DiffResponse) String() string {
 func (*DiffResponse) ProtoMessage() {}
 
 func (x *DiffResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tine_v1_host_proto_msgTypes[33]
+	mi := &file_tine_v1_host_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2620,7 +2702,7 @@ func (x *DiffResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DiffResponse.ProtoReflect.Descriptor instead.
 func (*DiffResponse) Descriptor() ([]byte, []int) {
-	return file_tine_v1_host_proto_rawDescGZIP(), []int{33}
+	return file_tine_v1_host_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *DiffResponse) GetChanges() []*Change {
@@ -2655,7 +2737,7 @@ type StreamPatchRequest struct {
 
 func (x *StreamPatchRequest) Reset() {
 	*x = StreamPatchRequest{}
-	mi := &file_tine_v1_host_proto_msgTypes[34]
+	mi := &file_tine_v1_host_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2667,7 +2749,7 @@ func (x *StreamPatchRequest) String() string {
 func (*StreamPatchRequest) ProtoMessage() {}
 
 func (x *StreamPatchRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tine_v1_host_proto_msgTypes[34]
+	mi := &file_tine_v1_host_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2680,7 +2762,7 @@ func (x *StreamPatchRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StreamPatchRequest.ProtoReflect.Descriptor instead.
 func (*StreamPatchRequest) Descriptor() ([]byte, []int) {
-	return file_tine_v1_host_proto_rawDescGZIP(), []int{34}
+	return file_tine_v1_host_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *StreamPatchRequest) GetOldRef() string {
@@ -2706,7 +2788,7 @@ type StreamPatchResponse struct {
 
 func (x *StreamPatchResponse) Reset() {
 	*x = StreamPatchResponse{}
-	mi := &file_tine_v1_host_proto_msgTypes[35]
+	mi := &file_tine_v1_host_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2718,7 +2800,7 @@ func (x *StreamPatchResponse) String() string {
 func (*StreamPatchResponse) ProtoMessage() {}
 
 func (x *StreamPatchResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tine_v1_host_proto_msgTypes[35]
+	mi := &file_tine_v1_host_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2731,7 +2813,7 @@ func (x *StreamPatchResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StreamPatchResponse.ProtoReflect.Descriptor instead.
 func (*StreamPatchResponse) Descriptor() ([]byte, []int) {
-	return file_tine_v1_host_proto_rawDescGZIP(), []int{35}
+	return file_tine_v1_host_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *StreamPatchResponse) GetData() []byte {
@@ -2752,7 +2834,7 @@ type ExportRequest struct {
 
 func (x *ExportRequest) Reset() {
 	*x = ExportRequest{}
-	mi := &file_tine_v1_host_proto_msgTypes[36]
+	mi := &file_tine_v1_host_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2764,7 +2846,7 @@ func (x *ExportRequest) String() string {
 func (*ExportRequest) ProtoMessage() {}
 
 func (x *ExportRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tine_v1_host_proto_msgTypes[36]
+	mi := &file_tine_v1_host_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2777,7 +2859,7 @@ func (x *ExportRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExportRequest.ProtoReflect.Descriptor instead.
 func (*ExportRequest) Descriptor() ([]byte, []int) {
-	return file_tine_v1_host_proto_rawDescGZIP(), []int{36}
+	return file_tine_v1_host_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *ExportRequest) GetRequestId() string {
@@ -2810,7 +2892,7 @@ type ExportResponse struct {
 
 func (x *ExportResponse) Reset() {
 	*x = ExportResponse{}
-	mi := &file_tine_v1_host_proto_msgTypes[37]
+	mi := &file_tine_v1_host_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2822,7 +2904,7 @@ func (x *ExportResponse) String() string {
 func (*ExportResponse) ProtoMessage() {}
 
 func (x *ExportResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tine_v1_host_proto_msgTypes[37]
+	mi := &file_tine_v1_host_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2835,7 +2917,7 @@ func (x *ExportResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExportResponse.ProtoReflect.Descriptor instead.
 func (*ExportResponse) Descriptor() ([]byte, []int) {
-	return file_tine_v1_host_proto_rawDescGZIP(), []int{37}
+	return file_tine_v1_host_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *ExportResponse) GetCheckpoint() *Checkpoint {
@@ -2854,7 +2936,7 @@ type StreamArchiveRequest struct {
 
 func (x *StreamArchiveRequest) Reset() {
 	*x = StreamArchiveRequest{}
-	mi := &file_tine_v1_host_proto_msgTypes[38]
+	mi := &file_tine_v1_host_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2866,7 +2948,7 @@ func (x *StreamArchiveRequest) String() string {
 func (*StreamArchiveRequest) ProtoMessage() {}
 
 func (x *StreamArchiveRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tine_v1_host_proto_msgTypes[38]
+	mi := &file_tine_v1_host_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2879,7 +2961,7 @@ func (x *StreamArchiveRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StreamArchiveRequest.ProtoReflect.Descriptor instead.
 func (*StreamArchiveRequest) Descriptor() ([]byte, []int) {
-	return file_tine_v1_host_proto_rawDescGZIP(), []int{38}
+	return file_tine_v1_host_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *StreamArchiveRequest) GetRef() string {
@@ -2898,7 +2980,7 @@ type StreamArchiveResponse struct {
 
 func (x *StreamArchiveResponse) Reset() {
 	*x = StreamArchiveResponse{}
-	mi := &file_tine_v1_host_proto_msgTypes[39]
+	mi := &file_tine_v1_host_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2910,7 +2992,7 @@ func (x *StreamArchiveResponse) String() string {
 func (*StreamArchiveResponse) ProtoMessage() {}
 
 func (x *StreamArchiveResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tine_v1_host_proto_msgTypes[39]
+	mi := &file_tine_v1_host_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2923,7 +3005,7 @@ func (x *StreamArchiveResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StreamArchiveResponse.ProtoReflect.Descriptor instead.
 func (*StreamArchiveResponse) Descriptor() ([]byte, []int) {
-	return file_tine_v1_host_proto_rawDescGZIP(), []int{39}
+	return file_tine_v1_host_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *StreamArchiveResponse) GetData() []byte {
@@ -2946,7 +3028,7 @@ type DeleteRequest struct {
 
 func (x *DeleteRequest) Reset() {
 	*x = DeleteRequest{}
-	mi := &file_tine_v1_host_proto_msgTypes[40]
+	mi := &file_tine_v1_host_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2958,7 +3040,7 @@ func (x *DeleteRequest) String() string {
 func (*DeleteRequest) ProtoMessage() {}
 
 func (x *DeleteRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tine_v1_host_proto_msgTypes[40]
+	mi := &file_tine_v1_host_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2971,7 +3053,7 @@ func (x *DeleteRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeleteRequest.ProtoReflect.Descriptor instead.
 func (*DeleteRequest) Descriptor() ([]byte, []int) {
-	return file_tine_v1_host_proto_rawDescGZIP(), []int{40}
+	return file_tine_v1_host_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *DeleteRequest) GetRequestId() string {
@@ -3012,7 +3094,7 @@ type DeleteResponse struct {
 
 func (x *DeleteResponse) Reset() {
 	*x = DeleteResponse{}
-	mi := &file_tine_v1_host_proto_msgTypes[41]
+	mi := &file_tine_v1_host_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3024,7 +3106,7 @@ func (x *DeleteResponse) String() string {
 func (*DeleteResponse) ProtoMessage() {}
 
 func (x *DeleteResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tine_v1_host_proto_msgTypes[41]
+	mi := &file_tine_v1_host_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3037,7 +3119,7 @@ func (x *DeleteResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeleteResponse.ProtoReflect.Descriptor instead.
 func (*DeleteResponse) Descriptor() ([]byte, []int) {
-	return file_tine_v1_host_proto_rawDescGZIP(), []int{41}
+	return file_tine_v1_host_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *DeleteResponse) GetDeletedCount() uint64 {
@@ -3075,7 +3157,7 @@ type UpdateWorkspaceRequest struct {
 
 func (x *UpdateWorkspaceRequest) Reset() {
 	*x = UpdateWorkspaceRequest{}
-	mi := &file_tine_v1_host_proto_msgTypes[42]
+	mi := &file_tine_v1_host_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3087,7 +3169,7 @@ func (x *UpdateWorkspaceRequest) String() string {
 func (*UpdateWorkspaceRequest) ProtoMessage() {}
 
 func (x *UpdateWorkspaceRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tine_v1_host_proto_msgTypes[42]
+	mi := &file_tine_v1_host_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3100,7 +3182,7 @@ func (x *UpdateWorkspaceRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UpdateWorkspaceRequest.ProtoReflect.Descriptor instead.
 func (*UpdateWorkspaceRequest) Descriptor() ([]byte, []int) {
-	return file_tine_v1_host_proto_rawDescGZIP(), []int{42}
+	return file_tine_v1_host_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *UpdateWorkspaceRequest) GetRequestId() string {
@@ -3175,7 +3257,7 @@ type UpdateWorkspaceResponse struct {
 
 func (x *UpdateWorkspaceResponse) Reset() {
 	*x = UpdateWorkspaceResponse{}
-	mi := &file_tine_v1_host_proto_msgTypes[43]
+	mi := &file_tine_v1_host_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3187,7 +3269,7 @@ func (x *UpdateWorkspaceResponse) String() string {
 func (*UpdateWorkspaceResponse) ProtoMessage() {}
 
 func (x *UpdateWorkspaceResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tine_v1_host_proto_msgTypes[43]
+	mi := &file_tine_v1_host_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3200,7 +3282,7 @@ func (x *UpdateWorkspaceResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UpdateWorkspaceResponse.ProtoReflect.Descriptor instead.
 func (*UpdateWorkspaceResponse) Descriptor() ([]byte, []int) {
-	return file_tine_v1_host_proto_rawDescGZIP(), []int{43}
+	return file_tine_v1_host_proto_rawDescGZIP(), []int{44}
 }
 
 func (x *UpdateWorkspaceResponse) GetWorkspace() *Workspace {
@@ -3222,7 +3304,7 @@ type VerifyRequest struct {
 
 func (x *VerifyRequest) Reset() {
 	*x = VerifyRequest{}
-	mi := &file_tine_v1_host_proto_msgTypes[44]
+	mi := &file_tine_v1_host_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3234,7 +3316,7 @@ func (x *VerifyRequest) String() string {
 func (*VerifyRequest) ProtoMessage() {}
 
 func (x *VerifyRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tine_v1_host_proto_msgTypes[44]
+	mi := &file_tine_v1_host_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3247,7 +3329,7 @@ func (x *VerifyRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VerifyRequest.ProtoReflect.Descriptor instead.
 func (*VerifyRequest) Descriptor() ([]byte, []int) {
-	return file_tine_v1_host_proto_rawDescGZIP(), []int{44}
+	return file_tine_v1_host_proto_rawDescGZIP(), []int{45}
 }
 
 func (x *VerifyRequest) GetRequestId() string {
@@ -3285,7 +3367,7 @@ type VerifyResponse struct {
 
 func (x *VerifyResponse) Reset() {
 	*x = VerifyResponse{}
-	mi := &file_tine_v1_host_proto_msgTypes[45]
+	mi := &file_tine_v1_host_proto_msgTypes[46]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3297,7 +3379,7 @@ func (x *VerifyResponse) String() string {
 func (*VerifyResponse) ProtoMessage() {}
 
 func (x *VerifyResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tine_v1_host_proto_msgTypes[45]
+	mi := &file_tine_v1_host_proto_msgTypes[46]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3310,7 +3392,7 @@ func (x *VerifyResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VerifyResponse.ProtoReflect.Descriptor instead.
 func (*VerifyResponse) Descriptor() ([]byte, []int) {
-	return file_tine_v1_host_proto_rawDescGZIP(), []int{45}
+	return file_tine_v1_host_proto_rawDescGZIP(), []int{46}
 }
 
 func (x *VerifyResponse) GetObjectCount() uint64 {
@@ -3353,7 +3435,7 @@ type CollectGarbageRequest struct {
 
 func (x *CollectGarbageRequest) Reset() {
 	*x = CollectGarbageRequest{}
-	mi := &file_tine_v1_host_proto_msgTypes[46]
+	mi := &file_tine_v1_host_proto_msgTypes[47]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3365,7 +3447,7 @@ func (x *CollectGarbageRequest) String() string {
 func (*CollectGarbageRequest) ProtoMessage() {}
 
 func (x *CollectGarbageRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tine_v1_host_proto_msgTypes[46]
+	mi := &file_tine_v1_host_proto_msgTypes[47]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3378,7 +3460,7 @@ func (x *CollectGarbageRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CollectGarbageRequest.ProtoReflect.Descriptor instead.
 func (*CollectGarbageRequest) Descriptor() ([]byte, []int) {
-	return file_tine_v1_host_proto_rawDescGZIP(), []int{46}
+	return file_tine_v1_host_proto_rawDescGZIP(), []int{47}
 }
 
 func (x *CollectGarbageRequest) GetRequestId() string {
@@ -3422,7 +3504,7 @@ type CollectGarbageResponse struct {
 
 func (x *CollectGarbageResponse) Reset() {
 	*x = CollectGarbageResponse{}
-	mi := &file_tine_v1_host_proto_msgTypes[47]
+	mi := &file_tine_v1_host_proto_msgTypes[48]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3434,7 +3516,7 @@ func (x *CollectGarbageResponse) String() string {
 func (*CollectGarbageResponse) ProtoMessage() {}
 
 func (x *CollectGarbageResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tine_v1_host_proto_msgTypes[47]
+	mi := &file_tine_v1_host_proto_msgTypes[48]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3447,7 +3529,7 @@ func (x *CollectGarbageResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CollectGarbageResponse.ProtoReflect.Descriptor instead.
 func (*CollectGarbageResponse) Descriptor() ([]byte, []int) {
-	return file_tine_v1_host_proto_rawDescGZIP(), []int{47}
+	return file_tine_v1_host_proto_rawDescGZIP(), []int{48}
 }
 
 func (x *CollectGarbageResponse) GetDeletedPackCount() uint64 {
@@ -3508,7 +3590,7 @@ type GetProgressRequest struct {
 
 func (x *GetProgressRequest) Reset() {
 	*x = GetProgressRequest{}
-	mi := &file_tine_v1_host_proto_msgTypes[48]
+	mi := &file_tine_v1_host_proto_msgTypes[49]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3520,7 +3602,7 @@ func (x *GetProgressRequest) String() string {
 func (*GetProgressRequest) ProtoMessage() {}
 
 func (x *GetProgressRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tine_v1_host_proto_msgTypes[48]
+	mi := &file_tine_v1_host_proto_msgTypes[49]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3533,7 +3615,7 @@ func (x *GetProgressRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetProgressRequest.ProtoReflect.Descriptor instead.
 func (*GetProgressRequest) Descriptor() ([]byte, []int) {
-	return file_tine_v1_host_proto_rawDescGZIP(), []int{48}
+	return file_tine_v1_host_proto_rawDescGZIP(), []int{49}
 }
 
 func (x *GetProgressRequest) GetRequestId() string {
@@ -3556,7 +3638,7 @@ type GetProgressResponse struct {
 
 func (x *GetProgressResponse) Reset() {
 	*x = GetProgressResponse{}
-	mi := &file_tine_v1_host_proto_msgTypes[49]
+	mi := &file_tine_v1_host_proto_msgTypes[50]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3568,7 +3650,7 @@ func (x *GetProgressResponse) String() string {
 func (*GetProgressResponse) ProtoMessage() {}
 
 func (x *GetProgressResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tine_v1_host_proto_msgTypes[49]
+	mi := &file_tine_v1_host_proto_msgTypes[50]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3581,7 +3663,7 @@ func (x *GetProgressResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetProgressResponse.ProtoReflect.Descriptor instead.
 func (*GetProgressResponse) Descriptor() ([]byte, []int) {
-	return file_tine_v1_host_proto_rawDescGZIP(), []int{49}
+	return file_tine_v1_host_proto_rawDescGZIP(), []int{50}
 }
 
 func (x *GetProgressResponse) GetItemCount() uint64 {
@@ -3613,7 +3695,7 @@ type GetHostStatusRequest struct {
 
 func (x *GetHostStatusRequest) Reset() {
 	*x = GetHostStatusRequest{}
-	mi := &file_tine_v1_host_proto_msgTypes[50]
+	mi := &file_tine_v1_host_proto_msgTypes[51]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3625,7 +3707,7 @@ func (x *GetHostStatusRequest) String() string {
 func (*GetHostStatusRequest) ProtoMessage() {}
 
 func (x *GetHostStatusRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tine_v1_host_proto_msgTypes[50]
+	mi := &file_tine_v1_host_proto_msgTypes[51]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3638,7 +3720,7 @@ func (x *GetHostStatusRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetHostStatusRequest.ProtoReflect.Descriptor instead.
 func (*GetHostStatusRequest) Descriptor() ([]byte, []int) {
-	return file_tine_v1_host_proto_rawDescGZIP(), []int{50}
+	return file_tine_v1_host_proto_rawDescGZIP(), []int{51}
 }
 
 type GetHostStatusResponse struct {
@@ -3667,7 +3749,7 @@ type GetHostStatusResponse struct {
 
 func (x *GetHostStatusResponse) Reset() {
 	*x = GetHostStatusResponse{}
-	mi := &file_tine_v1_host_proto_msgTypes[51]
+	mi := &file_tine_v1_host_proto_msgTypes[52]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3679,7 +3761,7 @@ func (x *GetHostStatusResponse) String() string {
 func (*GetHostStatusResponse) ProtoMessage() {}
 
 func (x *GetHostStatusResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tine_v1_host_proto_msgTypes[51]
+	mi := &file_tine_v1_host_proto_msgTypes[52]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3692,7 +3774,7 @@ func (x *GetHostStatusResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetHostStatusResponse.ProtoReflect.Descriptor instead.
 func (*GetHostStatusResponse) Descriptor() ([]byte, []int) {
-	return file_tine_v1_host_proto_rawDescGZIP(), []int{51}
+	return file_tine_v1_host_proto_rawDescGZIP(), []int{52}
 }
 
 func (x *GetHostStatusResponse) GetName() string {
@@ -3798,7 +3880,7 @@ type SetDrainingRequest struct {
 
 func (x *SetDrainingRequest) Reset() {
 	*x = SetDrainingRequest{}
-	mi := &file_tine_v1_host_proto_msgTypes[52]
+	mi := &file_tine_v1_host_proto_msgTypes[53]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3810,7 +3892,7 @@ func (x *SetDrainingRequest) String() string {
 func (*SetDrainingRequest) ProtoMessage() {}
 
 func (x *SetDrainingRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tine_v1_host_proto_msgTypes[52]
+	mi := &file_tine_v1_host_proto_msgTypes[53]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3823,7 +3905,7 @@ func (x *SetDrainingRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetDrainingRequest.ProtoReflect.Descriptor instead.
 func (*SetDrainingRequest) Descriptor() ([]byte, []int) {
-	return file_tine_v1_host_proto_rawDescGZIP(), []int{52}
+	return file_tine_v1_host_proto_rawDescGZIP(), []int{53}
 }
 
 func (x *SetDrainingRequest) GetDraining() bool {
@@ -3856,7 +3938,7 @@ type SetDrainingResponse struct {
 
 func (x *SetDrainingResponse) Reset() {
 	*x = SetDrainingResponse{}
-	mi := &file_tine_v1_host_proto_msgTypes[53]
+	mi := &file_tine_v1_host_proto_msgTypes[54]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3868,7 +3950,7 @@ func (x *SetDrainingResponse) String() string {
 func (*SetDrainingResponse) ProtoMessage() {}
 
 func (x *SetDrainingResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tine_v1_host_proto_msgTypes[53]
+	mi := &file_tine_v1_host_proto_msgTypes[54]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3881,7 +3963,7 @@ func (x *SetDrainingResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetDrainingResponse.ProtoReflect.Descriptor instead.
 func (*SetDrainingResponse) Descriptor() ([]byte, []int) {
-	return file_tine_v1_host_proto_rawDescGZIP(), []int{53}
+	return file_tine_v1_host_proto_rawDescGZIP(), []int{54}
 }
 
 func (x *SetDrainingResponse) GetMountCount() uint64 {
@@ -3901,7 +3983,7 @@ type UpgradeRequest struct {
 
 func (x *UpgradeRequest) Reset() {
 	*x = UpgradeRequest{}
-	mi := &file_tine_v1_host_proto_msgTypes[54]
+	mi := &file_tine_v1_host_proto_msgTypes[55]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3913,7 +3995,7 @@ func (x *UpgradeRequest) String() string {
 func (*UpgradeRequest) ProtoMessage() {}
 
 func (x *UpgradeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tine_v1_host_proto_msgTypes[54]
+	mi := &file_tine_v1_host_proto_msgTypes[55]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3926,7 +4008,7 @@ func (x *UpgradeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UpgradeRequest.ProtoReflect.Descriptor instead.
 func (*UpgradeRequest) Descriptor() ([]byte, []int) {
-	return file_tine_v1_host_proto_rawDescGZIP(), []int{54}
+	return file_tine_v1_host_proto_rawDescGZIP(), []int{55}
 }
 
 func (x *UpgradeRequest) GetBinaryPath() string {
@@ -3944,7 +4026,7 @@ type UpgradeResponse struct {
 
 func (x *UpgradeResponse) Reset() {
 	*x = UpgradeResponse{}
-	mi := &file_tine_v1_host_proto_msgTypes[55]
+	mi := &file_tine_v1_host_proto_msgTypes[56]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3956,7 +4038,7 @@ func (x *UpgradeResponse) String() string {
 func (*UpgradeResponse) ProtoMessage() {}
 
 func (x *UpgradeResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tine_v1_host_proto_msgTypes[55]
+	mi := &file_tine_v1_host_proto_msgTypes[56]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3969,7 +4051,7 @@ func (x *UpgradeResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UpgradeResponse.ProtoReflect.Descriptor instead.
 func (*UpgradeResponse) Descriptor() ([]byte, []int) {
-	return file_tine_v1_host_proto_rawDescGZIP(), []int{55}
+	return file_tine_v1_host_proto_rawDescGZIP(), []int{56}
 }
 
 var File_tine_v1_host_proto protoreflect.FileDescriptor
@@ -4090,7 +4172,7 @@ const file_tine_v1_host_proto_rawDesc = "" +
 	"checkpoint\x12%\n" +
 	"\x0euploaded_bytes\x18\x02 \x01(\x04R\ruploadedBytes\x12+\n" +
 	"\x11unapplied_filters\x18\x03 \x03(\tR\x10unappliedFilters\x12\x1a\n" +
-	"\bwarnings\x18< \x03(\tR\bwarnings\"\xd5\x02\n" +
+	"\bwarnings\x18< \x03(\tR\bwarnings\"\x8e\x03\n" +
 	"\vForkRequest\x12\x1d\n" +
 	"\n" +
 	"request_id\x18\x01 \x01(\tR\trequestId\x12\x10\n" +
@@ -4102,7 +4184,8 @@ const file_tine_v1_host_proto_rawDesc = "" +
 	"\x11workspace_options\x18\a \x01(\v2\x19.tine.v1.WorkspaceOptionsR\x10workspaceOptions\x12:\n" +
 	"\rmount_options\x18\b \x01(\v2\x15.tine.v1.MountOptionsR\fmountOptions\x12\x1d\n" +
 	"\n" +
-	"advance_to\x18\x14 \x01(\tR\tadvanceTo\x12\x1b\n" +
+	"advance_to\x18\x14 \x01(\tR\tadvanceTo\x127\n" +
+	"\fgit_settings\x18\x15 \x01(\v2\x14.tine.v1.GitSettingsR\vgitSettings\x12\x1b\n" +
 	"\towner_pid\x18\x1e \x01(\rR\bownerPid\"P\n" +
 	"\fForkResponse\x12$\n" +
 	"\x05mount\x18\x01 \x01(\v2\x0e.tine.v1.MountR\x05mount\x12\x1a\n" +
@@ -4198,7 +4281,7 @@ const file_tine_v1_host_proto_rawDesc = "" +
 	"\n" +
 	"checkpoint\x18\x01 \x01(\v2\x13.tine.v1.CheckpointR\n" +
 	"checkpoint\x12\x1a\n" +
-	"\bwarnings\x18< \x03(\tR\bwarnings\"\x9b\x01\n" +
+	"\bwarnings\x18< \x03(\tR\bwarnings\"\xd4\x01\n" +
 	"\x0eAdvanceRequest\x12\x1d\n" +
 	"\n" +
 	"request_id\x18\x01 \x01(\tR\trequestId\x12\x14\n" +
@@ -4206,7 +4289,20 @@ const file_tine_v1_host_proto_rawDesc = "" +
 	"\x03ref\x18\x03 \x01(\tR\x03ref\x12\x14\n" +
 	"\x05force\x18\x04 \x01(\bR\x05force\x12\x12\n" +
 	"\x04wait\x18\x05 \x01(\bR\x04wait\x12\x18\n" +
-	"\amessage\x18\x06 \x01(\tR\amessage\"b\n" +
+	"\amessage\x18\x06 \x01(\tR\amessage\x127\n" +
+	"\fgit_settings\x18\a \x01(\v2\x14.tine.v1.GitSettingsR\vgitSettings\"\xab\x02\n" +
+	"\vGitSettings\x12>\n" +
+	"\bdefaults\x18\x01 \x03(\v2\".tine.v1.GitSettings.DefaultsEntryR\bdefaults\x12A\n" +
+	"\toverrides\x18\x02 \x03(\v2#.tine.v1.GitSettings.OverridesEntryR\toverrides\x12\x1e\n" +
+	"\n" +
+	"attributes\x18\x03 \x01(\fR\n" +
+	"attributes\x1a;\n" +
+	"\rDefaultsEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\x1a<\n" +
+	"\x0eOverridesEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"b\n" +
 	"\x0fAdvanceResponse\x123\n" +
 	"\n" +
 	"checkpoint\x18\x01 \x01(\v2\x13.tine.v1.CheckpointR\n" +
@@ -4399,7 +4495,7 @@ func file_tine_v1_host_proto_rawDescGZIP() []byte {
 	return file_tine_v1_host_proto_rawDescData
 }
 
-var file_tine_v1_host_proto_msgTypes = make([]protoimpl.MessageInfo, 59)
+var file_tine_v1_host_proto_msgTypes = make([]protoimpl.MessageInfo, 62)
 var file_tine_v1_host_proto_goTypes = []any{
 	(*Checkpoint)(nil),               // 0: tine.v1.Checkpoint
 	(*Mount)(nil),                    // 1: tine.v1.Mount
@@ -4428,131 +4524,138 @@ var file_tine_v1_host_proto_goTypes = []any{
 	(*RestoreRequest)(nil),           // 24: tine.v1.RestoreRequest
 	(*RestoreResponse)(nil),          // 25: tine.v1.RestoreResponse
 	(*AdvanceRequest)(nil),           // 26: tine.v1.AdvanceRequest
-	(*AdvanceResponse)(nil),          // 27: tine.v1.AdvanceResponse
-	(*ListCheckpointsRequest)(nil),   // 28: tine.v1.ListCheckpointsRequest
-	(*ListCheckpointsResponse)(nil),  // 29: tine.v1.ListCheckpointsResponse
-	(*ListWorkspacesRequest)(nil),    // 30: tine.v1.ListWorkspacesRequest
-	(*ListWorkspacesResponse)(nil),   // 31: tine.v1.ListWorkspacesResponse
-	(*DiffRequest)(nil),              // 32: tine.v1.DiffRequest
-	(*DiffResponse)(nil),             // 33: tine.v1.DiffResponse
-	(*StreamPatchRequest)(nil),       // 34: tine.v1.StreamPatchRequest
-	(*StreamPatchResponse)(nil),      // 35: tine.v1.StreamPatchResponse
-	(*ExportRequest)(nil),            // 36: tine.v1.ExportRequest
-	(*ExportResponse)(nil),           // 37: tine.v1.ExportResponse
-	(*StreamArchiveRequest)(nil),     // 38: tine.v1.StreamArchiveRequest
-	(*StreamArchiveResponse)(nil),    // 39: tine.v1.StreamArchiveResponse
-	(*DeleteRequest)(nil),            // 40: tine.v1.DeleteRequest
-	(*DeleteResponse)(nil),           // 41: tine.v1.DeleteResponse
-	(*UpdateWorkspaceRequest)(nil),   // 42: tine.v1.UpdateWorkspaceRequest
-	(*UpdateWorkspaceResponse)(nil),  // 43: tine.v1.UpdateWorkspaceResponse
-	(*VerifyRequest)(nil),            // 44: tine.v1.VerifyRequest
-	(*VerifyResponse)(nil),           // 45: tine.v1.VerifyResponse
-	(*CollectGarbageRequest)(nil),    // 46: tine.v1.CollectGarbageRequest
-	(*CollectGarbageResponse)(nil),   // 47: tine.v1.CollectGarbageResponse
-	(*GetProgressRequest)(nil),       // 48: tine.v1.GetProgressRequest
-	(*GetProgressResponse)(nil),      // 49: tine.v1.GetProgressResponse
-	(*GetHostStatusRequest)(nil),     // 50: tine.v1.GetHostStatusRequest
-	(*GetHostStatusResponse)(nil),    // 51: tine.v1.GetHostStatusResponse
-	(*SetDrainingRequest)(nil),       // 52: tine.v1.SetDrainingRequest
-	(*SetDrainingResponse)(nil),      // 53: tine.v1.SetDrainingResponse
-	(*UpgradeRequest)(nil),           // 54: tine.v1.UpgradeRequest
-	(*UpgradeResponse)(nil),          // 55: tine.v1.UpgradeResponse
-	nil,                              // 56: tine.v1.Workspace.LabelsEntry
-	nil,                              // 57: tine.v1.WorkspaceOptions.LabelsEntry
-	nil,                              // 58: tine.v1.UpdateWorkspaceRequest.LabelsEntry
-	(*timestamppb.Timestamp)(nil),    // 59: google.protobuf.Timestamp
-	(*durationpb.Duration)(nil),      // 60: google.protobuf.Duration
+	(*GitSettings)(nil),              // 27: tine.v1.GitSettings
+	(*AdvanceResponse)(nil),          // 28: tine.v1.AdvanceResponse
+	(*ListCheckpointsRequest)(nil),   // 29: tine.v1.ListCheckpointsRequest
+	(*ListCheckpointsResponse)(nil),  // 30: tine.v1.ListCheckpointsResponse
+	(*ListWorkspacesRequest)(nil),    // 31: tine.v1.ListWorkspacesRequest
+	(*ListWorkspacesResponse)(nil),   // 32: tine.v1.ListWorkspacesResponse
+	(*DiffRequest)(nil),              // 33: tine.v1.DiffRequest
+	(*DiffResponse)(nil),             // 34: tine.v1.DiffResponse
+	(*StreamPatchRequest)(nil),       // 35: tine.v1.StreamPatchRequest
+	(*StreamPatchResponse)(nil),      // 36: tine.v1.StreamPatchResponse
+	(*ExportRequest)(nil),            // 37: tine.v1.ExportRequest
+	(*ExportResponse)(nil),           // 38: tine.v1.ExportResponse
+	(*StreamArchiveRequest)(nil),     // 39: tine.v1.StreamArchiveRequest
+	(*StreamArchiveResponse)(nil),    // 40: tine.v1.StreamArchiveResponse
+	(*DeleteRequest)(nil),            // 41: tine.v1.DeleteRequest
+	(*DeleteResponse)(nil),           // 42: tine.v1.DeleteResponse
+	(*UpdateWorkspaceRequest)(nil),   // 43: tine.v1.UpdateWorkspaceRequest
+	(*UpdateWorkspaceResponse)(nil),  // 44: tine.v1.UpdateWorkspaceResponse
+	(*VerifyRequest)(nil),            // 45: tine.v1.VerifyRequest
+	(*VerifyResponse)(nil),           // 46: tine.v1.VerifyResponse
+	(*CollectGarbageRequest)(nil),    // 47: tine.v1.CollectGarbageRequest
+	(*CollectGarbageResponse)(nil),   // 48: tine.v1.CollectGarbageResponse
+	(*GetProgressRequest)(nil),       // 49: tine.v1.GetProgressRequest
+	(*GetProgressResponse)(nil),      // 50: tine.v1.GetProgressResponse
+	(*GetHostStatusRequest)(nil),     // 51: tine.v1.GetHostStatusRequest
+	(*GetHostStatusResponse)(nil),    // 52: tine.v1.GetHostStatusResponse
+	(*SetDrainingRequest)(nil),       // 53: tine.v1.SetDrainingRequest
+	(*SetDrainingResponse)(nil),      // 54: tine.v1.SetDrainingResponse
+	(*UpgradeRequest)(nil),           // 55: tine.v1.UpgradeRequest
+	(*UpgradeResponse)(nil),          // 56: tine.v1.UpgradeResponse
+	nil,                              // 57: tine.v1.Workspace.LabelsEntry
+	nil,                              // 58: tine.v1.WorkspaceOptions.LabelsEntry
+	nil,                              // 59: tine.v1.GitSettings.DefaultsEntry
+	nil,                              // 60: tine.v1.GitSettings.OverridesEntry
+	nil,                              // 61: tine.v1.UpdateWorkspaceRequest.LabelsEntry
+	(*timestamppb.Timestamp)(nil),    // 62: google.protobuf.Timestamp
+	(*durationpb.Duration)(nil),      // 63: google.protobuf.Duration
 }
 var file_tine_v1_host_proto_depIdxs = []int32{
-	59, // 0: tine.v1.Checkpoint.created_at:type_name -> google.protobuf.Timestamp
+	62, // 0: tine.v1.Checkpoint.created_at:type_name -> google.protobuf.Timestamp
 	0,  // 1: tine.v1.Mount.checkpoint:type_name -> tine.v1.Checkpoint
 	0,  // 2: tine.v1.Workspace.head:type_name -> tine.v1.Checkpoint
-	56, // 3: tine.v1.Workspace.labels:type_name -> tine.v1.Workspace.LabelsEntry
-	59, // 4: tine.v1.Workspace.created_at:type_name -> google.protobuf.Timestamp
-	60, // 5: tine.v1.Workspace.ttl:type_name -> google.protobuf.Duration
-	59, // 6: tine.v1.Workspace.mounted_at:type_name -> google.protobuf.Timestamp
-	57, // 7: tine.v1.WorkspaceOptions.labels:type_name -> tine.v1.WorkspaceOptions.LabelsEntry
-	60, // 8: tine.v1.WorkspaceOptions.ttl:type_name -> google.protobuf.Duration
+	57, // 3: tine.v1.Workspace.labels:type_name -> tine.v1.Workspace.LabelsEntry
+	62, // 4: tine.v1.Workspace.created_at:type_name -> google.protobuf.Timestamp
+	63, // 5: tine.v1.Workspace.ttl:type_name -> google.protobuf.Duration
+	62, // 6: tine.v1.Workspace.mounted_at:type_name -> google.protobuf.Timestamp
+	58, // 7: tine.v1.WorkspaceOptions.labels:type_name -> tine.v1.WorkspaceOptions.LabelsEntry
+	63, // 8: tine.v1.WorkspaceOptions.ttl:type_name -> google.protobuf.Duration
 	4,  // 9: tine.v1.MountOptions.owner:type_name -> tine.v1.Owner
-	60, // 10: tine.v1.MountOptions.autosave:type_name -> google.protobuf.Duration
+	63, // 10: tine.v1.MountOptions.autosave:type_name -> google.protobuf.Duration
 	3,  // 11: tine.v1.ImportRequest.workspace_options:type_name -> tine.v1.WorkspaceOptions
 	0,  // 12: tine.v1.ImportResponse.checkpoint:type_name -> tine.v1.Checkpoint
 	3,  // 13: tine.v1.ForkRequest.workspace_options:type_name -> tine.v1.WorkspaceOptions
 	5,  // 14: tine.v1.ForkRequest.mount_options:type_name -> tine.v1.MountOptions
-	1,  // 15: tine.v1.ForkResponse.mount:type_name -> tine.v1.Mount
-	5,  // 16: tine.v1.MountWorkspaceRequest.mount_options:type_name -> tine.v1.MountOptions
-	1,  // 17: tine.v1.MountWorkspaceResponse.mount:type_name -> tine.v1.Mount
-	0,  // 18: tine.v1.CreateCheckpointResponse.checkpoint:type_name -> tine.v1.Checkpoint
-	1,  // 19: tine.v1.GetStatusResponse.mount:type_name -> tine.v1.Mount
-	6,  // 20: tine.v1.GetStatusResponse.changes:type_name -> tine.v1.Change
-	6,  // 21: tine.v1.GetStatusResponse.excluded_changes:type_name -> tine.v1.Change
-	17, // 22: tine.v1.GetStatusResponse.reads:type_name -> tine.v1.SourceReads
-	0,  // 23: tine.v1.UnmountResponse.checkpoint:type_name -> tine.v1.Checkpoint
-	0,  // 24: tine.v1.RescueResponse.checkpoint:type_name -> tine.v1.Checkpoint
-	0,  // 25: tine.v1.RestoreResponse.checkpoint:type_name -> tine.v1.Checkpoint
-	0,  // 26: tine.v1.AdvanceResponse.checkpoint:type_name -> tine.v1.Checkpoint
-	0,  // 27: tine.v1.ListCheckpointsResponse.checkpoints:type_name -> tine.v1.Checkpoint
-	60, // 28: tine.v1.ListWorkspacesRequest.older_than:type_name -> google.protobuf.Duration
-	2,  // 29: tine.v1.ListWorkspacesResponse.workspaces:type_name -> tine.v1.Workspace
-	6,  // 30: tine.v1.DiffResponse.changes:type_name -> tine.v1.Change
-	0,  // 31: tine.v1.ExportResponse.checkpoint:type_name -> tine.v1.Checkpoint
-	60, // 32: tine.v1.DeleteRequest.older_than:type_name -> google.protobuf.Duration
-	58, // 33: tine.v1.UpdateWorkspaceRequest.labels:type_name -> tine.v1.UpdateWorkspaceRequest.LabelsEntry
-	60, // 34: tine.v1.UpdateWorkspaceRequest.ttl:type_name -> google.protobuf.Duration
-	2,  // 35: tine.v1.UpdateWorkspaceResponse.workspace:type_name -> tine.v1.Workspace
-	7,  // 36: tine.v1.HostService.Import:input_type -> tine.v1.ImportRequest
-	9,  // 37: tine.v1.HostService.Fork:input_type -> tine.v1.ForkRequest
-	11, // 38: tine.v1.HostService.MountWorkspace:input_type -> tine.v1.MountWorkspaceRequest
-	13, // 39: tine.v1.HostService.CreateCheckpoint:input_type -> tine.v1.CreateCheckpointRequest
-	15, // 40: tine.v1.HostService.GetStatus:input_type -> tine.v1.GetStatusRequest
-	18, // 41: tine.v1.HostService.Unmount:input_type -> tine.v1.UnmountRequest
-	20, // 42: tine.v1.HostService.Discard:input_type -> tine.v1.DiscardRequest
-	22, // 43: tine.v1.HostService.Rescue:input_type -> tine.v1.RescueRequest
-	24, // 44: tine.v1.HostService.Restore:input_type -> tine.v1.RestoreRequest
-	26, // 45: tine.v1.HostService.Advance:input_type -> tine.v1.AdvanceRequest
-	28, // 46: tine.v1.HostService.ListCheckpoints:input_type -> tine.v1.ListCheckpointsRequest
-	30, // 47: tine.v1.HostService.ListWorkspaces:input_type -> tine.v1.ListWorkspacesRequest
-	32, // 48: tine.v1.HostService.Diff:input_type -> tine.v1.DiffRequest
-	34, // 49: tine.v1.HostService.StreamPatch:input_type -> tine.v1.StreamPatchRequest
-	36, // 50: tine.v1.HostService.Export:input_type -> tine.v1.ExportRequest
-	38, // 51: tine.v1.HostService.StreamArchive:input_type -> tine.v1.StreamArchiveRequest
-	40, // 52: tine.v1.HostService.Delete:input_type -> tine.v1.DeleteRequest
-	42, // 53: tine.v1.HostService.UpdateWorkspace:input_type -> tine.v1.UpdateWorkspaceRequest
-	44, // 54: tine.v1.HostService.Verify:input_type -> tine.v1.VerifyRequest
-	46, // 55: tine.v1.HostService.CollectGarbage:input_type -> tine.v1.CollectGarbageRequest
-	48, // 56: tine.v1.HostService.GetProgress:input_type -> tine.v1.GetProgressRequest
-	50, // 57: tine.v1.HostService.GetHostStatus:input_type -> tine.v1.GetHostStatusRequest
-	52, // 58: tine.v1.HostService.SetDraining:input_type -> tine.v1.SetDrainingRequest
-	54, // 59: tine.v1.HostService.Upgrade:input_type -> tine.v1.UpgradeRequest
-	8,  // 60: tine.v1.HostService.Import:output_type -> tine.v1.ImportResponse
-	10, // 61: tine.v1.HostService.Fork:output_type -> tine.v1.ForkResponse
-	12, // 62: tine.v1.HostService.MountWorkspace:output_type -> tine.v1.MountWorkspaceResponse
-	14, // 63: tine.v1.HostService.CreateCheckpoint:output_type -> tine.v1.CreateCheckpointResponse
-	16, // 64: tine.v1.HostService.GetStatus:output_type -> tine.v1.GetStatusResponse
-	19, // 65: tine.v1.HostService.Unmount:output_type -> tine.v1.UnmountResponse
-	21, // 66: tine.v1.HostService.Discard:output_type -> tine.v1.DiscardResponse
-	23, // 67: tine.v1.HostService.Rescue:output_type -> tine.v1.RescueResponse
-	25, // 68: tine.v1.HostService.Restore:output_type -> tine.v1.RestoreResponse
-	27, // 69: tine.v1.HostService.Advance:output_type -> tine.v1.AdvanceResponse
-	29, // 70: tine.v1.HostService.ListCheckpoints:output_type -> tine.v1.ListCheckpointsResponse
-	31, // 71: tine.v1.HostService.ListWorkspaces:output_type -> tine.v1.ListWorkspacesResponse
-	33, // 72: tine.v1.HostService.Diff:output_type -> tine.v1.DiffResponse
-	35, // 73: tine.v1.HostService.StreamPatch:output_type -> tine.v1.StreamPatchResponse
-	37, // 74: tine.v1.HostService.Export:output_type -> tine.v1.ExportResponse
-	39, // 75: tine.v1.HostService.StreamArchive:output_type -> tine.v1.StreamArchiveResponse
-	41, // 76: tine.v1.HostService.Delete:output_type -> tine.v1.DeleteResponse
-	43, // 77: tine.v1.HostService.UpdateWorkspace:output_type -> tine.v1.UpdateWorkspaceResponse
-	45, // 78: tine.v1.HostService.Verify:output_type -> tine.v1.VerifyResponse
-	47, // 79: tine.v1.HostService.CollectGarbage:output_type -> tine.v1.CollectGarbageResponse
-	49, // 80: tine.v1.HostService.GetProgress:output_type -> tine.v1.GetProgressResponse
-	51, // 81: tine.v1.HostService.GetHostStatus:output_type -> tine.v1.GetHostStatusResponse
-	53, // 82: tine.v1.HostService.SetDraining:output_type -> tine.v1.SetDrainingResponse
-	55, // 83: tine.v1.HostService.Upgrade:output_type -> tine.v1.UpgradeResponse
-	60, // [60:84] is the sub-list for method output_type
-	36, // [36:60] is the sub-list for method input_type
-	36, // [36:36] is the sub-list for extension type_name
-	36, // [36:36] is the sub-list for extension extendee
-	0,  // [0:36] is the sub-list for field type_name
+	27, // 15: tine.v1.ForkRequest.git_settings:type_name -> tine.v1.GitSettings
+	1,  // 16: tine.v1.ForkResponse.mount:type_name -> tine.v1.Mount
+	5,  // 17: tine.v1.MountWorkspaceRequest.mount_options:type_name -> tine.v1.MountOptions
+	1,  // 18: tine.v1.MountWorkspaceResponse.mount:type_name -> tine.v1.Mount
+	0,  // 19: tine.v1.CreateCheckpointResponse.checkpoint:type_name -> tine.v1.Checkpoint
+	1,  // 20: tine.v1.GetStatusResponse.mount:type_name -> tine.v1.Mount
+	6,  // 21: tine.v1.GetStatusResponse.changes:type_name -> tine.v1.Change
+	6,  // 22: tine.v1.GetStatusResponse.excluded_changes:type_name -> tine.v1.Change
+	17, // 23: tine.v1.GetStatusResponse.reads:type_name -> tine.v1.SourceReads
+	0,  // 24: tine.v1.UnmountResponse.checkpoint:type_name -> tine.v1.Checkpoint
+	0,  // 25: tine.v1.RescueResponse.checkpoint:type_name -> tine.v1.Checkpoint
+	0,  // 26: tine.v1.RestoreResponse.checkpoint:type_name -> tine.v1.Checkpoint
+	27, // 27: tine.v1.AdvanceRequest.git_settings:type_name -> tine.v1.GitSettings
+	59, // 28: tine.v1.GitSettings.defaults:type_name -> tine.v1.GitSettings.DefaultsEntry
+	60, // 29: tine.v1.GitSettings.overrides:type_name -> tine.v1.GitSettings.OverridesEntry
+	0,  // 30: tine.v1.AdvanceResponse.checkpoint:type_name -> tine.v1.Checkpoint
+	0,  // 31: tine.v1.ListCheckpointsResponse.checkpoints:type_name -> tine.v1.Checkpoint
+	63, // 32: tine.v1.ListWorkspacesRequest.older_than:type_name -> google.protobuf.Duration
+	2,  // 33: tine.v1.ListWorkspacesResponse.workspaces:type_name -> tine.v1.Workspace
+	6,  // 34: tine.v1.DiffResponse.changes:type_name -> tine.v1.Change
+	0,  // 35: tine.v1.ExportResponse.checkpoint:type_name -> tine.v1.Checkpoint
+	63, // 36: tine.v1.DeleteRequest.older_than:type_name -> google.protobuf.Duration
+	61, // 37: tine.v1.UpdateWorkspaceRequest.labels:type_name -> tine.v1.UpdateWorkspaceRequest.LabelsEntry
+	63, // 38: tine.v1.UpdateWorkspaceRequest.ttl:type_name -> google.protobuf.Duration
+	2,  // 39: tine.v1.UpdateWorkspaceResponse.workspace:type_name -> tine.v1.Workspace
+	7,  // 40: tine.v1.HostService.Import:input_type -> tine.v1.ImportRequest
+	9,  // 41: tine.v1.HostService.Fork:input_type -> tine.v1.ForkRequest
+	11, // 42: tine.v1.HostService.MountWorkspace:input_type -> tine.v1.MountWorkspaceRequest
+	13, // 43: tine.v1.HostService.CreateCheckpoint:input_type -> tine.v1.CreateCheckpointRequest
+	15, // 44: tine.v1.HostService.GetStatus:input_type -> tine.v1.GetStatusRequest
+	18, // 45: tine.v1.HostService.Unmount:input_type -> tine.v1.UnmountRequest
+	20, // 46: tine.v1.HostService.Discard:input_type -> tine.v1.DiscardRequest
+	22, // 47: tine.v1.HostService.Rescue:input_type -> tine.v1.RescueRequest
+	24, // 48: tine.v1.HostService.Restore:input_type -> tine.v1.RestoreRequest
+	26, // 49: tine.v1.HostService.Advance:input_type -> tine.v1.AdvanceRequest
+	29, // 50: tine.v1.HostService.ListCheckpoints:input_type -> tine.v1.ListCheckpointsRequest
+	31, // 51: tine.v1.HostService.ListWorkspaces:input_type -> tine.v1.ListWorkspacesRequest
+	33, // 52: tine.v1.HostService.Diff:input_type -> tine.v1.DiffRequest
+	35, // 53: tine.v1.HostService.StreamPatch:input_type -> tine.v1.StreamPatchRequest
+	37, // 54: tine.v1.HostService.Export:input_type -> tine.v1.ExportRequest
+	39, // 55: tine.v1.HostService.StreamArchive:input_type -> tine.v1.StreamArchiveRequest
+	41, // 56: tine.v1.HostService.Delete:input_type -> tine.v1.DeleteRequest
+	43, // 57: tine.v1.HostService.UpdateWorkspace:input_type -> tine.v1.UpdateWorkspaceRequest
+	45, // 58: tine.v1.HostService.Verify:input_type -> tine.v1.VerifyRequest
+	47, // 59: tine.v1.HostService.CollectGarbage:input_type -> tine.v1.CollectGarbageRequest
+	49, // 60: tine.v1.HostService.GetProgress:input_type -> tine.v1.GetProgressRequest
+	51, // 61: tine.v1.HostService.GetHostStatus:input_type -> tine.v1.GetHostStatusRequest
+	53, // 62: tine.v1.HostService.SetDraining:input_type -> tine.v1.SetDrainingRequest
+	55, // 63: tine.v1.HostService.Upgrade:input_type -> tine.v1.UpgradeRequest
+	8,  // 64: tine.v1.HostService.Import:output_type -> tine.v1.ImportResponse
+	10, // 65: tine.v1.HostService.Fork:output_type -> tine.v1.ForkResponse
+	12, // 66: tine.v1.HostService.MountWorkspace:output_type -> tine.v1.MountWorkspaceResponse
+	14, // 67: tine.v1.HostService.CreateCheckpoint:output_type -> tine.v1.CreateCheckpointResponse
+	16, // 68: tine.v1.HostService.GetStatus:output_type -> tine.v1.GetStatusResponse
+	19, // 69: tine.v1.HostService.Unmount:output_type -> tine.v1.UnmountResponse
+	21, // 70: tine.v1.HostService.Discard:output_type -> tine.v1.DiscardResponse
+	23, // 71: tine.v1.HostService.Rescue:output_type -> tine.v1.RescueResponse
+	25, // 72: tine.v1.HostService.Restore:output_type -> tine.v1.RestoreResponse
+	28, // 73: tine.v1.HostService.Advance:output_type -> tine.v1.AdvanceResponse
+	30, // 74: tine.v1.HostService.ListCheckpoints:output_type -> tine.v1.ListCheckpointsResponse
+	32, // 75: tine.v1.HostService.ListWorkspaces:output_type -> tine.v1.ListWorkspacesResponse
+	34, // 76: tine.v1.HostService.Diff:output_type -> tine.v1.DiffResponse
+	36, // 77: tine.v1.HostService.StreamPatch:output_type -> tine.v1.StreamPatchResponse
+	38, // 78: tine.v1.HostService.Export:output_type -> tine.v1.ExportResponse
+	40, // 79: tine.v1.HostService.StreamArchive:output_type -> tine.v1.StreamArchiveResponse
+	42, // 80: tine.v1.HostService.Delete:output_type -> tine.v1.DeleteResponse
+	44, // 81: tine.v1.HostService.UpdateWorkspace:output_type -> tine.v1.UpdateWorkspaceResponse
+	46, // 82: tine.v1.HostService.Verify:output_type -> tine.v1.VerifyResponse
+	48, // 83: tine.v1.HostService.CollectGarbage:output_type -> tine.v1.CollectGarbageResponse
+	50, // 84: tine.v1.HostService.GetProgress:output_type -> tine.v1.GetProgressResponse
+	52, // 85: tine.v1.HostService.GetHostStatus:output_type -> tine.v1.GetHostStatusResponse
+	54, // 86: tine.v1.HostService.SetDraining:output_type -> tine.v1.SetDrainingResponse
+	56, // 87: tine.v1.HostService.Upgrade:output_type -> tine.v1.UpgradeResponse
+	64, // [64:88] is the sub-list for method output_type
+	40, // [40:64] is the sub-list for method input_type
+	40, // [40:40] is the sub-list for extension type_name
+	40, // [40:40] is the sub-list for extension extendee
+	0,  // [0:40] is the sub-list for field type_name
 }
 
 func init() { file_tine_v1_host_proto_init() }
@@ -4564,17 +4667,17 @@ func file_tine_v1_host_proto_init() {
 	file_tine_v1_host_proto_msgTypes[1].OneofWrappers = []any{}
 	file_tine_v1_host_proto_msgTypes[2].OneofWrappers = []any{}
 	file_tine_v1_host_proto_msgTypes[6].OneofWrappers = []any{}
-	file_tine_v1_host_proto_msgTypes[42].OneofWrappers = []any{}
-	file_tine_v1_host_proto_msgTypes[45].OneofWrappers = []any{}
-	file_tine_v1_host_proto_msgTypes[47].OneofWrappers = []any{}
-	file_tine_v1_host_proto_msgTypes[51].OneofWrappers = []any{}
+	file_tine_v1_host_proto_msgTypes[43].OneofWrappers = []any{}
+	file_tine_v1_host_proto_msgTypes[46].OneofWrappers = []any{}
+	file_tine_v1_host_proto_msgTypes[48].OneofWrappers = []any{}
+	file_tine_v1_host_proto_msgTypes[52].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_tine_v1_host_proto_rawDesc), len(file_tine_v1_host_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   59,
+			NumMessages:   62,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

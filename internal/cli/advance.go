@@ -23,7 +23,15 @@ It fails, and changes nothing, if a tracked file has local changes or HEAD has m
 			last := len(arguments) - 1
 			request.Ref = arguments[last]
 			advance := func() (*tinev1.AdvanceResponse, error) {
-				return callWithProgress(command.Context(), a, "Advancing", a.getClient().Advance, request)
+				ctx := command.Context()
+				directory, err := a.findGitDirectory(ctx, request.GetMount())
+				if err == nil {
+					request.GitSettings, err = readGitSettings(ctx, directory)
+				}
+				if err != nil {
+					return nil, err
+				}
+				return callWithProgress(ctx, a, "Advancing", a.getClient().Advance, request)
 			}
 			response, err := callOnMount(a, getArgument(arguments[:last], 0), &request.Mount, advance)
 			if err != nil {

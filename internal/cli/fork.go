@@ -49,6 +49,13 @@ func newForkCommand(a *application) *cobra.Command {
 
 // callFork says on stderr why a fork with --wait takes long, so that a CI log shows the cause.
 func (a *application) callFork(ctx context.Context, request *tinev1.ForkRequest) (*tinev1.ForkResponse, error) {
+	if request.GetAdvanceTo() != "" {
+		settings, err := readGitSettings(ctx, "/")
+		if err != nil {
+			return nil, err
+		}
+		request.GitSettings = settings
+	}
 	if request.GetWait() {
 		ref := cmp.Or(request.GetAdvanceTo(), request.GetRef())
 		printNotice := func() { a.printNotice("tine: waiting for %s to be imported", ref) }

@@ -30,6 +30,8 @@ type AdvanceRequest struct {
 	KeepsEqualCheckout bool
 	// IsExcluded, if set, selects the files that the advance must not need to change.
 	IsExcluded func(path string) bool
+	// Settings are those of the caller's git.
+	Settings gitconfig.Settings
 	// ReportActivity is called whenever PrepareAdvance has made progress.
 	ReportActivity func()
 }
@@ -44,7 +46,7 @@ type advance struct {
 	oldIndex, newIndex *gitindex.File
 	edits              *directoryEdit
 	modTime            tree.Timestamp
-	// config is the checkout's own configuration.
+	// config is the checkout's configuration, together with Settings.
 	config gitconfig.File
 	// newRefs has the commit of each ref that the target sets.
 	newRefs map[string]string

@@ -3,6 +3,7 @@ package gitrepo
 import (
 	"errors"
 	"maps"
+	"path"
 	"slices"
 	"strings"
 
@@ -16,8 +17,9 @@ import (
 // filter, and knows no attribute besides the commit's.
 type conversionCheck struct {
 	*advance
-	// before and after have the attributes in the checkout, and imported those of the target alone.
-	before, after, imported *gitattr.Matcher
+	// before and after have the attributes in the checkout, and imported those of the target alone. withUntracked is
+	// after, with the untracked attribute files that stay.
+	before, after, imported, withUntracked *gitattr.Matcher
 	// appliedFilters has the filters whose output is in a file of the checkout.
 	appliedFilters map[string]bool
 }
@@ -26,15 +28,23 @@ type conversionCheck struct {
 // a.kept. It fails if git would write other bytes than the target has.
 func (a *advance) checkConversions() error {
 	override, err := a.checkout.findEntry(a.ctx, "info/attributes")
-	if err != nil || len(a.written) == 0 || override == nil && len(a.newState.AttributeFiles) == 0 {
+	if err != nil || len(a.written) == 0 {
+		return err
+	}
+	untrackedFiles, err := a.findUntrackedAttributeFiles()
+	if err != nil || override == nil && len(a.newState.AttributeFiles)+len(a.Settings.Attributes)+len(untrackedFiles) == 0 {
 		return err
 	}
 	c := conversionCheck{
 		advance: a, appliedFilters: map[string]bool{}, before: gitattr.NewMatcher(a.Reader, a.Checkout),
 		after: gitattr.NewMatcher(a.Reader, a.Target), imported: gitattr.NewMatcher(a.Reader, a.Target),
+		withUntracked: gitattr.NewMatcher(a.Reader, a.Target),
 	}
-	if err := errors.Join(c.before.LoadOverride(a.ctx, override), c.after.LoadOverride(a.ctx, override)); err != nil {
-		return err
+	c.withUntracked.AddedFiles = untrackedFiles
+	for _, matcher := range []*gitattr.Matcher{c.before, c.after, c.withUntracked} {
+		if err := errors.Join(matcher.LoadOverride(a.ctx, override), matcher.SetDefaults(a.Settings.Attributes)); err != nil {
+			return err
+		}
 	}
 	err = a.visitCleanFiles(c.inspectCleanFile)
 	for _, filePath := range slices.Sorted(maps.Keys(a.written)) {
@@ -43,6 +53,21 @@ func (a *advance) checkConversions() error {
 		}
 	}
 	return err
+}
+
+// findUntrackedAttributeFiles returns the value for gitattr.Matcher.AddedFiles.
+func (a *advance) findUntrackedAttributeFiles() (map[string]*tree.Entry, error) {
+	files := map[string]*tree.Entry{}
+	for _, filePath := range a.untracked {
+		if directory, name := path.Split(filePath); name == gitattr.FileName {
+			entry, err := a.Reader.ResolvePath(a.ctx, a.Checkout, filePath)
+			if err != nil {
+				return nil, err
+			}
+			files[strings.TrimSuffix(directory, "/")] = entry
+		}
+	}
+	return files, nil
 }
 
 // inspectCleanFile handles a file that differs from the target's, and that git takes as unmodified.
@@ -73,24 +98,31 @@ func (c *conversionCheck) checkWrittenFile(filePath string) error {
 	c.ReportActivity()
 	after, afterErr := c.after.FindConversion(c.ctx, filePath)
 	imported, importedErr := c.imported.FindConversion(c.ctx, filePath)
-	if err := errors.Join(afterErr, importedErr); err != nil {
+	actual, actualErr := c.withUntracked.FindConversion(c.ctx, filePath)
+	if err := errors.Join(afterErr, importedErr, actualErr); err != nil {
 		return err
 	}
-	if after.Filter != "" && c.isFilterActive(after.Filter) {
+	if actual.Filter != "" && c.isFilterActive(actual.Filter) {
 		return errcode.FailedPrecondition.Errorf("%.300q would change, and an advance cannot run its filter %.100q; "+
 			"move the checkout with git, or set the filter's smudge and process to empty values in .git/config "+
 			"(for LFS, `git lfs install --local --skip-smudge`) and convert the files after the advance",
-			filePath, after.Filter)
+			filePath, actual.Filter)
 	}
-	after.Filter = imported.Filter
-	if after != imported {
-		return newUnsupportedStateError(".git/info/attributes for " + filePath)
+	switch effect := actual.GetCheckoutEffect(); {
+	case effect == imported.GetCheckoutEffect():
+	case effect == after.GetCheckoutEffect() || actual.Encoding != imported.Encoding:
+		return errcode.FailedPrecondition.Errorf("%.300q would change, and an advance cannot convert it by "+
+			".git/info/attributes, your global attribute file or an untracked %s; remove that attribute, or move the "+
+			"checkout with git", filePath, gitattr.FileName)
+	default:
+		// With Force the file is as in a clone, and git takes it as unmodified.
+		c.addConflict(filePath, "would not be converted as an untracked "+gitattr.FileName+" says")
 	}
 	return nil
 }
 
-// isFilterActive reports whether `git checkout` would change a blob with that filter. One that the repository does not
-// configure can be in the user's configuration, which only its output reveals.
+// isFilterActive reports whether `git checkout` would change a blob with that filter. One that neither the
+// repository nor the caller configures can be in a job's configuration, which only its output reveals.
 func (c *conversionCheck) isFilterActive(filter string) bool {
 	process, hasProcess := c.config.GetValue("filter." + filter + ".process")
 	command, hasSmudge := c.config.GetValue("filter." + filter + ".smudge")

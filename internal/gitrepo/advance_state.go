@@ -3,10 +3,8 @@ package gitrepo
 import (
 	"regexp"
 	"slices"
-	"strings"
 
 	"github.com/nuvola-labs/tine/internal/errcode"
-	"github.com/nuvola-labs/tine/internal/gitrepo/gitconfig"
 	"github.com/nuvola-labs/tine/internal/tree"
 )
 
@@ -24,11 +22,6 @@ var (
 	// keptRootRefPattern matches those of them that `git checkout` leaves alone.
 	keptRootRefPattern = regexp.MustCompile(
 		`^(HEAD|FETCH_HEAD|ORIG_HEAD|EDIT_DESCRIPTION|REPLACE_EDITOBJ|(BISECT|NOTES_MERGE|GITGUI)_.*|.*MSG)$`)
-
-	// knownExtensions change nothing that an advance reads or writes.
-	knownExtensions = []string{
-		"noop", "noop-v1", "objectformat", "partialclone", "preciousobjects", "relativeworktrees", "worktreeconfig",
-	}
 )
 
 func newUnsupportedStateError(state string) error {
@@ -60,45 +53,4 @@ func (a *advance) inspectGitDirectory() error {
 		}
 	}
 	return a.checkConfig()
-}
-
-// checkConfig sets a.config.
-func (a *advance) checkConfig() error {
-	for _, name := range []string{"config", "config.worktree"} {
-		text, err := a.checkout.readLimitedText(a.ctx, name, gitconfig.MaxFileSize)
-		if err != nil {
-			return err
-		}
-		a.config = append(a.config, gitconfig.Parse(text)...)
-	}
-	isOverridden := map[string]bool{}
-	for _, variable := range slices.Backward(a.config) {
-		if !isOverridden[variable.Key] && !isSupportedSetting(variable) {
-			return newUnsupportedStateError(variable.Key + "=" + variable.Value)
-		}
-		isOverridden[variable.Key] = true
-	}
-	return nil
-}
-
-func isSupportedSetting(variable gitconfig.Variable) bool {
-	value := strings.ToLower(variable.Value)
-	switch variable.Key {
-	case "core.repositoryformatversion":
-		return value == "0" || value == "1"
-	case "extensions.refstorage":
-		return value == "files"
-	case "core.bare", "core.sparsecheckout":
-		return gitconfig.IsFalse(value)
-	case "core.autocrlf":
-		return gitconfig.IsFalse(value) || value == "input"
-	case "core.eol":
-		return value != "crlf"
-	case "core.symlinks":
-		return !gitconfig.IsFalse(value)
-	case "core.worktree", "core.attributesfile", "attr.tree":
-		return false
-	}
-	extension, isExtension := strings.CutPrefix(variable.Key, "extensions.")
-	return !isExtension || slices.Contains(knownExtensions, extension)
 }

@@ -43,16 +43,18 @@ func (r storedRepository) openFile(ctx context.Context, path string) (*io.Sectio
 
 // readText returns "" if .git has no file at path.
 func (r storedRepository) readText(ctx context.Context, path string) (string, error) {
-	return r.readLimitedText(ctx, path, maxTextFileSize)
+	return r.readLimitedFile(ctx, ".git/"+path, maxTextFileSize)
 }
 
-func (r storedRepository) readLimitedText(ctx context.Context, path string, maxSize int64) (string, error) {
-	file, err := r.openFile(ctx, path)
-	if err != nil {
+// readLimitedFile returns "" if the snapshot has no file at path, which is relative to its root.
+func (r storedRepository) readLimitedFile(ctx context.Context, path string, maxSize int64) (string, error) {
+	entry, err := r.reader.ResolvePath(ctx, r.root, path)
+	if err != nil || entry == nil || entry.Type != tree.File {
 		return "", err
 	}
+	file := gitmount.OpenStoredFile(ctx, r.reader, entry.Ref)
 	if file.Size() > maxSize {
-		return "", errcode.LimitExceeded.Errorf("%q in .git has %d bytes; the limit is %d", path, file.Size(), maxSize)
+		return "", errcode.LimitExceeded.Errorf("%q has %d bytes; the limit is %d", path, file.Size(), maxSize)
 	}
 	data := make([]byte, file.Size())
 	_, err = io.ReadFull(file, data)

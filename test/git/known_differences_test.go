@@ -8,19 +8,6 @@ import (
 	"github.com/nuvola-labs/tine/internal/knownbug"
 )
 
-func TestAdvanceAppliesAGlobalConversionOrIsRejected(t *testing.T) {
-	t.Parallel()
-	if knownbug.ExpectFailure(t, "advance-ignores-global-settings", "the line ends differ from git's") {
-		return
-	}
-	status := newImportedFixture(t).runCommits(`
-		{ tine fork main job --name job; push 'echo edit >d1/f1'; } >&2
-		export GIT_CONFIG_GLOBAL=$PWD/global.config; git config --global core.autocrlf true
-		if tine advance job main >&2; then git -C job ls-files --eol d1/f1
-		else expect_error failed_precondition autocrlf advance job main; fi`)
-	require.NotContains(t, status, "w/lf", "the line ends differ from git's")
-}
-
 // `git worktree move` of git 2.39 leaves the .git file as it is, like mv.
 func TestLinkedWorktreeCanBeMovedAfterACheckpoint(t *testing.T) {
 	t.Parallel()

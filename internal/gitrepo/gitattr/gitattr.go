@@ -32,6 +32,26 @@ const (
 // Conversion has the attributes that make a checked-out file differ from its blob.
 type Conversion struct{ Text, CRLF, EOL, Ident, Filter, Encoding string }
 
+// GetCheckoutEffect returns the part of c that decides the bytes of a checkout, if no setting of git selects CRLF.
+// It leaves out Filter, whose effect depends on the configuration.
+func (c Conversion) GetCheckoutEffect() Conversion {
+	effect := Conversion{Encoding: c.Encoding}
+	if c.Ident == Set {
+		effect.Ident = Set
+	}
+	mode := c.Text
+	if !slices.Contains([]string{Set, Unset, "input", "auto"}, mode) {
+		mode = c.CRLF
+	}
+	if c.EOL == "crlf" && mode != Unset {
+		effect.EOL = c.EOL
+		if mode == "auto" {
+			effect.Text = mode
+		}
+	}
+	return effect
+}
+
 type rule struct {
 	pattern exclude.FilePattern
 	states  []string
@@ -55,6 +75,9 @@ type Matcher struct {
 	// stack has the files from the root to the directory of the latest path.
 	stack    []attributeFile
 	override attributeFile
+	defaults attributeFile
+	// AddedFiles has attribute files that apply although root lacks them, by the path of their directory.
+	AddedFiles map[string]*tree.Entry
 }
 
 // NewMatcher returns a Matcher for the worktree at root.
@@ -65,6 +88,16 @@ func NewMatcher(reader *snapshot.Reader, root tree.Entry) *Matcher {
 // LoadOverride adds the .git/info/attributes of a repository, which overrides every other file. entry may be nil.
 func (m *Matcher) LoadOverride(ctx context.Context, entry *tree.Entry) error {
 	return m.loadFile(ctx, &m.override, entry)
+}
+
+// SetDefaults adds the text of a user's attribute file, which every other file overrides.
+func (m *Matcher) SetDefaults(text []byte) error {
+	if len(text) > maxStackBytes {
+		return errcode.LimitExceeded.Errorf(
+			"git's global attribute files have %d bytes; the limit is %d", len(text), maxStackBytes)
+	}
+	m.defaults.parseText(string(text))
+	return nil
 }
 
 // FindConversion returns the attributes of the file at path, which need not exist.
@@ -78,6 +111,7 @@ func (m *Matcher) FindConversion(ctx context.Context, path string) (Conversion, 
 	for depth, file := range slices.Backward(m.stack) {
 		m.applyRules(values, file.rules, names[depth:])
 	}
+	m.applyRules(values, m.defaults.rules, names)
 	maps.DeleteFunc(values, func(name, value string) bool {
 		return (name == "filter" || name == "working-tree-encoding") && (value == Set || value == Unset)
 	})
@@ -110,7 +144,7 @@ func (m *Matcher) applyStates(values map[string]string, states []string) {
 }
 
 func (m *Matcher) findMacro(name string) []string {
-	for _, macros := range []map[string][]string{m.override.macros, m.stack[0].macros} {
+	for _, macros := range []map[string][]string{m.override.macros, m.stack[0].macros, m.defaults.macros} {
 		if states, isDefined := macros[name]; isDefined {
 			return states
 		}
@@ -153,6 +187,9 @@ func (m *Matcher) loadStack(ctx context.Context, names []string) (err error) {
 		if err == nil && file.directory != nil {
 			entry, err = m.reader.ResolvePath(ctx, *file.directory, FileName)
 		}
+		if entry == nil && len(m.AddedFiles) > 0 {
+			entry = m.AddedFiles[strings.Join(names[:depth], "/")]
+		}
 		if err == nil {
 			err = m.loadFile(ctx, &file, entry)
 		}
@@ -180,13 +217,17 @@ func (m *Matcher) loadFile(ctx context.Context, file *attributeFile, entry *tree
 		text.Write(data)
 		return nil
 	})
-	file.macros = map[string][]string{}
-	for line := range strings.Lines(strings.TrimPrefix(text.String(), "\uFEFF")) {
+	file.parseText(text.String())
+	return err
+}
+
+func (f *attributeFile) parseText(text string) {
+	f.macros = map[string][]string{}
+	for line := range strings.Lines(strings.TrimPrefix(text, "\uFEFF")) {
 		if len(line) <= maxLineLength {
-			file.parseLine(strings.TrimFunc(line, isBlank))
+			f.parseLine(strings.TrimFunc(line, isBlank))
 		}
 	}
-	return err
 }
 
 func isBlank(character rune) bool { return strings.ContainsRune(" \t\r\n", character) }

@@ -26,8 +26,10 @@ const (
 )
 
 // unboundFields are left out of a fingerprint. A rejected unmount, which may have saved under its request id,
-// advises discard_excluded. A fork that made no mount can be repeated by another process.
-var unboundFields = []protoreflect.Name{requestIDField, selectorField, messageField, "discard_excluded", "owner_pid"}
+// advises discard_excluded. A fork that made no mount can be repeated by another process, in another environment.
+var unboundFields = []protoreflect.Name{
+	requestIDField, selectorField, messageField, "discard_excluded", "owner_pid", "git_settings",
+}
 
 // runOnce returns the response of an earlier call with c's request id, or else calls run and records its response.
 func (i *interceptor) runOnce(

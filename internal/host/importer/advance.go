@@ -9,10 +9,12 @@ import (
 	"time"
 
 	"github.com/nuvola-labs/tine/api/controlv1"
+	"github.com/nuvola-labs/tine/api/tinev1"
 	"github.com/nuvola-labs/tine/internal/catalog"
 	"github.com/nuvola-labs/tine/internal/control"
 	"github.com/nuvola-labs/tine/internal/errcode"
 	"github.com/nuvola-labs/tine/internal/gitrepo"
+	"github.com/nuvola-labs/tine/internal/gitrepo/gitconfig"
 	"github.com/nuvola-labs/tine/internal/host/call"
 	"github.com/nuvola-labs/tine/internal/host/checkpoint"
 	"github.com/nuvola-labs/tine/internal/tree"
@@ -27,8 +29,16 @@ type Advance struct {
 	// Force and IsExcluded are those of gitrepo.AdvanceRequest.
 	Force      bool
 	IsExcluded func(path string) bool
+	// Settings may be nil.
+	Settings *tinev1.GitSettings
 	// IsPrivate gives the result a workspace of its own, which the caller deletes. Otherwise equal calls share one.
 	IsPrivate bool
+}
+
+func (a Advance) getSettings() gitconfig.Settings {
+	return gitconfig.Settings{
+		Defaults: a.Settings.GetDefaults(), Overrides: a.Settings.GetOverrides(), Attributes: a.Settings.GetAttributes(),
+	}
 }
 
 // CheckTarget fails unless target, which ref names, is an import from git.
@@ -73,6 +83,10 @@ func (i *Importer) FindCheckout(
 func (i *Importer) PublishAdvance(ctx context.Context, c *call.Call, request Advance) (*controlv1.Checkpoint, error) {
 	checkout := request.Checkout
 	key := fmt.Sprintf("%x %x %q", checkout.GetDigest(), request.Target.GetDigest(), checkout.GetMountPath())
+	// A caller must not get a result that its own settings would reject.
+	if settings := request.getSettings(); !settings.IsEmpty() {
+		key += fmt.Sprintf(" %q", settings)
+	}
 	if request.IsPrivate {
 		key = control.NewRequestID()
 	}
@@ -110,6 +124,7 @@ func (i *Importer) buildAdvance(
 	defer i.gitSlots.Release(1)
 	changes, err := gitrepo.PrepareAdvance(ctx, gitrepo.AdvanceRequest{
 		Reader: i.Reader, Checkout: *checkout, Target: *target, Force: request.Force, IsExcluded: request.IsExcluded,
+		Settings:           request.getSettings(),
 		KeepsEqualCheckout: p.Parent.GetCheckoutCommit() == p.Base.GetGitCommit(),
 		ReportActivity:     func() { i.Budget.ReportProgress(p.Call, 1, 0) },
 	})

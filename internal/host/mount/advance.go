@@ -77,6 +77,7 @@ func (m *Mount) planAdvance(
 	}
 	advanced, err := m.manager.Importer.PublishAdvance(ctx, c, importer.Advance{
 		Checkout: before.Checkpoint, Target: target, Force: request.GetForce(), IsPrivate: true,
+		Settings:   request.GetGitSettings(),
 		IsExcluded: func(path string) bool { return m.excluded.IsOmitted(path, false) },
 	})
 	if err != nil {

@@ -99,7 +99,9 @@ func (g *Manager) findSource(ctx context.Context, c *call.Call, message *tinev1.
 		return "", err
 	}
 	// The source keeps its own changes to tracked files, so a new fork has none to lose.
-	advanced, err := g.Importer.PublishAdvance(ctx, c, importer.Advance{Checkout: source, Target: target, Force: true})
+	advanced, err := g.Importer.PublishAdvance(ctx, c, importer.Advance{
+		Checkout: source, Target: target, Force: true, Settings: message.GetGitSettings(),
+	})
 	return checkpoint.FormatRef(advanced), err
 }
 

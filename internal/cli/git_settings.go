@@ -1,0 +1,48 @@
+package cli
+
+import (
+	"context"
+	"os"
+	"path/filepath"
+
+	"github.com/nuvola-labs/tine/api/tinev1"
+	"github.com/nuvola-labs/tine/internal/errcode"
+	"github.com/nuvola-labs/tine/internal/gitrepo/gitconfig"
+)
+
+// readGitSettings returns what the caller's `git checkout` in directory would depend on, or nil.
+func readGitSettings(ctx context.Context, directory string) (*tinev1.GitSettings, error) {
+	settings, err := gitconfig.ReadSettings(ctx, directory)
+	if err != nil && ctx.Err() == nil {
+		return nil, errcode.FailedPrecondition.Errorf("an advance needs git's settings: %w", err)
+	} else if err != nil || settings.IsEmpty() {
+		return nil, ctx.Err()
+	}
+	return &tinev1.GitSettings{
+		Defaults: settings.Defaults, Overrides: settings.Overrides, Attributes: settings.Attributes,
+	}, nil
+}
+
+// findGitDirectory returns a directory of the mount that selector names. If this process cannot enter one, it returns
+// the root directory, where git has no repository's settings.
+func (a *application) findGitDirectory(ctx context.Context, selector string) (string, error) {
+	candidates := []string{selector}
+	if !filepath.IsAbs(selector) {
+		listing, err := a.getClient().ListWorkspaces(ctx, &tinev1.ListWorkspacesRequest{Local: true})
+		if errcode.Classify(err) == errcode.Unavailable {
+			return "", err
+		}
+		candidates = nil // The advance itself reports any other error.
+		for _, workspace := range listing.GetWorkspaces() {
+			if workspace.GetName() == selector && workspace.GetPath() != "" {
+				candidates = append(candidates, workspace.GetPath())
+			}
+		}
+	}
+	for _, candidate := range candidates {
+		if _, err := os.Stat(candidate + "/."); err == nil {
+			return candidate, nil
+		}
+	}
+	return "/", nil
+}

@@ -1,0 +1,46 @@
+package git_test
+
+import "testing"
+
+func TestAdvanceAppliesAGlobalConversionOrIsRejected(t *testing.T) {
+	t.Parallel()
+	newImportedFixture(t).runCommits(`
+		tine fork main job --name job; push 'echo edit >>d1/f1; echo "f1 filter=large" >d1/.gitattributes'
+		tine fork job@0 --advance main --no-mount # No caller with other settings may share this result.
+		expect_rejection() (
+			export HOME=$(mktemp -d -p $PWD); unset GIT_CONFIG_GLOBAL XDG_CONFIG_HOME; eval "$2"
+			expect_error failed_precondition "$1" advance job main --force
+			if [ -z "${3:-}" ]; then expect_error failed_precondition "$1" fork job@0 --advance main --no-mount; fi
+		)
+		expect_rejection core.autocrlf=true 'git config --global core.autocrlf true'
+		expect_rejection core.eol=crlf 'export GIT_CONFIG_COUNT=1 GIT_CONFIG_KEY_0=core.eol GIT_CONFIG_VALUE_0=crlf'
+		expect_rejection 'filter "large"' 'git config --global filter.large.smudge rev'
+		expect_rejection 'global attribute' 'mkdir -p ~/.config/git; echo "f1 eol=crlf" >~/.config/git/attributes'
+		expect_rejection 'global attribute' 'echo "f1 ident" >~/own; git config --global core.attributesFile "~/own"'
+		expect_rejection core.symlinks=false 'git config -f ~/own core.symlinks false
+			git config --global "includeIf.gitdir:job/.path" ~/own' only_in_the_mount
+		expect_rejection 'git config' 'echo "[broken" >~/.gitconfig'
+		expect 0 "$(tine log job --json | jq '.checkpoints[0].sequence')"
+
+		export GIT_CONFIG_GLOBAL=$PWD/global.config; echo '* text=auto diff=other' >attributes
+		git config --global core.autocrlf true; git config --global core.attributesFile $PWD/attributes
+		git -C job config core.autocrlf input
+		tine fork $(tine checkpoint job --quiet) fork --advance main; tine advance job main
+		cmp author/d1/f1 job/d1/f1; cmp author/d1/f1 fork/d1/f1`)
+}
+
+func TestAdvanceReadsIncludedAndUntrackedSettings(t *testing.T) {
+	t.Parallel()
+	newImportedFixture(t).runCommits(`
+		tine fork main job --name job; push 'echo edit >>d1/f1'
+		git config -f job/team.config core.autocrlf true; git -C job config --add include.path ../team.config
+		expect_error failed_precondition autocrlf fork $(tine checkpoint job --quiet) --advance main --no-mount
+		mv job/team.config .; git -C job config --add include.path $PWD/team.config
+		expect_error failed_precondition autocrlf advance job main; rm team.config
+
+		echo 'f1 working-tree-encoding=ISO-8859-1' >job/d1/.gitattributes
+		expect_error failed_precondition 'untracked .gitattributes' advance job main --force
+		echo 'f1 eol=crlf' >job/d1/.gitattributes
+		expect_error failed_precondition 'untracked .gitattributes' advance job main
+		tine advance job main --force; cmp author/d1/f1 job/d1/f1; git -C job diff --quiet`)
+}
