@@ -193,6 +193,7 @@ func (d *differ) findOrigin(
 		}
 	}
 	if source, isFound := d.findMovedDirectory(target.node.inode); isFound && source.canPrecede(target) {
+		source.node = invalidateGitFiles(source.node)
 		return source, snapshot.Origin{Kind: snapshot.FromHead, Path: source.path}
 	}
 	source := directoryVersion{lower: target.lower}

@@ -75,6 +75,11 @@ func (v verifier) check(ctx context.Context, at location, expected snapshot.Diff
 		return v.checkDirectory(ctx, at, status, expected)
 	}
 	for _, entry := range []*tree.Entry{expected.Old, expected.New} {
+		if entry != nil && v.config.IsContentDerived(expected.Path) {
+			resized := *entry
+			resized.Ref.Size = uint64(status.Size)
+			entry = &resized
+		}
 		if !v.hasMetadata(status, entry) {
 			continue
 		}

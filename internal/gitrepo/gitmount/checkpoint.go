@@ -17,7 +17,7 @@ func (m *Monitor) PrepareCheckpoint(
 	ctx context.Context, changes snapshot.Change, config snapshot.BuildConfig,
 ) snapshot.Change {
 	reader := m.config.Reader
-	changes = m.isolateLinkedWorktrees("", changes)
+	changes = m.IsolateLinkedWorktrees(ctx, changes)
 	return editGitFiles(ctx, reader, changes, config, func(children, files []snapshot.Change) (*record, error) {
 		updated, err := m.updateRecord(ctx, files)
 		index := findCapturedIndex(files)

@@ -11,7 +11,10 @@
 // Everything in a mount belongs to an untrusted job. This package never runs git and never follows a symlink.
 package gitmount
 
-import _ "embed"
+import (
+	_ "embed"
+	"strings"
+)
 
 // The files that Tine keeps in .git.
 const (
@@ -33,8 +36,10 @@ const (
 )
 
 // IsContentDerived reports whether a mount's file at path may have other content than the snapshot that it was just
-// mounted from or saved as. Its size, mode and mtime are the same in both.
-func IsContentDerived(path string) bool { return path == indexPath || path == hookPath }
+// mounted from or saved as. Its mode and mtime are the same in both.
+func IsContentDerived(path string) bool {
+	return path == indexPath || path == hookPath || strings.HasSuffix("/"+path, "/"+gitDirectoryName)
+}
 
 // Hook is the script that git runs as its fsmonitor hook.
 //

@@ -1,7 +1,8 @@
 package gitmount
 
 import (
-	"errors"
+	"cmp"
+	"context"
 	"io"
 	"os"
 	"path"
@@ -19,9 +20,14 @@ const (
 	maxGitFileSize = 2 * unix.PathMax
 )
 
-// isolateLinkedWorktrees returns the captured directory at prefix, in which each linked worktree of a repository of the
-// mount names that repository by a relative path. With git's absolute one, a fork would commit into this mount.
-func (m *Monitor) isolateLinkedWorktrees(prefix string, directory snapshot.Change) snapshot.Change {
+// IsolateLinkedWorktrees returns captured changes in which each linked worktree of a repository of the mount names that
+// repository by a relative path. With git's absolute one, a fork would commit into this mount.
+// The mount keeps the absolute path, which stays valid if the job moves the worktree.
+func (m *Monitor) IsolateLinkedWorktrees(ctx context.Context, changes snapshot.Change) snapshot.Change {
+	return m.isolateDirectory(ctx, "", changes)
+}
+
+func (m *Monitor) isolateDirectory(ctx context.Context, prefix string, directory snapshot.Change) snapshot.Change {
 	if directory.List == nil {
 		return directory
 	}
@@ -30,10 +36,11 @@ func (m *Monitor) isolateLinkedWorktrees(prefix string, directory snapshot.Chang
 			switch child := &children[index]; {
 			case child.Deleted || child.IsExcluded:
 			case child.Type == tree.Directory:
-				*child = m.isolateLinkedWorktrees(prefix+child.Name+"/", *child)
-			case child.Name == gitDirectoryName && child.Type == tree.File && child.Open != nil:
-				if err := m.rewriteGitFile(prefix+child.Name, child); err != nil {
-					m.config.Logger.Warn("cannot make a .git file relative", "directory", prefix, "error", err)
+				*child = m.isolateDirectory(ctx, prefix+child.Name+"/", *child)
+			case child.Name == gitDirectoryName && child.Type == tree.File && child.Open != nil && child.Link == nil &&
+				child.Size <= maxGitFileSize:
+				if err := m.rewriteGitFile(ctx, prefix, child); err != nil {
+					return nil, err
 				}
 			}
 		}
@@ -41,68 +48,81 @@ func (m *Monitor) isolateLinkedWorktrees(prefix string, directory snapshot.Chang
 	})
 }
 
-// rewriteGitFile gives the mount's file and captured the same new content and the same mtime, so that the mount still
-// equals its checkpoint.
-func (m *Monitor) rewriteGitFile(filePath string, captured *snapshot.Change) error {
-	root, err := m.config.OpenRoot()
+// rewriteGitFile edits captured, the .git file of the directory at prefix.
+func (m *Monitor) rewriteGitFile(ctx context.Context, prefix string, captured *snapshot.Change) error {
+	file, err := captured.Open()
 	if err != nil {
 		return err
 	}
-	defer closeFile(root)
-	original := readPointerFile(root, filePath)
-	repository := findLinkedRepository(root, filePath, original)
-	if repository == "" {
+	content, readErr := io.ReadAll(io.NewSectionReader(file, 0, captured.Size))
+	if err := cmp.Or(file.Close(), readErr); err != nil {
+		return err
+	}
+	captured.Open = snapshot.OpenBytes(content)
+	target, isGitFile := strings.CutPrefix(strings.TrimRight(string(content), "\r\n"), gitFilePrefix)
+	if !isGitFile || !path.IsAbs(target) {
 		return nil
 	}
-	relativePath, err := filepath.Rel(path.Dir(filePath), repository)
-	if err != nil {
-		return err
+	repository := m.findLinkedRepository(ctx, target)
+	if repository == "" {
+		return ctx.Err()
 	}
-	file, err := openBeneath(root, filePath, unix.O_WRONLY)
-	if err != nil {
-		return err
-	}
-	// git ignores final newlines, so the file is valid after each step.
-	content := gitFilePrefix + relativePath + "\n"
-	_, err = file.WriteString(content + strings.Repeat("\n", max(len(original)-len(content), 0)))
-	if err == nil {
-		modTime := unix.Timespec{Sec: captured.ModTime.Seconds, Nsec: int64(captured.ModTime.Nanoseconds)}
-		err = errors.Join(file.Truncate(int64(len(content))), unix.UtimesNanoAt(
-			unix.AT_FDCWD, getDescriptorPath(int(file.Fd())), []unix.Timespec{{Nsec: unix.UTIME_OMIT}, modTime}, 0))
-	}
-	if err := errors.Join(err, file.Sync(), file.Close()); err != nil {
-		return err
-	}
+	relativePath, err := filepath.Rel("./"+prefix, repository)
+	content = []byte(gitFilePrefix + relativePath + "\n")
 	captured.Size = int64(len(content))
-	captured.Open = snapshot.OpenBytes([]byte(content))
-	return nil
+	captured.Open = snapshot.OpenBytes(content)
+	return err
 }
 
-// readPointerFile returns the content of a short regular file without its final newlines, or "".
-func readPointerFile(root *os.File, filePath string) string {
+// findLinkedRepository returns the mount's directory that the absolute path target names, or "". A container sees the
+// mount at any path, so the proof is that the directory's "gitdir" names a file below the same mount path.
+// That need not be the worktree's file, because mv does not update it.
+func (m *Monitor) findLinkedRepository(ctx context.Context, target string) string {
+	// A rescue can save a layer that is not mounted.
+	root, rootErr := m.config.OpenRoot()
+	if rootErr == nil {
+		defer closeFile(root)
+	}
+	target = path.Clean(target)
+	for index := range len(target) {
+		repository := target[index+1:]
+		if target[index] != '/' || path.Base(path.Dir(repository)) != "worktrees" {
+			continue
+		}
+		var worktreeFile string
+		if rootErr == nil {
+			worktreeFile = readShortFile(root, repository+"/gitdir")
+		} else {
+			worktreeFile = m.readHeadFile(ctx, repository+"/gitdir")
+		}
+		if strings.HasPrefix(worktreeFile, target[:index+1]) {
+			return repository
+		}
+	}
+	return ""
+}
+
+// readShortFile returns the start of the regular file at filePath, or "".
+func readShortFile(root *os.File, filePath string) string {
 	file, err := openBeneath(root, filePath, unix.O_RDONLY)
 	if err != nil {
 		return ""
 	}
 	defer closeFile(file)
-	content, err := io.ReadAll(io.NewSectionReader(file, 0, maxGitFileSize))
-	if err != nil {
-		return ""
-	}
-	return strings.TrimRight(string(content), "\r\n")
+	content, _ := io.ReadAll(io.NewSectionReader(file, 0, maxGitFileSize)) // A part of it proves as much.
+	return string(content)
 }
 
-// findLinkedRepository returns the mount's directory that the .git file at filePath names by an absolute path, or "".
-// A container sees the mount at any path, so the proof is that the directory's "gitdir" names the file in the same way.
-func findLinkedRepository(root *os.File, filePath, content string) string {
-	target, isGitFile := strings.CutPrefix(content, gitFilePrefix)
-	if !isGitFile || !path.IsAbs(target) {
+// readHeadFile is readShortFile for the head, which a rescue must be able to do without.
+func (m *Monitor) readHeadFile(ctx context.Context, filePath string) string {
+	head, err := m.config.GetHead()
+	if err != nil || head == nil {
 		return ""
 	}
-	for index := range len(target) {
-		if target[index] == '/' && readPointerFile(root, target[index+1:]+"/gitdir") == target[:index+1]+filePath {
-			return target[index+1:]
-		}
+	entry, err := m.config.Reader.ResolvePath(ctx, *head, filePath)
+	if err != nil || entry == nil || entry.Type != tree.File || entry.Ref.Size > maxGitFileSize {
+		return ""
 	}
-	return ""
+	content, _ := io.ReadAll(OpenStoredFile(ctx, m.config.Reader, entry.Ref)) // A part of it proves as much.
+	return string(content)
 }

@@ -34,7 +34,7 @@ type MonitorConfig struct {
 	// Base is the snapshot below the layer, and Owner the owner of its files.
 	Base  tree.Entry
 	Owner gitindex.Owner
-	// OpenRoot opens the mount's root directory during a checkpoint or a restore.
+	// OpenRoot opens the mount's root directory during a checkpoint, a comparison or a restore.
 	OpenRoot func() (*os.File, error)
 	// IsOmitted reports whether checkpoints leave a path out. It is called during a checkpoint.
 	IsOmitted func(path string, isDirectory bool) bool

@@ -125,7 +125,8 @@ func (m *Mount) publishRescue(
 	defer capture.Close()
 	p.Call.AddWarnings(capture.ListWarnings()...)
 	if p.Base == nil {
-		p.Changes = conflicts.AddTo(gitmount.RemoveRecord(flattener.Flatten(ctx, *capture.Change)))
+		changes := m.git.IsolateLinkedWorktrees(ctx, *capture.Change)
+		p.Changes = conflicts.AddTo(gitmount.RemoveRecord(flattener.Flatten(ctx, changes)))
 	} else {
 		p.Changes = conflicts.AddTo(*capture.Change)
 		p.ContentBytes = capture.ContentBytes

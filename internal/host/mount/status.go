@@ -199,8 +199,8 @@ func (m *Mount) compareWithHead(
 	if capture.Change != nil {
 		config := snapshot.BuildConfig{Head: current, Base: m.base}
 		preview := func() (err error) {
-			*current, reader, err = snapshot.Preview(ctx, reader,
-				gitmount.PrepareComparison(ctx, reader, *capture.Change, config), config)
+			changes := gitmount.PrepareComparison(ctx, reader, m.git.IsolateLinkedWorktrees(ctx, *capture.Change), config)
+			*current, reader, err = snapshot.Preview(ctx, reader, changes, config)
 			return err
 		}
 		err = m.manager.previews.Run(ctx, c, checkpoint.SourceCapture, capture.ContentBytes, &config, preview)

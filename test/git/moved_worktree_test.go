@@ -1,0 +1,22 @@
+package git_test
+
+import "testing"
+
+// `git worktree move` of git 2.39 leaves the .git file as it is, like mv.
+func TestLinkedWorktreeCanBeMovedAfterACheckpoint(t *testing.T) {
+	t.Parallel()
+	runWithCluster(t, func(f fixture) {
+		f.run(`tine fork main job --name job; git -C job worktree add -q trees/topic -b topic; tine checkpoint job
+			path=trees/topic
+			for step in 'mkdir a; git worktree move $path a/moved; mv a/moved $path; mv trees a; path=a/trees/topic' \
+				'mv $path topic; path=topic'; do
+				cd job; eval "$step"; cd ..
+				expect topic "$(git -C job/$path branch --show-current)"
+				saved=$(tine checkpoint job --quiet); expect 0 "$(tine status job --json | jq '.changes | length')"
+				fork=$(tine fork $saved --json | jq -r .path)
+				expect $fork/.git "$(git -C $fork/$path rev-parse --path-format=absolute --git-common-dir)"
+			done
+			tine restore job job@0; test ! -e job/topic; test ! -e job/.git/worktrees
+			git -C job worktree add -q other; tine checkpoint job; tine unmount job`)
+	})
+}
