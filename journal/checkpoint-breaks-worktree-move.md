@@ -1,15 +1,20 @@
-# After a checkpoint, a linked worktree that `mv` or git 2.39's `git worktree move` moves to another depth loses its repository until its `.git` file is repaired
+# In a fork or a later mount, a linked worktree that `mv` or git 2.39's `git worktree move` moves to another depth loses its repository until its `.git` file is repaired
 
-**Found** by a model tester who tried to break [the fix](fork-commits-into-parent-worktree.md) that makes a worktree's `gitdir:` relative. git then says "not a git repository". No file is lost, and after `git worktree move`, `git worktree repair` helps. 0.2.0 did not have this fault.
+**Found** by a model tester who tried to break [the fix](fork-commits-into-parent-worktree.md) that makes a worktree's `gitdir:` relative. git then says "not a git repository". No file is lost. 0.2.0 did not have this fault.
+At first it also hit the mount in which the job had added the worktree, after any checkpoint.
 
 **Cause.** A relative path depends on the worktree's depth. git 2.39 assumes an absolute one, and does not rewrite the `.git` file in a move. git 2.56 rewrites it.
 
-**Open.** Undoing the fix would let a fork commit into its parent again, silently, which is worse. These were compared by reading:
+**Fixed** for that first mount: it keeps git's absolute path, and only the checkpoint has the relative one. This was first dismissed, for two reasons that were small:
 
-| Option | Why not |
+| Obstacle | Remedy |
 |---|---|
-| Save the relative path, and keep the absolute one in the mount | A capture takes a moved directory from the head without reading it, so forks would get the wrong depth. The next `tine mount` has the relative path anyway |
-| Repair the file at the next checkpoint | The job's next git command comes first |
-| Save the absolute path, and rewrite it in each new mount | Each fork would search for such files, and start with unsaved changes |
+| A capture takes a moved directory from the head without reading it, so forks would get the wrong depth | The capture lists each `.git` file below a moved directory again |
+| The mount differs from its head for good | As with git's index, comparisons convert the file, and a restore checks it by mode and mtime |
 
-**Test**, expected to fail: `TestLinkedWorktreeCanBeMovedAfterACheckpoint`. The tester's reproduction is not fixed.
+A checkpoint no longer writes into the mount, so a rescue now saves a relative path too. `mv` leaves the repository's `gitdir` file stale, so the proof that a target is inside the mount compares only the mount's path there.
+
+**Open** for a mount that gets the file from a checkpoint. No content is right there at every depth: a relative path depends on the depth, and an absolute one on where each container sees the mount.
+git's own `worktree.useRelativePaths` has the same limit after `mv`.
+
+**Tests.** `TestLinkedWorktreeCanBeMovedAfterACheckpoint` failed before the fix. `TestLinkedWorktreeCanBeMovedInALaterMount` is expected to fail.

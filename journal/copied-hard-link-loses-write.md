@@ -14,7 +14,7 @@ had rejected for its cost.
 
 That cost falls on a capture that meets a new hard link of the base. With 100,000 names in 4,000 cached directories, four such
 checkpoints took 71 to 188 ms, against 78 to 115 ms before, on a loaded machine. A cold host must fetch those directories once,
-and [cannot in a store outage](hard-link-checkpoint-needs-store.md).
+and could not in a store outage. [A count at mount time](hard-link-checkpoint-needs-store.md) has since replaced that search.
 
 Tests: `TestCheckpointHasAWriteToACopiedHardLinkThatWasMoved` and
 `TestCheckpointHasAWriteToACopiedHardLinkThatIsNoLongerExcluded`. Both lose the write with the fix undone. The tester's seed passes.

@@ -26,8 +26,8 @@ another, which was then kept as a job's write. Whatever the concurrent pass leav
 
 ## What remains
 
-Reading showed two gaps, and tests then confirmed both. [A rename over a file of the base](restore-unlinks-renamed-file.md) can still be lost.
-[A clean-up that failed or was fenced](failed-clean-up-hides-write.md) is fixed.
+Reading showed two gaps, and tests then confirmed both. [A rename over a file of the base](restore-unlinks-renamed-file.md) and
+[a clean-up that failed or was fenced](failed-clean-up-hides-write.md) are fixed.
 
 ## Cost
 

@@ -55,9 +55,11 @@ func TestLinkedWorktreeOfAForkCommitsIntoThatFork(t *testing.T) {
 		f.run(`saved=$(tine checkpoint parent --quiet); expect $saved $(tine checkpoint parent --quiet)
 			tine fork parent child --name child
 			for branch in topic other; do
-				git -C child/trees/$branch commit -q --allow-empty -m forked
-				expect first "$(as_user git -C parent/trees/$branch log -1 --format=%s)"; done
+				git -C child/trees/$branch commit -q --allow-empty -m forked; done
 			expect forked "$(git -C child log -1 --format=%s topic)"
-			expect forked "$(git -C child/nested log -1 --format=%s other)"; tine unmount parent`)
+			expect forked "$(git -C child/nested log -1 --format=%s other)"`)
+		f.runInContainer("parent", `for branch in topic other; do
+			test first = "$(git -C trees/$branch log -1 --format=%s)"; done`)
+		f.run("tine unmount parent")
 	})
 }

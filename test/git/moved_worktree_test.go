@@ -1,6 +1,12 @@
 package git_test
 
-import "testing"
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/nuvola-labs/tine/internal/knownbug"
+)
 
 // `git worktree move` of git 2.39 leaves the .git file as it is, like mv.
 func TestLinkedWorktreeCanBeMovedAfterACheckpoint(t *testing.T) {
@@ -19,4 +25,16 @@ func TestLinkedWorktreeCanBeMovedAfterACheckpoint(t *testing.T) {
 			tine restore job job@0; test ! -e job/topic; test ! -e job/.git/worktrees
 			git -C job worktree add -q other; tine checkpoint job; tine unmount job`)
 	})
+}
+
+func TestLinkedWorktreeCanBeMovedInALaterMount(t *testing.T) {
+	t.Parallel()
+	if knownbug.ExpectFailure(t, "checkpoint-breaks-worktree-move", "the moved worktree has no repository") {
+		return
+	}
+	branch := newImportedFixture(t).run(`
+		{ tine fork main job --name job; git -C job worktree add -q topic -b topic; tine unmount job --checkpoint
+			tine mount job job; } >&2
+		cd job; mkdir trees; mv topic trees; git -C trees/topic branch --show-current || true`)
+	require.Equal(t, "topic", branch, "the moved worktree has no repository")
 }
