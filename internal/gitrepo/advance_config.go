@@ -58,7 +58,8 @@ func listVariables(values map[string]string) (variables gitconfig.File) {
 // checkout. Only the caller can resolve another include. It adds each file to fileCount.
 func (a *advance) readConfigFile(filePath string, fileCount *int) (variables gitconfig.File, _ error) {
 	if *fileCount++; *fileCount > maxConfigFileCount {
-		return nil, errcode.LimitExceeded.Errorf("the repository includes over %d configuration files", maxConfigFileCount)
+		return nil, errcode.LimitExceeded.Errorf(
+			"the repository includes over %d configuration files", maxConfigFileCount)
 	}
 	text, err := a.checkout.readLimitedFile(a.ctx, filePath, gitconfig.MaxFileSize)
 	if err != nil {

@@ -32,7 +32,9 @@ func (a *advance) checkConversions() error {
 		return err
 	}
 	untrackedFiles, err := a.findUntrackedAttributeFiles()
-	if err != nil || override == nil && len(a.newState.AttributeFiles)+len(a.Settings.Attributes)+len(untrackedFiles) == 0 {
+	hasAttributes := override != nil || len(a.newState.AttributeFiles) > 0 || len(untrackedFiles) > 0 ||
+		len(a.Settings.Attributes) > 0
+	if err != nil || !hasAttributes {
 		return err
 	}
 	c := conversionCheck{
@@ -42,7 +44,8 @@ func (a *advance) checkConversions() error {
 	}
 	c.withUntracked.AddedFiles = untrackedFiles
 	for _, matcher := range []*gitattr.Matcher{c.before, c.after, c.withUntracked} {
-		if err := errors.Join(matcher.LoadOverride(a.ctx, override), matcher.SetDefaults(a.Settings.Attributes)); err != nil {
+		err := errors.Join(matcher.LoadOverride(a.ctx, override), matcher.SetDefaults(a.Settings.Attributes))
+		if err != nil {
 			return err
 		}
 	}

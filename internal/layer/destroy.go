@@ -138,7 +138,8 @@ func sleep(ctx context.Context, duration time.Duration) {
 func (m *Manager) deleteTree(name string) {
 	walker := fd.Walker{
 		Enter: func(directory int, _ fd.Entry) error {
-			return errors.Join(immutable.SetFlags(directory, immutable.Flag, false), immutable.SetAppendOnly(directory, false))
+			return errors.Join(immutable.SetFlags(directory, immutable.Flag, false),
+				immutable.SetAppendOnly(directory, false))
 		},
 		Visit: deleteFile,
 		Leave: func(_ int, entry fd.Entry) error { return unix.Unlinkat(entry.Parent, entry.Name, unix.AT_REMOVEDIR) },

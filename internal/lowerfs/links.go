@@ -47,9 +47,8 @@ func (f *Filesystem) setLinkCount(ctx context.Context, parent inode.ID, key *ino
 	if !isFound {
 		return errUnknownInode
 	}
-	counts, err := runRead(ctx, &f.failedReads, uint64(parent), func(ctx context.Context) (*snapshot.LinkCounts, error) {
-		return f.reader.CountLinks(ctx, root)
-	})
+	countLinks := func(ctx context.Context) (*snapshot.LinkCounts, error) { return f.reader.CountLinks(ctx, root) }
+	counts, err := runRead(ctx, &f.failedReads, uint64(parent), countLinks)
 	if err == nil {
 		correctLinkCount(counts, key)
 	}

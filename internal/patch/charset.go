@@ -72,8 +72,14 @@ var charsets = []*charset{
 		names: "UTF-32 UTF32", isUnicode: true,
 		byMark: map[string]encoding.Encoding{"\xff\xfe\x00\x00": littleEndianUTF32, "\x00\x00\xfe\xff": bigEndianUTF32},
 	},
-	{names: "UTF-16LE-BOM UTF16LE-BOM", isUnicode: true, byMark: map[string]encoding.Encoding{"\xff\xfe": littleEndianUTF16}},
-	{names: "UTF-16BE-BOM UTF16BE-BOM", isUnicode: true, byMark: map[string]encoding.Encoding{"\xfe\xff": bigEndianUTF16}},
+	{
+		names: "UTF-16LE-BOM UTF16LE-BOM", isUnicode: true,
+		byMark: map[string]encoding.Encoding{"\xff\xfe": littleEndianUTF16},
+	},
+	{
+		names: "UTF-16BE-BOM UTF16BE-BOM", isUnicode: true,
+		byMark: map[string]encoding.Encoding{"\xfe\xff": bigEndianUTF16},
+	},
 	{names: "UTF-16LE UTF16LE", encoding: littleEndianUTF16, isUnicode: true},
 	{names: "UTF-16BE UTF16BE", encoding: bigEndianUTF16, isUnicode: true},
 	{names: "UTF-32LE UTF32LE", encoding: littleEndianUTF32, isUnicode: true},
@@ -122,7 +128,9 @@ var charsets = []*charset{
 
 	{
 		names: "EUC-JP EUCJP", encoding: japanese.EUCJP, rejected: "^(ad|f[9a-c])",
-		replacements: map[rune]rune{0x2225: 0x2016, 0xff0d: 0x2212, 0xff5e: 0x301c, 0xffe0: '¢', 0xffe1: '£', 0xffe2: '¬'},
+		replacements: map[rune]rune{
+			0x2225: 0x2016, 0xff0d: 0x2212, 0xff5e: 0x301c, 0xffe0: '¢', 0xffe1: '£', 0xffe2: '¬',
+		},
 	},
 	{
 		names: "SHIFT_JIS SHIFT-JIS SJIS", encoding: japanese.ShiftJIS, rejected: "^(87|e[de])",
@@ -130,7 +138,10 @@ var charsets = []*charset{
 			0x2225: 0x2016, 0xff0d: 0x2212, 0xff5e: 0x301c, 0xffe0: '¢', 0xffe1: '£', 0xffe2: '¬', '\\': '¥', '~': '‾',
 		},
 	},
-	{names: "CP932 MS932 WINDOWS-31J", encoding: japanese.ShiftJIS, rejected: "^(81(6[01]|7c|9[12]|ca)|875[4-9a-d]|878[24a]|e[de])"},
+	{
+		names: "CP932 MS932 WINDOWS-31J", encoding: japanese.ShiftJIS,
+		rejected: "^(81(6[01]|7c|9[12]|ca)|875[4-9a-d]|878[24a]|e[de])",
+	},
 	{names: "EUC-KR EUCKR", encoding: korean.EUCKR, rejected: "^([89]|a0|..[4-9]|..a0)"},
 	{names: "CP949 UHC", encoding: korean.EUCKR},
 	{
@@ -170,7 +181,7 @@ func (c *charset) newReader(content *bufio.Reader) (io.Reader, error) {
 		return c.encoding.NewDecoder().Reader(content), nil
 	}
 	start, err := content.Peek(maxMarkLength + 1)
-	if err != nil && err != io.EOF { //nolint:errorlint // A wrapped io.EOF is a failure.
+	if err != nil && err != io.EOF {
 		return nil, err
 	} else if len(start) == 0 {
 		return content, nil

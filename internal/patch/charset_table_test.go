@@ -22,7 +22,10 @@ func TestGitWritesBackEveryAcceptedCode(t *testing.T) {
 	gittest.RunWithEachGit(t, func(t *testing.T, shell gittest.Shell) {
 		directory := t.TempDir()
 		shell.Run(t, directory, "git init -q")
-		for _, current := range slices.DeleteFunc(slices.Clone(charsets), func(c *charset) bool { return c.isUnicode }) {
+		for _, current := range charsets {
+			if current.isUnicode {
+				continue
+			}
 			content := strings.Join(slices.Sorted(maps.Keys(current.getCharacters())), "") + "\n"
 			reader, err := current.newReader(bufio.NewReader(strings.NewReader(content)))
 			require.NoError(t, err)

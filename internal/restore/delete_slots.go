@@ -134,7 +134,8 @@ func (d slotDeleter) deleteChildren(ctx context.Context, at location, expected s
 		childAt := location{directory, name, snapshot.JoinPath(at.actualPath, name)}
 		deleteChild := func() error {
 			if isHardLink(baseStatus) {
-				return ignoreConflict(newPathError("delete", childAt.actualPath, d.deleteVerifiedFile(childAt, baseStatus)))
+				err := d.deleteVerifiedFile(childAt, baseStatus)
+				return ignoreConflict(newPathError("delete", childAt.actualPath, err))
 			}
 			child, err := d.lookUpChild(ctx, expected, name)
 			if err != nil {
@@ -183,7 +184,9 @@ func isHardLink(baseStatus *unix.Stat_t) bool {
 //
 // A job can rename a file over a name between any check and the unlink. Its file is then an entry of the layer, so the
 // protection of those fails either that rename or the unlink.
-func (d slotDeleter) deleteBaseFiles(directory *os.File, actualPath string, baseStatuses map[string]*unix.Stat_t) error {
+func (d slotDeleter) deleteBaseFiles(
+	directory *os.File, actualPath string, baseStatuses map[string]*unix.Stat_t,
+) error {
 	var names []string
 	for name, status := range baseStatuses {
 		if status != nil && getType(status) != tree.Directory && !isHardLink(status) {

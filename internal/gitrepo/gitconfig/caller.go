@@ -21,6 +21,8 @@ const (
 	commandTimeout = time.Minute
 )
 
+var checkoutKeys = []string{"attr.tree", "core.autocrlf", "core.eol", "core.sparsecheckout", "core.symlinks"}
+
 // Settings has what git's checkouts depend on in one user's environment. No snapshot holds that.
 type Settings struct {
 	// Defaults has the system's and the user's variables, which those of a repository override.
@@ -37,7 +39,7 @@ func affectsCheckout(key string) bool {
 	if strings.HasPrefix(key, "filter.") {
 		return strings.HasSuffix(key, ".smudge") || strings.HasSuffix(key, ".process")
 	}
-	return slices.Contains([]string{"attr.tree", "core.autocrlf", "core.eol", "core.sparsecheckout", "core.symlinks"}, key)
+	return slices.Contains(checkoutKeys, key)
 }
 
 // ReadSettings returns the Settings of a git command that this process would run in directory. They are empty if there
@@ -95,7 +97,8 @@ func readAttributes(ctx context.Context, directory string, hasAttributesFile boo
 		if err != nil || !status.Mode().IsRegular() {
 			continue
 		} else if status.Size() > MaxFileSize {
-			return nil, fmt.Errorf("git's attribute file %q has %d bytes; the limit is %d", path, status.Size(), MaxFileSize)
+			return nil, fmt.Errorf(
+				"git's attribute file %q has %d bytes; the limit is %d", path, status.Size(), MaxFileSize)
 		}
 		content, err := os.ReadFile(path)
 		if err != nil && !errors.Is(err, fs.ErrPermission) {

@@ -37,7 +37,8 @@ type Advance struct {
 
 func (a Advance) getSettings() gitconfig.Settings {
 	return gitconfig.Settings{
-		Defaults: a.Settings.GetDefaults(), Overrides: a.Settings.GetOverrides(), Attributes: a.Settings.GetAttributes(),
+		Defaults: a.Settings.GetDefaults(), Overrides: a.Settings.GetOverrides(),
+		Attributes: a.Settings.GetAttributes(),
 	}
 }
 

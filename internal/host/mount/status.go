@@ -199,7 +199,8 @@ func (m *Mount) compareWithHead(
 	if capture.Change != nil {
 		config := snapshot.BuildConfig{Head: current, Base: m.base}
 		preview := func() (err error) {
-			changes := gitmount.PrepareComparison(ctx, reader, m.git.IsolateLinkedWorktrees(ctx, *capture.Change), config)
+			changes := m.git.IsolateLinkedWorktrees(ctx, *capture.Change)
+			changes = gitmount.PrepareComparison(ctx, reader, changes, config)
 			*current, reader, err = snapshot.Preview(ctx, reader, changes, config)
 			return err
 		}
