@@ -22,6 +22,8 @@ import (
 const (
 	// retryWindow bounds the retries after a broken connection. A killed worker is replaced well within it.
 	retryWindow = 5 * time.Second
+	// maxWindowCount is how many replacements of the worker a long call outlasts. The call may be what kills it.
+	maxWindowCount = 3
 	// listenerWaitWindow bounds the wait for a socket that has no listener, as during a restart of the daemon.
 	listenerWaitWindow = 2 * time.Second
 	firstRetryDelay    = 5 * time.Millisecond
@@ -116,9 +118,11 @@ func (c *Client) send(
 		GotConn: func(httptrace.GotConnInfo) { hasConnected.Store(true) },
 	})
 	var firstFailureTime time.Time
+	windowCount := 0
 	mayHaveRun := false
 	wasConnectionRefused := false
 	for delay := firstRetryDelay; ; delay = min(2*delay, maxRetryDelay) {
+		startTime := time.Now()
 		err := attempt(ctx)
 		if err == nil {
 			return nil
@@ -128,12 +132,14 @@ func (c *Client) send(
 		if failure != nil && (failure.Code != Unavailable || !mayHaveRun) {
 			return failure
 		}
-		if failure == nil {
+		isBroken := failure == nil
+		if isBroken {
 			mayHaveRun = hasConnected.Load()
 			failure = c.newTransportError(cmp.Or(context.Cause(ctx), err))
 		}
-		if firstFailureTime.IsZero() {
+		if windowCount == 0 || (windowCount < maxWindowCount && time.Since(startTime) > maxRetryDelay && isBroken) {
 			firstFailureTime = time.Now()
+			windowCount++
 		}
 		wasConnectionRefused = wasConnectionRefused || errors.Is(err, syscall.ECONNREFUSED)
 		var window time.Duration

@@ -57,6 +57,8 @@ func failWith(code errcode.Code) step {
 type fakeDaemon struct {
 	tinev1connect.UnimplementedHostServiceHandler
 	steps []step
+	// archives are what the first calls of StreamArchive send. The others send "first".
+	archives []string
 	// progressSteps is how many more GetProgress calls report an advance.
 	progressSteps atomic.Int64
 
@@ -121,11 +123,23 @@ func (d *fakeDaemon) StreamArchive(
 	_ *connect.Request[tinev1.StreamArchiveRequest],
 	stream *connect.ServerStream[tinev1.StreamArchiveResponse],
 ) error {
+	if index := len(d.getRequestIDs()); index < len(d.archives) {
+		for _, character := range []byte(d.archives[index]) {
+			if err := stream.Send(&tinev1.StreamArchiveResponse{Data: []byte{character}}); err != nil {
+				return err
+			}
+		}
+		return d.runStep(ctx, "")
+	}
 	return errors.Join(stream.Send(&tinev1.StreamArchiveResponse{Data: []byte("first")}), d.runStep(ctx, ""))
 }
 
 func startDaemon(t *testing.T, timeout time.Duration, steps ...step) (*fakeDaemon, *client.Client) {
 	daemon := &fakeDaemon{steps: steps}
+	return daemon, serveDaemon(t, timeout, daemon)
+}
+
+func serveDaemon(t *testing.T, timeout time.Duration, daemon *fakeDaemon) *client.Client {
 	socket := filepath.Join(t.TempDir(), "s")
 	listener, err := net.Listen("unix", socket)
 	require.NoError(t, err)
@@ -135,7 +149,7 @@ func startDaemon(t *testing.T, timeout time.Duration, steps ...step) (*fakeDaemo
 	})}
 	go func() { _ = server.Serve(listener) }()
 	t.Cleanup(func() { require.NoError(t, server.Close()) })
-	return daemon, client.New(client.Config{Socket: socket, Timeout: timeout})
+	return client.New(client.Config{Socket: socket, Timeout: timeout})
 }
 
 func TestSocketWithoutListenerIsRetried(t *testing.T) {

@@ -1,8 +1,10 @@
 package client
 
 import (
-	"cmp"
+	"bytes"
 	"context"
+	"crypto/sha256"
+	"hash"
 	"io"
 	"time"
 
@@ -24,6 +26,7 @@ func (c *Client) WritePatch(ctx context.Context, request *tinev1.StreamPatchRequ
 }
 
 // copyStream times each message separately, and does not count the time that writer takes.
+// After a broken connection it repeats the request, and writes only the new part of the stream.
 func copyStream[Request, Response any](
 	ctx context.Context, c *Client,
 	method func(context.Context, *connect.Request[Request]) (*connect.ServerStreamForClient[Response], error),
@@ -33,26 +36,65 @@ func copyStream[Request, Response any](
 	defer cancel(nil)
 	timer := time.AfterFunc(c.config.Timeout, func() { cancel(c.newTimeoutError()) })
 	defer timer.Stop()
-	stream, err := method(ctx, connect.NewRequest(request))
-	if err == nil {
+	output := resumingWriter{writer: writer, writtenHash: sha256.New()}
+	var writeErr error
+	failure := c.send(ctx, false, "", func(ctx context.Context) error {
+		ctx, cancelAttempt := context.WithCancel(ctx)
+		defer cancelAttempt()
+		stream, err := method(ctx, connect.NewRequest(request))
+		if err != nil {
+			return err
+		}
 		defer func() {
-			cancel(nil) // Close would read the rest of an unfinished stream.
+			cancelAttempt() // Close would read the rest of an unfinished stream.
 			_ = stream.Close()
 		}()
-		for stream.Receive() {
+		output.restart()
+		for writeErr == nil && stream.Receive() {
 			timer.Stop()
-			if _, err := writer.Write(getData(stream.Msg())); err != nil {
-				return &Error{Code: errcode.Classify(err), Message: err.Error(), cause: err}
-			}
+			writeErr = output.write(getData(stream.Msg()))
 			timer.Reset(c.config.Timeout)
 		}
-		err = stream.Err()
+		if writeErr == nil && stream.Err() == nil && output.pendingCount > 0 {
+			writeErr = errStreamChanged
+		}
+		return stream.Err()
+	})
+	if writeErr != nil {
+		return &Error{Code: errcode.Classify(writeErr), Message: writeErr.Error(), cause: writeErr}
+	} else if failure != nil {
+		return failure
 	}
-	if err == nil {
-		return nil
+	return nil
+}
+
+var errStreamChanged = errcode.Unavailable.Errorf(
+	"the connection to the host daemon broke, and a ref has moved since: the output is incomplete, so start again")
+
+// resumingWriter skips the start of a repeated stream, if that equals what it has written.
+type resumingWriter struct {
+	writer                   io.Writer
+	writtenHash, skippedHash hash.Hash
+	// pendingCount of the writtenCount bytes have yet to be skipped.
+	writtenCount, pendingCount int
+}
+
+func (w *resumingWriter) restart() {
+	w.skippedHash = sha256.New()
+	w.pendingCount = w.writtenCount
+}
+
+func (w *resumingWriter) write(data []byte) error {
+	if skippedCount := min(len(data), w.pendingCount); skippedCount > 0 {
+		w.skippedHash.Write(data[:skippedCount])
+		w.pendingCount -= skippedCount
+		data = data[skippedCount:]
+		if w.pendingCount == 0 && !bytes.Equal(w.skippedHash.Sum(nil), w.writtenHash.Sum(nil)) {
+			return errStreamChanged
+		}
 	}
-	if daemonErr := decodeDaemonError(err); daemonErr != nil {
-		return daemonErr
-	}
-	return c.newTransportError(cmp.Or(context.Cause(ctx), err))
+	w.writtenHash.Write(data)
+	w.writtenCount += len(data)
+	_, err := w.writer.Write(data)
+	return err
 }
