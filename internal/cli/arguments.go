@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -123,6 +124,12 @@ func callOnSelectedMount[Response any](
 		return response, err
 	}
 	response, err = call()
+	if isOtherSelectorError(err) && pathErr == nil && *field != path {
+		// The first try may have selected its mount by this path, which can be gone by now.
+		resolved, _ := filepath.EvalSymlinks(path)
+		*field = cmp.Or(resolved, path)
+		return call()
+	}
 	// After the not_found of a ref, the argument has selected a mount, and must not select another.
 	if !isNoMountError(err) || pathErr != nil {
 		return response, err
@@ -139,6 +146,10 @@ func callOnSelectedMount[Response any](
 
 func isNoMountError(err error) bool {
 	return errors.Is(err, errcode.NotFound) && strings.Contains(err.Error(), errcode.NoMountText)
+}
+
+func isOtherSelectorError(err error) bool {
+	return errors.Is(err, errcode.InvalidArgument) && strings.Contains(err.Error(), errcode.OtherSelectorText)
 }
 
 // expandRefs puts the name of mount's workspace before each ref that has none, such as "@3" or "".

@@ -5,6 +5,8 @@ package errcode
 const (
 	// NoMountText is in the NotFound of a selector that matches no mount.
 	NoMountText = "is neither a workspace mounted on this host nor a path inside one"
+	// OtherSelectorText is in the InvalidArgument of a request that differs from its first try only in its mount.
+	OtherSelectorText = "its first try did not select its mount as"
 	// InvisibleCallerText is in the FailedPrecondition of a path whose meaning the daemon cannot look up.
 	InvisibleCallerText = "the process that opened the connection has exited, or the daemon's PID namespace hides it"
 )

@@ -1,6 +1,7 @@
 package requestlog
 
 import (
+	"fmt"
 	"hash/crc32"
 	"path/filepath"
 	"strings"
@@ -52,12 +53,14 @@ func (l *Log) Begin(id string, binding Binding) (*Request, error) {
 		r.isRepeated = l.config.Ring.contains(id)
 	case earlier.state == stateForgotten:
 		r.isRepeated = l.config.Ring.contains(id)
-		if earlier.accepts(binding) {
+		if earlier.accepts(binding) && earlier.acceptsSelector(binding) {
 			r.entry.target = earlier.target
 			r.entry.result = earlier.result
 		}
 	case !earlier.accepts(binding):
 		return nil, NewReuseError(id)
+	case !earlier.acceptsSelector(binding):
+		return nil, fmt.Errorf("%w; %s %q", NewReuseError(id), errcode.OtherSelectorText, binding.Selector)
 	default:
 		r.entry = *earlier
 		r.isRepeated = true
@@ -78,9 +81,10 @@ func (e *entry) accepts(repeated Binding) bool {
 	if repeated.Fingerprint != e.binding.Fingerprint || (repeated.UID != e.binding.UID && repeated.UID != 0) {
 		return false
 	}
-	if repeated.MessageHash != 0 && repeated.MessageHash != e.binding.MessageHash {
-		return false
-	}
+	return repeated.MessageHash == 0 || repeated.MessageHash == e.binding.MessageHash
+}
+
+func (e *entry) acceptsSelector(repeated Binding) bool {
 	if repeated.Selector == e.binding.Selector {
 		return true
 	}

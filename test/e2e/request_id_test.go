@@ -208,3 +208,15 @@ func TestRepeatedForkLeavesAnotherWorkspaceOfItsNameAlone(t *testing.T) {
 	first.requireError("not_found", "has been deleted", fork...)
 	require.Equal(t, second.runTine("mount", "twin").Epoch, second.runTine("mount", "job").Epoch)
 }
+
+func TestRequestThatNamedItsMountByDirectoryCanBeRepeated(t *testing.T) {
+	t.Parallel()
+	h, _ := startHosts(t, devcluster.Options{ServerCount: 1})
+	h.importScript("main", "true")
+	h.runScript(h.newDirectory(), `
+		repeat() { first=$(tine "$@" --json --request-id $1); test "$(tine "$@" --json --request-id $1)" = "$first"; }
+		tine fork main work --name job; touch work/file
+		repeat checkpoint work; repeat restore work main; repeat unmount work --checkpoint
+		tine mount job work; repeat discard work
+		tine mount job other; tine discard other --request-id discard && exit 1; tine status other`)
+}
