@@ -126,6 +126,9 @@ func (v callerView) translatePath(path string, use PathUse) (Translation, error)
 	translation := Translation{DaemonPath: resolved, CallerPath: resolved, IsSameView: v.mounts == nil}
 	switch {
 	case v.mounts == nil:
+	case use == WriteTree && v.isReadOnly(resolution.Directory):
+		err = errcode.PermissionDenied.Errorf(
+			"%q is read-only in the caller's mount namespace: give a writable directory", resolution.Directory)
 	case use == SelectMount && v.isInWorkspace(resolved):
 		translation.DaemonPath = v.getSelector(resolved)
 	default:
@@ -135,6 +138,11 @@ func (v callerView) translatePath(path string, use PathUse) (Translation, error)
 		err = checkPathEncoding(translation.DaemonPath)
 	}
 	return translation, err
+}
+
+func (v callerView) isReadOnly(directory string) bool {
+	visible := v.mounts.LookUpVisible(v.rootLink, directory)
+	return visible != nil && slices.Contains(strings.Split(visible.Options, ","), "ro")
 }
 
 func (v callerView) isInWorkspace(path string) bool {
