@@ -5,6 +5,7 @@ import (
 	"context"
 	"crypto/rand"
 	"errors"
+	"math"
 	"slices"
 	"sync"
 	"time"
@@ -15,6 +16,7 @@ import (
 	"github.com/nuvola-labs/tine/internal/catalog/catalogv1"
 	"github.com/nuvola-labs/tine/internal/failpoint"
 	"github.com/nuvola-labs/tine/internal/pack"
+	"github.com/nuvola-labs/tine/internal/store"
 )
 
 const (
@@ -23,11 +25,16 @@ const (
 	probeValidity = time.Second
 	// freeNumberCount key numbers of a pack need no minimum age.
 	freeNumberCount = 8
+	// maxClaimAge is how long an awaited pack is left to a batch of the backlog. It is then flushed again, by itself.
+	maxClaimAge = 5 * time.Second
 )
 
-// flusher is the state of the leader's goroutine that writes staged packs to the store.
+// flusher is the state of a goroutine of the leader that writes staged packs to the store. One writes the backlog, and
+// another the packs that calls wait for.
 type flusher struct {
 	*Manager
+	// claims maps the index of each pack that either flusher is writing to the time.Time at which it began.
+	claims *sync.Map
 	// writtenAt is the time of the last successful batch. It is zero after a failed one.
 	writtenAt time.Time
 }
@@ -57,10 +64,54 @@ func (m *Manager) RunFlusher(ctx context.Context) {
 		}
 	})
 	poller.Go(func() { m.repeatTask(ctx, "find the keys of stuck packs", m.recordStuckPacks) })
-	m.repeatTask(ctx, "flush staged packs", (&flusher{Manager: m}).flushOverdue)
+	claims := &sync.Map{}
+	poller.Go(func() { m.repeatTask(ctx, "flush awaited packs", (&flusher{Manager: m, claims: claims}).flushAwaited) })
+	m.repeatTask(ctx, "flush staged packs", (&flusher{Manager: m, claims: claims}).flushOverdue)
 }
 
-// flushOverdue makes one pass, oldest first. The packs that calls wait for precede each page.
+// flushAwaited flushes the packs that calls wait for, ahead of the backlog's requests.
+func (f *flusher) flushAwaited(ctx context.Context) error {
+	var awaited []*catalogv1.StagedPack
+	err := f.readCatalog(func(reader *catalog.Reader, _ uint64) (err error) {
+		awaited, err = f.waiters.listPacks(reader)
+		return err
+	})
+	if len(awaited) == 0 || err != nil {
+		return err
+	}
+	batch, _, err := f.selectBatch(awaited)
+	if err != nil {
+		return err
+	}
+	ctx = store.WithMount(store.WithClass(ctx, store.ClassDemandRead), "awaited packs")
+	return cmp.Or(f.flushBatch(ctx, batch, maxClaimAge))
+}
+
+// flushBatch writes the packs of batch, except those that the other flusher has claimed within maxAge.
+// After a probeErr it has written none.
+func (f *flusher) flushBatch(ctx context.Context, batch []*flush, maxAge time.Duration) (probeErr, packErr error) {
+	now := time.Now()
+	var claimed []*flush
+	for _, item := range batch {
+		other, isClaimed := f.claims.LoadOrStore(item.staged.GetIndex(), now)
+		if !isClaimed {
+			defer f.claims.Delete(item.staged.GetIndex())
+		}
+		if !isClaimed || now.Sub(other.(time.Time)) >= maxAge {
+			claimed = append(claimed, item)
+		}
+	}
+	claimed, packErr = f.readBatch(ctx, claimed)
+	if len(claimed) == 0 {
+		return nil, packErr
+	}
+	if err := f.probeStore(ctx, claimed); err != nil {
+		return err, packErr
+	}
+	return nil, cmp.Or(packErr, f.writeBatch(ctx, claimed))
+}
+
+// flushOverdue makes one pass, oldest first.
 func (f *flusher) flushOverdue(ctx context.Context) error {
 	var failure error
 	var stuckRefs []string
@@ -77,14 +128,11 @@ func (f *flusher) flushOverdue(ctx context.Context) error {
 			return err
 		}
 		stuckRefs = append(stuckRefs, refs[:min(len(refs), maxStuckRefCount-len(stuckRefs))]...)
-		batch, err = f.readBatch(ctx, batch)
-		failure = cmp.Or(failure, err)
-		if len(batch) > 0 {
-			if err := f.probeStore(ctx, batch); err != nil {
-				return err
-			}
-			failure = cmp.Or(failure, f.writeBatch(ctx, batch))
+		probeErr, packErr := f.flushBatch(ctx, batch, math.MaxInt64)
+		if probeErr != nil {
+			return probeErr
 		}
+		failure = cmp.Or(failure, packErr)
 		if len(rows) < pageSize {
 			break
 		}
@@ -93,19 +141,10 @@ func (f *flusher) flushOverdue(ctx context.Context) error {
 	return failure
 }
 
-// selectBatch returns the awaited packs and then those of overdue, except those that have no key number left.
-func (f *flusher) selectBatch(overdue []*catalogv1.StagedPack) (batch []*flush, stuckRefs []string, err error) {
+// selectBatch returns the packs of rows, except those that have no key number left.
+func (f *flusher) selectBatch(rows []*catalogv1.StagedPack) (batch []*flush, stuckRefs []string, err error) {
 	err = f.readCatalog(func(reader *catalog.Reader, _ uint64) error {
-		awaited, err := f.waiters.listPacks(reader)
-		if err != nil {
-			return err
-		}
-		isSelected := map[uint64]bool{}
-		for _, staged := range slices.Concat(awaited, overdue) {
-			if isSelected[staged.GetIndex()] {
-				continue
-			}
-			isSelected[staged.GetIndex()] = true
+		for _, staged := range rows {
 			if usedCount, canFlush, _ := reader.CountFlushes(staged); canFlush { // The error stays in reader.
 				if getAge(staged) >= getMinFlushAge(usedCount) {
 					batch = append(batch, &flush{staged: staged, usedNumberCount: usedCount})
@@ -115,7 +154,7 @@ func (f *flusher) selectBatch(overdue []*catalogv1.StagedPack) (batch []*flush, 
 			ref, _ := reader.FormatStagedRef(staged)
 			stuckRefs = append(stuckRefs, ref)
 		}
-		_, err = reader.GetCluster()
+		_, err := reader.GetCluster()
 		return err
 	})
 	return batch, stuckRefs, err
@@ -189,8 +228,19 @@ func (f *flusher) putObject(ctx context.Context, key string, data []byte) error 
 	if err := f.service.WaitForEgress(ctx, len(data)); err != nil {
 		return err
 	}
-	putCtx, cancel := context.WithTimeout(ctx, requestTimeout)
+	putCtx, cancel := context.WithCancel(ctx)
 	defer cancel()
+	// The time in this server's own queue does not count, or an overload would waste the PUTs that it has sent.
+	timeout := time.AfterFunc(requestTimeout, cancel)
+	defer timeout.Stop()
+	putCtx = store.WithTrace(putCtx, func(event store.Event) {
+		switch event {
+		case store.EventQueued:
+			timeout.Stop()
+		case store.EventActive:
+			timeout.Reset(requestTimeout)
+		}
+	})
 	if err := f.config.Store.Put(putCtx, key, data); err != nil {
 		return err
 	}
