@@ -160,7 +160,7 @@ func (l *Layer) setFlagsAfterFailedSync(ctx context.Context, flags immutable.Lay
 	openErr, err := l.startFlaggingOpenFiles(flags)
 	if err == nil {
 		_, err = flags.SetDirectories(ctx)
-		err = errors.Join(err, flags.SetFiles(ctx), <-openErr)
+		err = errors.Join(err, setEntryFlags(ctx, flags, nil), <-openErr)
 	}
 	if err != nil && !errors.Is(err, errVolumeStopped) && ctx.Err() == nil {
 		l.manager.config.Logger.Error("cannot keep a layer read-only after a failed sync", "layer", l.id, "error", err)
@@ -175,8 +175,9 @@ func (l *Layer) setFlags(ctx context.Context, mount *overlay.Mount) error {
 	admitWrites := func() {}
 	var isRejecting bool
 	var creations creationFilter
+	var kept *overlay.Mount
 	if mount.IsOpen() {
-		kept := l.keepOverlay(mount)
+		kept = l.keepOverlay(mount)
 		var stop func()
 		stop, isRejecting = l.manager.gate.RejectWrites(kept.GetDescriptor(), creations.getErrno)
 		admitWrites = func() {
@@ -194,7 +195,7 @@ func (l *Layer) setFlags(ctx context.Context, mount *overlay.Mount) error {
 	if err != nil || fileCount <= maxAwaitedFileCount || flags.Subscription == nil || flags.Device == 0 ||
 		!isRejecting {
 		defer l.startTask(func(context.Context) { admitWrites() })
-		return errors.Join(err, flags.SetFiles(ctx), <-openErr)
+		return errors.Join(err, setEntryFlags(ctx, flags, kept), <-openErr)
 	}
 	err = <-openErr
 	if hasAdmitted {
@@ -203,7 +204,7 @@ func (l *Layer) setFlags(ctx context.Context, mount *overlay.Mount) error {
 	l.startTask(func(ctx context.Context) {
 		defer admitWrites()
 		// Setting a file's flag waits for its writeback, which is far cheaper for all files at once.
-		if err := errors.Join(l.volume.Sync(), flags.SetFiles(ctx)); err != nil && ctx.Err() == nil {
+		if err := errors.Join(l.volume.Sync(), setEntryFlags(ctx, flags, kept)); err != nil && ctx.Err() == nil {
 			l.manager.config.Logger.Error("cannot flag every file of a read-only layer", "layer", l.id, "error", err)
 			<-ctx.Done() // The gate goes on rejecting opens.
 		}
@@ -327,6 +328,9 @@ func (l *Layer) clearFlags(ctx context.Context) error {
 		}
 	}
 	if err := l.getFlagTarget(l.mount).Clear(ctx, overlayRoot); err != nil {
+		return err
+	}
+	if isComplete, err := l.clearSymlinkFlags(ctx); !isComplete {
 		return err
 	}
 	return errors.Join(l.updateRecord(func(stored *record) { stored.HasFlags = false }), setFlagMarker(l.root, false))

@@ -50,7 +50,6 @@ var slowLayerTests = []string{
 
 // notificationTests need fanotify to report opens through an overlay, which Linux 6.1 does not do.
 var notificationTests = []string{
-	"TestBusyWritersOfAMappedFileAreStopped",
 	"TestCanceledScanLosesNoHint",
 	"TestChangedSinceReportsExactPaths",
 	"TestDescriptorsOfMappedFilesTakeNoWrite",

@@ -81,10 +81,25 @@ func (l Layer) SetDirectories(ctx context.Context) (int64, error) {
 	return fileCount.Load(), err
 }
 
-// SetFiles follows SetDirectories, and flags every file but the mapped ones that are isSharedMemory.
+// SetFiles follows SetDirectories, and flags every file but the mapped ones that are isSharedMemory. The files that
+// cannot be such come first, so that their writers stop without a wait for the scan of /proc.
 func (l Layer) SetFiles(ctx context.Context) error {
+	var needsScan atomic.Bool
+	err := l.flagFiles(ctx, func(file int, entry fd.Entry, directory string) bool {
+		// A file with one name is mapped under that name, unless it is in the overlay's index.
+		var stat unix.Stat_t
+		mayBeMapped := directory == overlay.WorkDirectory || lockFilePath.MatchString("/"+entry.Name) ||
+			unix.Fstat(file, &stat) != nil || stat.Nlink != 1
+		if mayBeMapped {
+			needsScan.Store(true)
+		}
+		return mayBeMapped
+	})
+	if !needsScan.Load() {
+		return err
+	}
 	var mapped sync.Map // It has the inodes of the mapped files, and the names of those whose inode is unknown.
-	err := l.visitOpenFiles(handles.FindMappings, func(file openFile) error {
+	scanErr := l.visitOpenFiles(handles.FindMappings, func(file openFile) error {
 		if !file.keepsMapping {
 			return nil
 		} else if file.inode != 0 {
@@ -94,26 +109,31 @@ func (l Layer) SetFiles(ctx context.Context) error {
 		}
 		return nil
 	})
-	if err != nil {
-		return err // A flag on an unknown mapping would turn its stores into SIGBUS.
+	if scanErr != nil {
+		return errors.Join(err, scanErr) // A flag on an unknown mapping would turn its stores into SIGBUS.
 	}
-	flagFiles := func(directory string) error {
+	return errors.Join(err, l.flagFiles(ctx, func(_ int, entry fd.Entry, _ string) bool {
+		_, isMapped := mapped.Load(entry.Inode)
+		_, mayBeMapped := mapped.Load(entry.Name)
+		return isMapped || mayBeMapped
+	}))
+}
+
+// flagFiles flags every file, except those with a writer for which isSkipped returns true.
+func (l Layer) flagFiles(ctx context.Context, isSkipped func(file int, entry fd.Entry, directory string) bool) error {
+	flagDirectory := func(directory string) error {
 		walker := fd.Walker{HelperCount: helperCount}
 		walker.Visit = l.visitFile(func(file int, entry fd.Entry, hasWriter bool) error {
 			// A closed file of the overlay's index can be written only after it gets a name in a flagged directory.
 			// Clear would have no name by which to reach its overlay inode.
-			if directory == overlay.WorkDirectory && !hasWriter {
-				return nil
-			}
-			_, isMapped := mapped.Load(entry.Inode)
-			if _, mayBeMapped := mapped.Load(entry.Name); hasWriter && (isMapped || mayBeMapped) {
+			if directory == overlay.WorkDirectory && !hasWriter || hasWriter && isSkipped(file, entry, directory) {
 				return nil
 			}
 			return flagFile(file, hasWriter)
 		})
 		return walker.Walk(ctx, l.Root, directory)
 	}
-	return errors.Join(flagFiles(overlay.WorkDirectory), flagFiles(overlay.UpperDirectory))
+	return errors.Join(flagDirectory(overlay.WorkDirectory), flagDirectory(overlay.UpperDirectory))
 }
 
 func (l Layer) visitFile(change func(file int, entry fd.Entry, hasWriter bool) error) func(fd.Entry) error {

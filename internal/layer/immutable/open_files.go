@@ -10,6 +10,7 @@ import (
 	"golang.org/x/sync/errgroup"
 	"golang.org/x/sys/unix"
 
+	"github.com/nuvola-labs/tine/internal/failpoint"
 	"github.com/nuvola-labs/tine/internal/fd"
 	"github.com/nuvola-labs/tine/internal/watch"
 	"github.com/nuvola-labs/tine/internal/writers/handles"
@@ -37,7 +38,16 @@ type openFile struct {
 }
 
 // SetOpenFiles flags the files that are open for writing, unlinked ones too.
-func (l Layer) SetOpenFiles() error { return l.visitOpenFiles(handles.Find, l.flagOpenFile) }
+func (l Layer) SetOpenFiles() error {
+	tables := &lockTables{byLabel: map[string]openFile{}}
+	err := l.visitOpenFiles(handles.Find, func(file openFile) error {
+		if tables.add(file) {
+			return nil
+		}
+		return l.flagOpenFile(file)
+	})
+	return errors.Join(err, l.flagLockTables(tables))
+}
 
 // HoldOpenFiles is SetOpenFiles without the mapped files. It returns their descriptors, for ReleaseFile.
 func (l Layer) HoldOpenFiles() (files []int) {
@@ -138,6 +148,7 @@ func ClearFlags(upper, merged int) error {
 
 // visitOpenFiles calls visit concurrently, because setting a flag waits for the file's writeback.
 func (l Layer) visitOpenFiles(find func(device uint64) ([]handles.Handle, error), visit func(openFile) error) error {
+	failpoint.Pause("scan-open-files")
 	found, err := find(l.Device)
 	if err != nil {
 		return err

@@ -1,0 +1,77 @@
+package layer
+
+import (
+	"context"
+	"errors"
+	"time"
+
+	"github.com/nuvola-labs/tine/internal/fd"
+	"github.com/nuvola-labs/tine/internal/layer/immutable"
+	"github.com/nuvola-labs/tine/internal/layer/overlay"
+)
+
+// These bound the delay between the evictions for a symlink that a process keeps open.
+const (
+	minEvictionDelay = 10 * time.Millisecond
+	maxEvictionDelay = 4 * time.Second
+)
+
+// setEntryFlags flags the files and symlinks of a layer whose directories are flagged. mount may be nil.
+func setEntryFlags(ctx context.Context, flags immutable.Layer, mount *overlay.Mount) error {
+	fileErr := flags.SetFiles(ctx)
+	hasSymlinks, err := flags.SetSymlinks(ctx)
+	if hasSymlinks && mount.IsOpen() {
+		_ = mount.EvictInodes() // It fails for a mount that is a subdirectory's, or on a volume that has stopped.
+	}
+	return errors.Join(fileErr, err)
+}
+
+// clearSymlinkFlags needs mountMutex. isComplete is false while a process holds an immutable symlink, as with O_PATH.
+// The eviction is then repeated in the background.
+func (l *Layer) clearSymlinkFlags(ctx context.Context) (isComplete bool, err error) {
+	hasSymlinks, err := l.getFlagTarget(l.mount).ClearSymlinks(ctx)
+	if err != nil || !hasSymlinks || !l.mount.IsOpen() || l.evictSymlinks(ctx, l.mount) {
+		return err == nil, err
+	}
+	l.manager.background.Go(l.runSymlinkEvictions)
+	return false, nil
+}
+
+// evictSymlinks reports whether mount has no immutable symlink left.
+func (l *Layer) evictSymlinks(ctx context.Context, mount *overlay.Mount) bool {
+	root, private, err := mount.OpenRoot()
+	if err != nil {
+		return false
+	}
+	defer fd.Close(private)
+	defer fd.Close(root)
+	return mount.EvictInodes() == nil && !l.getFlagTarget(mount).HasImmutableSymlink(ctx, root)
+}
+
+// runSymlinkEvictions returns once no immutable symlink is left, or the layer is read-only, unmounted or closed.
+// It searches without mountMutex, because a lookup can wait for the store.
+func (l *Layer) runSymlinkEvictions() {
+	ctx := l.manager.lifetime
+	for delay, isDone := minEvictionDelay, false; !isDone; delay = min(2*delay, maxEvictionDelay) {
+		select {
+		case <-time.After(delay):
+		case <-ctx.Done():
+			return
+		}
+		var kept *overlay.Mount
+		_ = l.useMount(func() error { // A closed layer has no overlay.
+			if !l.isSealed && l.mount.IsOpen() {
+				kept = l.mount.Keep()
+			}
+			return nil
+		})
+		isDone = !kept.IsOpen()
+		if !isDone {
+			_ = l.useVolume(func() error { // The next turn ends for a closed layer.
+				isDone = l.evictSymlinks(ctx, kept)
+				return nil
+			})
+			kept.Close()
+		}
+	}
+}
