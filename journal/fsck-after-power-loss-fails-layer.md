@@ -5,6 +5,8 @@ On a kernel that hides unwritten blocks, it affects every layer with data. The u
 
 **Cause.** A full check erases ext4's record of a failed write, and a lost block looks like a preallocated one.
 
-**Open.** Ignoring the check lets a checkpoint save zeros, which `TestFailureOfADeviceOutlastsItsMountAndFsck` forbids. No other evidence was found that outlasts the check, and nothing was built. No data is lost: `rescue` saves the layer.
+**Open.** Ignoring the check lets a checkpoint save zeros, which `TestFailureOfADeviceOutlastsItsMountAndFsck` forbids. No evidence outlasts the check. In an experiment, two copies of one filesystem lost power, one of them after an error and an abort
+of its journal. After `e2fsck -f -p`, `dumpe2fs -h` of the two differed only in the time of the check, the time of the last write, and the checksum. A record outside the volume, by the daemon or its watchdog, is missing both after
+a power loss and when both were dead at the failure, so trusting its absence would trade this rejection for saved zeros. No data is lost: `rescue` saves the layer.
 
 Test: `TestFsckWithoutASealFailsNoLayer`, marked as expected to fail.

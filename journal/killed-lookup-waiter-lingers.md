@@ -3,12 +3,13 @@
 Found by a model tester, together with [the repeated timeouts](lookup-waiters-unkillable.md). Nothing is lost or wrong.
 
 Open. The second job sleeps uninterruptibly in the kernel's `d_alloc_parallel`, and has sent no request that the worker could end.
-Only a reply to the first job's lookup wakes it. These were considered, by reasoning only:
+In Linux 6.12 that is `d_wait_lookup`, which no signal ends. Only the return of the first job's lookup wakes it, so a fix must either reply to that lookup before the store has, or give the jobs different dentries.
 
-| Option | Why not |
+| Option | Result |
 |---|---|
-| Fail the first lookup | It gives `EIO` to a live job, in an outage that it would have outlasted |
-| Reply `ESTALE` now and then | The kernel repeats a path walk once, and then gives that error to the job |
-| A dentry for each fork | Forks would no longer share the kernel's caches |
+| Reply `ESTALE` after 0.5 s, so that the kernel repeats the walk | Built. In 3 of 3 runs the killed job exited within 1.1 s, and the live job's `stat` failed with `ESTALE` after 1.0 s: the kernel repeats a walk once. In two runs the one repeat did not free the killed job, because the live job took the name again first |
+| Reply `ERESTARTSYS` | `fuse_dev_do_write` rejects errors from 512 up, in 6.1 and 6.12 |
+| Any other error, or an invented entry | It gives a live job a failure or a wrong answer, in an outage that it would have outlasted |
+| A dentry for each fork | Forks would no longer share the kernel's caches, and two processes of one job would still wait for each other |
 
 Test, expected to fail: `TestJobThatWaitsForTheLookupOfAnotherIsKillable`.

@@ -16,8 +16,14 @@ The time is included because a boot runs `e2fsck` on a device, which clears the 
 Linux 6.1 and 6.12 did not abort the journal in that test, so they keep no record. Each seal therefore invalidates the checksum if ext4 has an unexplained warning.
 A daemon that stops makes a seal, and so does the watchdog of one that has crashed.
 
-**Left.** On those kernels the bug remains for a reboot between a crash of the daemon and the end of its grace window.
+That left a reboot between a crash of the daemon and the end of its grace window. In the source of both kernels, the option acts only when a commit waits for the failed pages,
+and only if no `fsync` has consumed their error, so no mount option closes the gap but `data=journal`, which writes all data twice. On kernels before 6.15 the watchdog of a dead daemon therefore
+opens the volumes, reads their counts of warnings every 0.1 s, and syncs them before it lets go. Holding them matters: the last unmount writes data too, and takes the count with it.
+A shutdown makes the watchdog seal at once. The cost is that the layers' disk stays busy for a moment after the last overlay of a crashed daemon has gone.
+
+**Left.** On those kernels nothing records a failure while the daemon and the watchdog are both dead, or in the last moment before a power loss.
 A disk that also fails the write of the error looks like a power loss. So does a second failure after which nothing starts a transaction, because the flag is still set and the count stays.
 `e2fsck -f` on a healthy volume counts as a failure, [unless the daemon had stopped cleanly](clean-fsck-fails-healthy-layer.md). A device now stops at a failed write, as an image does.
 
-Tests: `TestFailureOfAnImageOutlastsItsMount`, `TestFailureOfADeviceOutlastsItsMountAndFsck`, `TestSealRecordsAFailedWriteThatAbortsNoJournal`. The tester's reproduction passes, with an image and with a device.
+Tests: `TestFailureOfAnImageOutlastsItsMount`, `TestFailureOfADeviceOutlastsItsMountAndFsck`, `TestSealRecordsAFailedWriteThatAbortsNoJournal`,
+`TestWriteThatFailsAfterACrashOutlastsAReboot`. The tester's reproduction passes, with an image and with a device.

@@ -12,8 +12,7 @@ The validator's exemption is gone.
 - A token in the runtime directory tells it that another supervisor has started. Testing the supervisor's lock instead could have made that start fail.
 - With the BPF programs it waits for the deadline itself, so such hosts lose none of their window.
 
-**Left.** The unit has `KillMode=process`, so that the watchdog outlives a crash, but it is in the daemon's cgroup: a freeze or a kill of the whole cgroup stops it too.
-A transient scope would end that. It was not built, and the unit's change was not run, because the test machine has no running systemd.
+At first it stayed in the daemon's systemd unit; it now [moves into a scope](unit-kill-reaches-watchdog.md).
 
 **Cost.** One more process on each host. A pause into the last 3/8 of the window now replaces the worker. An upgrade keeps the old supervisor, so a host gets its watchdog at its next restart.
 

@@ -11,7 +11,7 @@ declare -A debian_packages=(
   [mkfs.ext4]=e2fsprogs [mkfs.xfs]=xfsprogs [nft]=nftables [ps]=procps [rg]=ripgrep [rsync]=rsync
   [shellcheck]=shellcheck [spin]=spin [sqlite3]=sqlite3 [strace]=strace [unshare]=util-linux
   [cpio]=cpio [depmod]=kmod [qemu-system-x86_64]=qemu-system-x86 [xz]=xz-utils
-  [cmake]=cmake [ninja]=ninja-build [npm]=npm
+  [cmake]=cmake [ninja]=ninja-build [npm]=npm [systemctl]=systemd
   [/usr/lib/python3/dist-packages/git]=python3-git [/usr/lib/python3/dist-packages/pygit2]=python3-pygit2
   [/usr/share/doc/python3-venv]=python3-venv [/usr/bin/python3]=python3 [/usr/include/stdio.h]=libc6-dev
 )

@@ -212,7 +212,10 @@ func (r *runCommand) saveFork(ctx context.Context, mount *tinev1.Mount) (*tinev1
 			mount.Checkpoint = checkpointed.GetCheckpoint()
 		}
 	}
-	if err != nil {
+	if errors.Is(err, client.Corrupt) { // The same request id would only repeat the error.
+		return nil, fmt.Errorf("the command exited with status %d, and its mount is kept at %s: %w",
+			r.exitStatus, mount.GetPath(), err)
+	} else if err != nil {
 		return nil, fmt.Errorf("the command exited with status %d, and its changes are kept at %s; "+
 			"finish with `tine unmount %s --checkpoint --request-id %s`: %w",
 			r.exitStatus, mount.GetPath(), mount.GetCheckpoint().GetWorkspace(), r.unmount.RequestId, err)

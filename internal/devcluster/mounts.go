@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"github.com/moby/sys/mountinfo"
+	"github.com/prometheus/procfs"
 	"golang.org/x/sys/unix"
 
 	"github.com/nuvola-labs/tine/internal/errcode"
@@ -18,6 +19,7 @@ import (
 	"github.com/nuvola-labs/tine/internal/layer"
 	"github.com/nuvola-labs/tine/internal/layer/volume"
 	"github.com/nuvola-labs/tine/internal/lowerfs/fusedev"
+	"github.com/nuvola-labs/tine/internal/lowerfs/procstat"
 )
 
 // loopReleaseTimeout bounds the wait for loop devices, which last as long as any process uses their mounts.
@@ -30,7 +32,7 @@ func (c *Cluster) DetachMounts(ctx context.Context, name string) error {
 	if err != nil {
 		return err
 	}
-	if len(processes) > 0 {
+	if slices.ContainsFunc(processes, func(process procfs.ProcStat) bool { return !isKilled(process) }) {
 		return errcode.Busy.Errorf("%s still runs; kill it before detaching its mounts", name)
 	}
 	return detachMounts(ctx, node)
@@ -40,6 +42,9 @@ func (c *Cluster) DetachMounts(ctx context.Context, name string) error {
 // It asks the kernel first, because the data directory may be gone.
 func detachMounts(ctx context.Context, node *Node) error {
 	if err := releaseBlockedThreads(node); err != nil {
+		return err
+	}
+	if err := waitForKilledProcesses(ctx, node); err != nil {
 		return err
 	}
 	isOwnSource := map[string]bool{}
@@ -85,6 +90,20 @@ func releaseBlockedThreads(node *Node) error {
 		}
 	}
 	return err
+}
+
+// isKilled is true for a process that cannot exit yet, because a thread is blocked.
+func isKilled(process procfs.ProcStat) bool {
+	thread, err := procstat.ReadThread(fmt.Sprint("/proc/", process.PID))
+	return err != nil || thread.IsKilled || thread.State == 'Z'
+}
+
+// waitForKilledProcesses follows releaseBlockedThreads. It cannot use findProcesses, which misses a zombie.
+func waitForKilledProcesses(ctx context.Context, node *Node) error {
+	return waitUntil(ctx, func() (bool, error) {
+		table, err := readProcessTable()
+		return !slices.ContainsFunc(table[readSessionID(node)], isKilled), err
+	})
 }
 
 type loopDevice struct {

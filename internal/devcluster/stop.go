@@ -18,11 +18,12 @@ const (
 	// terminationTimeout is the time from SIGTERM to SIGKILL.
 	terminationTimeout = 15 * time.Second
 	// blockedExitTimeout is how long a killed host may take to exit before it is taken to wait for itself.
-	blockedExitTimeout = 500 * time.Millisecond
+	blockedExitTimeout = 2 * time.Second
 	stopTimeout        = 2 * time.Minute
 )
 
-// Kill sends SIGKILL to all of a node's processes and waits for them to end. A host's overlays stay, as after a crash.
+// Kill sends SIGKILL to all of a node's processes and waits for them to end. A host's overlays and watchdog stay, as
+// after a crash. So does a worker that is blocked in its own mount, until the next Start or DetachMounts.
 func (c *Cluster) Kill(ctx context.Context, name string) error {
 	node, processes, err := c.findNodeProcesses(name)
 	if err != nil {
@@ -141,13 +142,27 @@ func killProcesses(ctx context.Context, node *Node, processes []procfs.ProcStat)
 			return true, err
 		}
 		err = signalProcesses(remaining, syscall.SIGKILL)
-		if err != nil || node.Role != RoleHost || time.Since(start) < blockedExitTimeout {
+		switch elapsed := time.Since(start); {
+		case err != nil || node.Role != RoleHost || elapsed < blockedExitTimeout:
 			return false, err
+		case remaining[0].PID != remaining[0].Session:
+			return !slices.ContainsFunc(remaining, hasRunnableThread), nil
+		case elapsed > terminationTimeout: // A blocked supervisor keeps the next one from starting.
+			return false, releaseBlockedThreads(node)
+		default:
+			return false, nil
 		}
-		return false, releaseBlockedThreads(node)
 	})
 	if err != nil {
 		return fmt.Errorf("kill %s: %w", node.Name, err)
 	}
 	return nil
+}
+
+func hasRunnableThread(process procfs.ProcStat) bool {
+	threads, _ := procfs.AllThreads(process.PID) // It may have just ended.
+	return slices.ContainsFunc(threads, func(thread procfs.Proc) bool {
+		stat, _ := thread.Stat() // A thread that has exited has no state.
+		return stat.State == "R"
+	})
 }

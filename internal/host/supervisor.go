@@ -4,13 +4,11 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"io/fs"
 	"net"
 	"os"
 	"os/user"
 	"path/filepath"
 	"strconv"
-	"sync"
 
 	"github.com/nuvola-labs/tine/internal/caller"
 	"github.com/nuvola-labs/tine/internal/errcode"
@@ -27,15 +25,17 @@ const (
 	metricsListenerName = "metrics"
 )
 
-// Files in Config.RuntimeDirectory. The supervisor removes them when it starts, so they describe its own workers.
+// Files in Config.RuntimeDirectory. They describe the workers of one FUSE connection; see connectionKeeper.Start.
 const (
 	deadlineFileName = "deadline"
-	// sealedFileName exists once no overlay of an earlier supervisor is mounted.
+	// sealedFileName exists once no overlay of an earlier connection is mounted.
 	sealedFileName = "sealed"
 	// stoppingFileName tells a worker that no other will follow it.
 	stoppingFileName = "stopping"
 	// watchdogFileName has the token of the watchdog process that is responsible for the mounts.
 	watchdogFileName = "watchdog"
+	// connectionFileName has a record.Watchdog.
+	connectionFileName = "connection"
 )
 
 func (c *Config) getRuntimePath(name string) string { return filepath.Join(c.RuntimeDirectory, name) }
@@ -75,39 +75,19 @@ func RunSupervisor(ctx context.Context, config Config) error {
 	})()
 	watchdog := &graceWatchdog{config: &config, sealer: layer.Sealer{Directory: config.getLayerDirectory()}}
 	defer watchdog.sealer.Close()
-	// The watchdog process must outlast the seal with which the supervisor stops.
-	watchdogCtx, stopWatchdog := context.WithCancel(context.WithoutCancel(ctx))
-	var background sync.WaitGroup
-	defer background.Wait()
-	defer stopWatchdog()
-	startWatchdog := sync.OnceFunc(func() {
-		if run, err := replaceWatchdog(&config); err != nil {
-			config.Logger.Error("no watchdog process; writes stop only while the daemon runs", "error", err)
-		} else {
-			background.Go(func() { run(watchdogCtx) })
-		}
-	})
-	listen := func() (map[string]net.Listener, error) {
-		startWatchdog()
-		return prepareRuntime(ctx, &config)
-	}
 	return supervisor.Run(runCtx, supervisor.Config{
 		DataDirectory: config.DataDirectory,
 		MountPoint:    config.getRuntimePath("lower"),
 		WorkerCommand: config.WorkerCommand,
-		Listen:        listen,
+		Listen:        func() (map[string]net.Listener, error) { return openListeners(ctx, &config) },
+		Keeper:        connectionKeeper{&config},
 		Watchdog:      watchdog,
 		Logger:        config.Logger,
 	})
 }
 
-// prepareRuntime runs with the data directory locked.
-func prepareRuntime(ctx context.Context, config *Config) (map[string]net.Listener, error) {
-	for _, name := range []string{deadlineFileName, sealedFileName, stoppingFileName} {
-		if err := os.Remove(config.getRuntimePath(name)); err != nil && !errors.Is(err, fs.ErrNotExist) {
-			return nil, err
-		}
-	}
+// openListeners runs with the data directory locked.
+func openListeners(ctx context.Context, config *Config) (map[string]net.Listener, error) {
 	operatorGID, err := lookupOperatorGroup(config.OperatorGroup)
 	if err != nil {
 		return nil, err

@@ -2,24 +2,24 @@ package host
 
 import (
 	"context"
-	"crypto/rand"
 	"errors"
 	"log/slog"
 	"os"
-	"os/exec"
 	"os/signal"
-	"path/filepath"
 	"strconv"
-	"syscall"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sys/unix"
 
+	"github.com/nuvola-labs/tine/internal/failpoint"
 	"github.com/nuvola-labs/tine/internal/host/call"
 	"github.com/nuvola-labs/tine/internal/host/mount"
 	"github.com/nuvola-labs/tine/internal/host/record"
 	"github.com/nuvola-labs/tine/internal/layer"
+	"github.com/nuvola-labs/tine/internal/layer/volume"
 	"github.com/nuvola-labs/tine/internal/lease"
+	"github.com/nuvola-labs/tine/internal/lowerfs/fusedev"
 	"github.com/nuvola-labs/tine/internal/supervisor"
 )
 
@@ -32,11 +32,12 @@ const (
 	watchdogInterval = 100 * time.Millisecond
 	// maxMissedHeartbeatCount is how many heartbeats in a row a running supervisor may miss.
 	maxMissedHeartbeatCount = 4
-	watchdogRestartDelay    = time.Second
+	// connectionTimeout is how long reads wait for the next supervisor after a crash, before they fail.
+	connectionTimeout = 30 * time.Second
 )
 
-// watchdogProcess keeps the grace deadline while the whole daemon is dead or stopped. It is in a session of its own,
-// and holds no file of the daemon but its log until it seals the mounts.
+// watchdogProcess keeps the grace deadline while the whole daemon is dead or stopped, and holds the FUSE connection
+// for the next supervisor. It is in a session of its own, and opens no layer while the daemon runs.
 type watchdogProcess struct {
 	config Config
 	// token is the content of watchdogFileName until another supervisor starts.
@@ -57,26 +58,88 @@ func init() {
 	}
 }
 
-// run returns once the supervisor is dead, and its mounts are sealed, gone, or in the care of another supervisor.
+// run returns once the supervisor is dead, and its mounts are gone, in the care of another supervisor, or sealed and
+// without their connection. SIGTERM, as from a shutdown, makes it seal those of a dead supervisor at once.
 func (w *watchdogProcess) run() {
-	signal.Ignore(unix.SIGHUP, unix.SIGINT, unix.SIGTERM, unix.SIGPIPE)
+	signal.Ignore(unix.SIGHUP, unix.SIGINT, unix.SIGPIPE)
+	termination, stop := signal.NotifyContext(context.Background(), unix.SIGTERM)
+	defer stop()
+	go func() {
+		if err := leaveServiceUnit(w.token); err != nil {
+			slog.Warn("the watchdog process stays in the daemon's unit, and ends with a kill of that", "error", err)
+		}
+	}()
 	_ = unix.SetNonblock(unix.Stdin, true) // It is a pipe.
+	// A seal can wait for a job that waits for the connection, so the timeout has its own goroutine.
+	var isReleased atomic.Bool
+	go func() {
+		waitForHangup(unix.Stdin, -1)
+		if !failpoint.Enabled("zero-connection-timeout") {
+			call.Sleep(termination, connectionTimeout)
+		}
+		failpoint.Pause("connection-timeout")
+		fusedev.CloseHeldFiles()
+		isReleased.Store(true)
+	}()
 	sealer := &layer.Sealer{Directory: w.config.getLayerDirectory()}
+	w.watchSupervisor(sealer)
+	var warnings *layer.WarningRecorder
+	for ; w.isResponsible(sealer); time.Sleep(watchdogInterval) {
+		if warnings == nil {
+			warnings = w.openWarningRecorder(sealer)
+		} else {
+			warnings.Record()
+		}
+		if w.sealIfDue(sealer, termination.Err() != nil) && isReleased.Load() {
+			break
+		}
+	}
+	if warnings != nil {
+		warnings.Close()
+	}
+}
+
+// watchSupervisor keeps the deadline whenever the supervisor is silent, and returns once that is dead.
+func (w *watchdogProcess) watchSupervisor(sealer *layer.Sealer) {
 	buffer := make([]byte, os.Getpagesize())
 	// Time is counted in checks, so that a pause of the whole machine is not held against the supervisor.
-	for missedCount := 0; ; time.Sleep(watchdogInterval) {
-		length, _ := unix.Read(unix.Stdin, buffer) // It is -1 without a heartbeat.
+	for missedCount := 0; !waitForHangup(unix.Stdin, watchdogInterval); {
 		missedCount++
-		if length > 0 {
+		if length, _ := unix.Read(unix.Stdin, buffer); length > 0 { // It is -1 without a heartbeat.
 			missedCount = 0
 		}
-		isDead := length == 0
-		if !isDead && missedCount <= maxMissedHeartbeatCount {
-			continue
+		if missedCount > maxMissedHeartbeatCount {
+			w.sealIfDue(sealer, false)
 		}
-		isSealed := w.sealIfDue(sealer)
-		if isDead && (isSealed || !w.isResponsible(sealer)) {
-			return
+	}
+}
+
+// openWarningRecorder returns nil if a Manager may be running or starting.
+func (w *watchdogProcess) openWarningRecorder(sealer *layer.Sealer) (warnings *layer.WarningRecorder) {
+	defer failpoint.Pause("watchdog-after-crash")
+	if volume.CanAbortOnDataError() {
+		return &layer.WarningRecorder{} // An open volume would only keep its disk from being unmounted.
+	}
+	isDue := func() bool { return w.isResponsible(sealer) }
+	err := supervisor.SealFromOutside(w.config.DataDirectory, w.supervisorPID, isDue, func() (err error) {
+		warnings, err = layer.OpenWarningRecorder(context.Background(), sealer.Directory)
+		return err
+	})
+	if warnings != nil && err != nil {
+		slog.Error("a failed write to the layers' disk may leave no record", "error", err)
+	}
+	return warnings
+}
+
+// waitForHangup reports whether pipe has lost its last writer within timeout, which is unlimited if it is negative.
+func waitForHangup(pipe int, timeout time.Duration) bool {
+	var remaining *unix.Timespec // The kernel updates it.
+	if timeout >= 0 {
+		remaining = new(unix.NsecToTimespec(timeout.Nanoseconds()))
+	}
+	for polled := []unix.PollFd{{Fd: int32(pipe)}}; ; {
+		if _, err := unix.Ppoll(polled, remaining, nil); !errors.Is(err, unix.EINTR) {
+			return polled[0].Revents != 0
 		}
 	}
 }
@@ -86,8 +149,8 @@ func (w *watchdogProcess) isResponsible(sealer *layer.Sealer) bool {
 	return string(token) == w.token && sealer.HasMounts()
 }
 
-// sealIfDue reports whether the latest deadline has been kept.
-func (w *watchdogProcess) sealIfDue(sealer *layer.Sealer) bool {
+// sealIfDue reports whether the latest deadline has been kept. isForced makes it due at once.
+func (w *watchdogProcess) sealIfDue(sealer *layer.Sealer, isForced bool) bool {
 	saved := record.LoadDeadline(w.config.getRuntimePath(deadlineFileName))
 	if w.sealed != nil && *w.sealed == saved {
 		return true
@@ -97,12 +160,13 @@ func (w *watchdogProcess) sealIfDue(sealer *layer.Sealer) bool {
 	if pinned, _ := os.ReadDir(w.config.getRuntimePath("bpf")); len(pinned) > 0 {
 		lead = 0
 	}
-	if lease.Instant(saved.SinceBoot).GetRemaining() > lead || !w.isResponsible(sealer) {
+	if !isForced && lease.Instant(saved.SinceBoot).GetRemaining() > lead || !w.isResponsible(sealer) {
 		return false
 	}
 	isDue := func() bool { return w.isResponsible(sealer) }
 	err := supervisor.SealFromOutside(w.config.DataDirectory, w.supervisorPID, isDue, func() error {
-		defer slog.Warn("the grace window has ended while the host daemon is dead or stopped; its mounts are read-only")
+		defer slog.Warn("the grace window has ended while the host daemon is dead or stopped; its mounts are read-only",
+			"is_forced", isForced)
 		defer sealer.Close()
 		return sealer.Seal(context.Background())
 	})
@@ -113,44 +177,4 @@ func (w *watchdogProcess) sealIfDue(sealer *layer.Sealer) bool {
 	}
 	w.sealed = &saved
 	return true
-}
-
-// replaceWatchdog takes the mounts over from the watchdog of an earlier supervisor, and returns the function that keeps
-// a new one running until its context ends. It needs the lock of the data directory.
-func replaceWatchdog(config *Config) (run func(context.Context), err error) {
-	token := rand.Text()
-	dataDirectory, dataErr := filepath.Abs(config.DataDirectory)
-	runtimeDirectory, runtimeErr := filepath.Abs(config.RuntimeDirectory)
-	err = errors.Join(dataErr, runtimeErr, os.WriteFile(config.getRuntimePath(watchdogFileName), []byte(token), 0o600))
-	arguments := []string{watchdogName, dataDirectory, runtimeDirectory, token, strconv.Itoa(os.Getpid())}
-	return func(ctx context.Context) {
-		for {
-			err := runWatchdog(ctx, arguments)
-			if !call.Sleep(ctx, watchdogRestartDelay) {
-				return
-			}
-			config.Logger.Warn("replacing the watchdog process", "cause", err)
-		}
-	}, err
-}
-
-// runWatchdog starts one watchdog process, and sends it heartbeats until it exits or ctx ends.
-func runWatchdog(ctx context.Context, arguments []string) error {
-	command := &exec.Cmd{
-		Path: "/proc/self/exe", Args: arguments, Dir: "/", Stderr: os.Stderr,
-		SysProcAttr: &syscall.SysProcAttr{Setsid: true},
-	}
-	input, err := command.StdinPipe()
-	if err == nil {
-		err = command.Start()
-	}
-	if err != nil {
-		return err
-	}
-	// The kill also ends a write to the full pipe of a watchdog that is stopped.
-	defer context.AfterFunc(ctx, func() { _ = command.Process.Kill() })() // It may have exited.
-	for err == nil && call.Sleep(ctx, watchdogInterval) {
-		_, err = input.Write([]byte{0})
-	}
-	return command.Wait()
 }

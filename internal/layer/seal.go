@@ -136,7 +136,7 @@ func (m *Manager) sealMountedLayers(ctx context.Context) error {
 	err := group.Wait()
 	recordHealth := (*volume.Volume).RecordSync
 	if err != nil { // A layer may still take writes.
-		recordHealth = (*volume.Volume).RecordWarnings
+		recordHealth = func(opened *volume.Volume) { opened.RecordWarnings() }
 	}
 	for _, opened := range m.listOpenLayers() {
 		if opened.task != nil {

@@ -53,7 +53,7 @@ type Config struct {
 	// HandleCall replies to CallCoordinator with at most 1 MiB. It must not block or keep payload, and may be nil.
 	HandleCall func(payload []byte) []byte
 
-	// Listener accepts TCP connections from peers. Close closes it.
+	// Listener accepts TCP connections from peers. Close closes it. If it is nil, the Node serves no peer.
 	Listener net.Listener
 	// ServerTLS and ClientTLS must each present a certificate and verify the other end's.
 	ServerTLS, ClientTLS *tls.Config
@@ -142,12 +142,14 @@ func New(config Config) *Node {
 		ObserveLatency: func(latency time.Duration) { n.latency.Observe(min(latency, 2*n.getHedgeDelay())) },
 		ObserveBytes:   func(count int) { n.metrics.readBytes.Add(float64(count)) },
 	}
-	n.tasks.Go(func() {
-		transport.Serve(n.ctx, config.Listener, transport.ServerConfig{
-			TLS: config.ServerTLS, Authorize: config.Authorize, Handle: n.handleRequest, Joined: n.joined,
-			Logger: config.Logger,
+	if config.Listener != nil {
+		n.tasks.Go(func() {
+			transport.Serve(n.ctx, config.Listener, transport.ServerConfig{
+				TLS: config.ServerTLS, Authorize: config.Authorize, Handle: n.handleRequest, Joined: n.joined,
+				Logger: config.Logger,
+			})
 		})
-	})
+	}
 	n.tasks.Go(func() { n.share.run(n.ctx) })
 	n.tasks.Go(func() { n.runResidentSync(n.ctx) })
 	n.tasks.Go(func() { n.runWriteBehind(n.ctx) })

@@ -3,8 +3,10 @@ package supervisor
 import (
 	"errors"
 	"fmt"
+	"os"
 	"path/filepath"
 	"slices"
+	"strconv"
 	"strings"
 
 	"github.com/prometheus/procfs"
@@ -16,9 +18,10 @@ import (
 // It fails with EWOULDBLOCK during another seal, and while the worker runs: that worker makes the switch itself, and
 // no other could be started to serve reads.
 func SealFromOutside(dataDirectory string, supervisorPID int, isDue func() bool, seal func() error) error {
-	workerPID := findWorkerOf(dataDirectory, supervisorPID)
-	if workerPID != 0 && isProcessRunning(workerPID) {
-		return fmt.Errorf("worker %d is running: %w", workerPID, unix.EWOULDBLOCK)
+	for _, pid := range findWorkersOf(dataDirectory, supervisorPID) {
+		if isProcessRunning(pid) {
+			return fmt.Errorf("worker %d is running: %w", pid, unix.EWOULDBLOCK)
+		}
 	}
 	lock, err := lockFile(filepath.Join(dataDirectory, watchdogLockFileName))
 	if err != nil {
@@ -26,23 +29,44 @@ func SealFromOutside(dataDirectory string, supervisorPID int, isDue func() bool,
 	}
 	if isDue() {
 		// A stopped worker would resume unaware of the seal. It may have been replaced before the lock was taken.
-		if workerPID = findWorkerOf(dataDirectory, supervisorPID); workerPID != 0 {
-			_ = unix.Kill(workerPID, unix.SIGKILL) // It may have exited.
+		for _, pid := range findWorkersOf(dataDirectory, supervisorPID) {
+			_ = unix.Kill(pid, unix.SIGKILL) // It may have exited.
 		}
 		err = seal()
 	}
 	return errors.Join(err, lock.Close())
 }
 
-// findWorkerOf returns the pid of the supervisor's worker, or 0 if either is gone.
-func findWorkerOf(dataDirectory string, supervisorPID int) int {
-	pid, _ := ReadWorkerPID(dataDirectory) // No process has the id 0.
-	if worker, err := procfs.NewProc(pid); err == nil {
-		if stat, err := worker.Stat(); err == nil && stat.PPID == supervisorPID && unix.Getppid() == supervisorPID {
-			return pid
+// findWorkersOf returns the workers that have not been killed, of the supervisor that is this process's parent.
+// The pid file is stale after a full disk, and the lists of children need CONFIG_PROC_CHILDREN, so it reads both.
+func findWorkersOf(dataDirectory string, supervisorPID int) []int {
+	if unix.Getppid() != supervisorPID {
+		return nil
+	}
+	recordedPID, _ := ReadWorkerPID(dataDirectory) // No process has the id 0.
+	pids := []int{recordedPID}
+	lists, _ := filepath.Glob(fmt.Sprintf("/proc/%d/task/*/children", supervisorPID)) // The pattern is valid.
+	for _, list := range lists {
+		children, _ := os.ReadFile(list) // The thread may have exited.
+		for _, child := range strings.Fields(string(children)) {
+			pid, _ := strconv.Atoi(child) // The kernel prints numbers.
+			pids = append(pids, pid)
 		}
 	}
-	return 0
+	return slices.DeleteFunc(pids, func(pid int) bool { return isDying(pid) || !isWorkerOf(pid, supervisorPID) })
+}
+
+// isWorkerOf is false for the supervisor's other children, which include every orphan if it is an init process.
+func isWorkerOf(pid, supervisorPID int) bool {
+	process, err := procfs.NewProc(pid)
+	if err != nil {
+		return false
+	}
+	stat, _ := process.Stat()           // A process that has exited has no parent.
+	environment, _ := process.Environ() // Nor has it an environment.
+	return stat.PPID == supervisorPID && slices.ContainsFunc(environment, func(variable string) bool {
+		return strings.HasPrefix(variable, startupVariable+"=")
+	})
 }
 
 // isProcessRunning is false if the process is stopped or has exited. It reads every thread, because one that is in an

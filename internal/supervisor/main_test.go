@@ -59,6 +59,7 @@ func runSupervisor(ctx context.Context, directory string) error {
 			listener, err := net.Listen("unix", path)
 			return map[string]net.Listener{"test": listener}, err
 		},
+		Keeper:         getKeeper(directory),
 		Logger:         slog.Default(),
 		UpgradeTimeout: 5 * time.Second,
 	})

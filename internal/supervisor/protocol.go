@@ -39,6 +39,7 @@ type startupParameters struct {
 	Generation    int      `json:"generation"`
 	UpgradeError  string   `json:"upgrade_error,omitempty"`
 	InstalledPath string   `json:"installed_path,omitempty"`
+	IsTemporary   bool     `json:"is_temporary,omitempty"`
 }
 
 type messageKind string

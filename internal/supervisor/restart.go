@@ -29,11 +29,7 @@ func (s *supervisor) runWorkers(ctx context.Context) error {
 		if p != nil {
 			cause = s.watchProcess(ctx, p)
 			p.sendSignal(syscall.SIGKILL)
-			if s.connection.CanResend {
-				s.resendRequests(ctx, p)
-			} else {
-				s.background.Go(func() { s.abortUnlessExited(p) })
-			}
+			s.recoverRequests(ctx, p)
 		}
 		// A worker may die before its first check, so each death counts as one.
 		if errors.Is(cause, errSealDue) || (ctx.Err() == nil && s.checkWatchdog()) {
@@ -161,6 +157,15 @@ func (s *supervisor) replyToUpgrade(p *process, path string, isRunning bool) boo
 	}
 	_ = p.control.send(reply) // It fails only if the worker has exited.
 	return err == nil
+}
+
+// recoverRequests ends the wait of the FUSE requests that the killed worker p took with it.
+func (s *supervisor) recoverRequests(ctx context.Context, p *process) {
+	if s.connection.CanResend {
+		s.resendRequests(ctx, p)
+	} else {
+		s.background.Go(func() { s.abortUnlessExited(p) })
+	}
 }
 
 // abortUnlessExited is for a kernel that cannot resend. There the exit of the killed worker p fails the FUSE requests

@@ -34,8 +34,9 @@ type Config struct {
 	// Listen, if not nil, opens the TCP and Unix listeners that each worker inherits by name. It is called with the
 	// data directory locked, so it may remove stale socket files. Run closes the listeners.
 	Listen func() (map[string]net.Listener, error)
-	// Watchdog may be nil.
+	// Watchdog and Keeper may be nil.
 	Watchdog Watchdog
+	Keeper   Keeper
 	Logger   *slog.Logger
 
 	// HangTimeout is how long a worker may sleep without a heartbeat; default 2 s. One that is runnable or waits for a
@@ -55,9 +56,11 @@ type Config struct {
 type supervisor struct {
 	Config
 	connection *fusedev.Connection
-	listeners  []*os.File
-	kept       keptListeners
-	parameters startupParameters
+	// isAdopted is true if connection is that of a crashed supervisor, which needs mayAdopt.
+	mayAdopt, isAdopted bool
+	listeners           []*os.File
+	kept                keptListeners
+	parameters          startupParameters
 	// abortConnection ends run, so that Run starts over with a new FUSE connection.
 	abortConnection context.CancelFunc
 
@@ -81,15 +84,19 @@ func Run(ctx context.Context, config Config) error {
 	config.HangTimeout = cmp.Or(config.HangTimeout, 2*time.Second)
 	config.UpgradeTimeout = cmp.Or(config.UpgradeTimeout, 30*time.Second)
 	config.StopTimeout = cmp.Or(config.StopTimeout, 10*time.Second)
-	for {
-		s := &supervisor{Config: config, parameters: startupParameters{
+	for mayAdopt := true; ; mayAdopt = false {
+		s := &supervisor{Config: config, mayAdopt: mayAdopt, parameters: startupParameters{
 			Version: protocolVersion, DataDirectory: config.DataDirectory, MountPoint: config.MountPoint,
 		}, kept: keptListeners{nameByFile: map[*os.File]string{}}}
-		if err := s.run(ctx); err != nil || ctx.Err() != nil {
+		switch err := s.run(ctx); {
+		case ctx.Err() == nil && errors.Is(err, errUnusableConnection):
+			config.Logger.Warn("every mount is replaced, and keeps its changes", "cause", err)
+		case err != nil || ctx.Err() != nil:
 			return err
+		default:
+			config.Logger.Warn("a killed worker did not exit, and before Linux 6.9 that ends the FUSE connection; " +
+				"every mount is replaced, and keeps its changes")
 		}
-		config.Logger.Warn("a killed worker did not exit, and before Linux 6.9 that ends the FUSE connection; " +
-			"every mount is replaced, and keeps its changes")
 	}
 }
 
@@ -113,12 +120,10 @@ func (s *supervisor) run(ctx context.Context) (err error) {
 		s.binary.close()
 		s.upgrade.close()
 	}()
-	// Mounting comes before listening: it releases a crashed worker that is blocked in the old
-	// mount with the ports open.
-	s.connection, err = fusedev.Mount(s.MountPoint)
-	if err != nil {
+	if err := s.openConnection(ctx); err != nil {
 		return err
 	}
+	stopKeeper := func() {}
 	defer func() {
 		err = errors.Join(err, s.connection.Close())
 		s.background.Wait()
@@ -126,20 +131,28 @@ func (s *supervisor) run(ctx context.Context) (err error) {
 			s.startSeal(ctx)
 			s.background.Wait()
 		}
+		stopKeeper()
 		err = errors.Join(err, os.RemoveAll(filepath.Join(s.DataDirectory, WorkerPIDFileName)))
 	}()
-	if err := waitForCrashedWorker(ctx, s.DataDirectory, s.StopTimeout); err != nil {
+	runtime.LockOSThread()
+	defer runtime.UnlockOSThread()
+	if err := s.releaseCrashedWorker(ctx); err != nil {
 		return err
 	}
 	closeListeners, err := s.openListeners(ctx)
 	defer closeListeners()
+	if err == nil && s.Keeper != nil {
+		stopKeeper, err = s.Keeper.Start(s.connection, s.isAdopted)
+	}
 	if err != nil {
 		return err
 	}
 	defer s.kept.closeAll()
-	runtime.LockOSThread()
-	defer runtime.UnlockOSThread()
-	return s.runWorkers(ctx)
+	err = s.runWorkers(ctx)
+	if err != nil && s.isAdopted { // This release may have another format of the inode table.
+		return fmt.Errorf("%w: %w", errUnusableConnection, err)
+	}
+	return err
 }
 
 func lockDataDirectory(directory string) (*os.File, error) {

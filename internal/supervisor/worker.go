@@ -24,13 +24,15 @@ type Worker struct {
 	Connection *fusedev.Connection
 	// Listeners are the sockets of Config.Listen. Connections queue on them while a worker is replaced.
 	Listeners map[string]net.Listener
-	// Generation counts the workers of this FUSE connection, from 1.
+	// Generation counts the workers of this supervisor and its FUSE connection, from 1.
 	Generation int
 	// UpgradeError says why the latest upgrade was rolled back. It is empty otherwise.
 	UpgradeError string
 	// InstalledPath is that of the supervisor's first worker. It is empty under a supervisor before release 0.3.0.
 	InstalledPath string
 
+	// isTemporary is true for a worker with no listeners, which stays in WaitForPreviousWorkers until it is killed.
+	isTemporary   bool
 	dataDirectory string
 	control       *controlSocket
 	upgradeMutex  sync.Mutex
@@ -72,6 +74,7 @@ func Inherit() (*Worker, error) {
 		Generation:    parameters.Generation,
 		UpgradeError:  parameters.UpgradeError,
 		InstalledPath: parameters.InstalledPath,
+		isTemporary:   parameters.IsTemporary,
 		dataDirectory: parameters.DataDirectory,
 		control:       control,
 	}
@@ -120,6 +123,10 @@ func (w *Worker) RunHeartbeat(ctx context.Context, probe func() (keepsDeadline b
 // completes, and the old worker's file locks are released, only after this worker has replied to its request.
 // So serve Connection first, and change mounts and layers only afterwards.
 func (w *Worker) WaitForPreviousWorkers(ctx context.Context) error {
+	if w.isTemporary {
+		<-ctx.Done()
+		return ctx.Err()
+	}
 	watchdogLock, err := waitForLock(ctx, filepath.Join(w.dataDirectory, watchdogLockFileName))
 	if err == nil {
 		err = watchdogLock.Close()

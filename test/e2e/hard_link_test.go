@@ -21,7 +21,7 @@ const linkedTreeScript = `mkdir -p a/b c/d e; echo one > a/b/one; seq 90000 > a/
 // restartHost kills the whole daemon, and waits until it has mounted workspace again on a new lower filesystem.
 func (h host) restartHost(workspace string) {
 	h.Helper()
-	require.NoError(h, h.cluster.Kill(h.Context(), h.node.Name))
+	h.killDaemonAndWatchdog()
 	require.NoError(h, h.cluster.Start(h.Context(), h.node.Name))
 	h.waitForState(workspace, "writable")
 }

@@ -15,9 +15,6 @@ import (
 
 func TestSymlinkCannotChangeAfterTheGraceWindow(t *testing.T) {
 	t.Parallel()
-	if knownbug.ExpectFailure(t, "symlink-changes-past-grace", "lchown succeeded") {
-		return
-	}
 	h, _ := startHosts(t, devcluster.Options{ServerCount: 1, Grace: 4 * time.Second})
 	h.importScript("main", "true")
 	path := h.runTine("fork", "main", "--name", "job").Path
@@ -26,19 +23,6 @@ func TestSymlinkCannotChangeAfterTheGraceWindow(t *testing.T) {
 	require.NoError(t, h.cluster.Kill(t.Context(), "server0"))
 	h.waitForState("job", "read_only")
 	require.Error(t, os.Lchown(path+"/link", 7, 7), "lchown succeeded")
-}
-
-func TestJobKeepsReadingAfterItsDaemonRestarts(t *testing.T) {
-	t.Parallel()
-	if knownbug.ExpectFailure(t, "reads-fail-after-daemon-restart", "the job's read failed") {
-		return
-	}
-	h, _ := startHosts(t, devcluster.Options{ServerCount: 1})
-	h.importScript("main", "echo base > file")
-	run, _ := h.startShell(h.runTine("fork", "main").Path)
-	require.Equal(t, "ready", run("echo ready"))
-	require.NoError(t, errors.Join(h.cluster.Kill(t.Context(), h.node.Name), h.startDaemon()))
-	require.Equal(t, "base", run("cat file 2>&1"), "the job's read failed")
 }
 
 func TestReadOnlyMappingOfAnyFileSeesLaterWrites(t *testing.T) {

@@ -36,6 +36,7 @@ func TestMountsReturnAfterTheirJournalAborts(t *testing.T) {
 		h.waitUntil("a writable mount",
 			func() bool { return os.WriteFile(path+"/later", []byte("later\n"), 0o644) == nil })
 		require.Equal(t, "base\nsaved\nsynced\nlater\n", h.runScript(path, "cat file saved synced later"))
+		h.requireError("corrupt", rollbackMessage, "checkpoint", name)
 		h.runTine("checkpoint", name)
 		requireEqualTrees(t, path, h.runTine("fork", name).Path)
 	}

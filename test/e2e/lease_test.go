@@ -116,7 +116,7 @@ func TestMountSurvivesCrashesOfItsDaemon(t *testing.T) {
 	stop()
 
 	require.NoError(t, second.cluster.Kill(t.Context(), "server0"))
-	require.NoError(t, second.cluster.Kill(t.Context(), second.node.Name))
+	second.killDaemonAndWatchdog()
 	require.NoError(t, second.cluster.Start(t.Context(), second.node.Name))
 	status := second.runTine("status", "job")
 	require.Equal(t, []change{{"unsaved", "added"}}, status.Changes)

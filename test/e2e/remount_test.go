@@ -36,7 +36,8 @@ func TestIdleCopyKeepsNoMountFromReturning(t *testing.T) {
 		run, stop := h.startShell("/")
 		require.Equal(t, "ready", run("exec unshare --mount "+setup.flags+" bash -c 'echo ready; exec bash'"))
 		require.Equal(t, "0", run(setup.script+"; echo $?"))
-		require.NoError(t, errors.Join(h.cluster.Kill(t.Context(), h.node.Name), h.startDaemon()))
+		h.killDaemonAndWatchdog()
+		require.NoError(t, h.startDaemon())
 		if run("echo $PWD") == path {
 			require.Never(t, func() bool { return h.runTine("status", "job").State == "writable" },
 				time.Second, time.Second/4)
@@ -59,6 +60,7 @@ func TestStartDoesNotWaitForTheStore(t *testing.T) {
 	h.runScript(path, "printf new > first")
 	h.applyToRole(devcluster.RoleStore, h.cluster.Kill)
 	require.NoError(t, h.cluster.Kill(t.Context(), peer.node.Name))
+	h.killDaemonAndWatchdog()
 	require.NoError(t, errors.Join(h.cluster.WipeCache(t.Context(), h.node.Name), h.startDaemon()))
 	require.Contains(t, h.runScript(h.node.Directory, "grep -m 1 'cannot set a mount' log"), "waits for the store")
 	require.ErrorIs(t, syscall.Access(path+"/second", 0), syscall.ENOTCONN)
@@ -100,6 +102,7 @@ func TestMountReturnsOnceItsImageCanBeOpened(t *testing.T) {
 	require.NoError(t, unix.Renameat2(unix.AT_FDCWD, imagePath+".away", unix.AT_FDCWD, imagePath, unix.RENAME_EXCHANGE))
 	h.waitForFile(path+"/file", "saved")
 	h.waitForState("job", "writable")
+	h.requireError("corrupt", rollbackMessage, "checkpoint", "job")
 	h.runScript(path, "touch later; tine checkpoint")
 }
 

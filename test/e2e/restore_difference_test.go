@@ -213,7 +213,7 @@ func TestRestoredDirectoriesSurviveRestarts(t *testing.T) {
 	const listTimes = "find . -printf '%p %T@\n' | sort"
 	times := h.runScript(mount.Path, listTimes)
 
-	require.NoError(t, h.cluster.Kill(t.Context(), h.node.Name))
+	h.killDaemonAndWatchdog()
 	require.NoError(t, h.cluster.Start(t.Context(), h.node.Name))
 	h.waitForState("job", "writable")
 	require.Equal(t, times, h.runScript(mount.Path, listTimes))

@@ -73,7 +73,7 @@ func TestPathOfADetachedMountFailsEveryAccess(t *testing.T) {
 			if stopsCleanly {
 				h.stopDaemon()
 			} else {
-				require.NoError(t, h.cluster.Kill(t.Context(), h.node.Name))
+				h.killDaemonAndWatchdog()
 			}
 			require.NoError(t, h.cluster.Start(t.Context(), h.node.Name))
 			h.killWorker()
@@ -195,7 +195,7 @@ func TestUnrelatedMountNamespaceKeepsNoMountFromReturning(t *testing.T) {
 	run, stop := h.inNewNamespace().startShell("/")
 	defer stop()
 
-	require.NoError(t, h.cluster.Kill(t.Context(), h.node.Name))
+	h.killDaemonAndWatchdog()
 	require.NoError(t, h.cluster.Start(t.Context(), h.node.Name))
 	h.waitForState(path, "writable")
 	require.Equal(t, "work\n", h.runScript(path, "cat file"))

@@ -95,3 +95,28 @@ func TestWatchdogKeepsTheRunningWorkerOfAStoppedSupervisor(t *testing.T) {
 	require.ErrorIs(t, os.WriteFile(path+"/new", nil, 0o644), syscall.EROFS)
 	h.waitForFile(path+"/file", "base")
 }
+
+// On a full disk the supervisor cannot write the pid file.
+func TestWatchdogReplacesAStoppedWorkerThatHasNoPIDFile(t *testing.T) {
+	t.Parallel()
+	h, _ := startHosts(t, devcluster.Options{ServerCount: 1, Grace: 8 * time.Second})
+	h.importScript("main", "true")
+	path := h.runTine("fork", "main", "--name", "job").Path
+	log, err := os.Create(path + "/log")
+	require.NoError(t, err)
+	defer func() { require.NoError(t, log.Close()) }()
+	worker, err := procfs.NewProc(h.getWorkerPID())
+	require.NoError(t, err)
+	h.runScript(h.node.DataDirectory, "rm worker.pid")
+	require.NoError(t, h.cluster.Pause(t.Context(), h.node.Name))
+	h.waitUntil("the death of the worker", func() bool {
+		stat, err := worker.Stat()
+		return err != nil || stat.State == "Z"
+	})
+	require.NoError(t, h.cluster.Resume(h.node.Name))
+	h.waitForState("job", "writable")
+	h.waitUntil("an accepted write", func() bool {
+		_, err := log.WriteString("line\n")
+		return err == nil
+	})
+}

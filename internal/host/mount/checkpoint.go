@@ -33,6 +33,9 @@ func (g *Manager) CreateCheckpoint(
 			}
 			c.MayHaveCommitted = false
 		}
+		if err := m.checkRollback(c, clientAudience); err != nil {
+			return err
+		}
 		result, err = m.saveMount(ctx, c, saveOptions{requestID: c.RequestID, message: request.GetMessage()})
 		if err != nil {
 			return err

@@ -182,7 +182,11 @@ func (m *Mount) reopenLayer(ctx context.Context, found recovered) (Layer, error)
 	if intent != nil {
 		err = g.Layers.Finish(found.id, *intent)
 	}
-	isDead := isMissing || found.isOverlayDead || opened.HasFailedOverlay()
+	isRolledBack := opened.HasFailedOverlay()
+	if err == nil && isRolledBack {
+		err = g.recordRollback(found.id)
+	}
+	isDead := isMissing || found.isOverlayDead || isRolledBack
 	if err == nil && isDead {
 		err = opened.SetReadOnly(ctx)
 	}

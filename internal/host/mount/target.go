@@ -13,6 +13,7 @@ import (
 	"github.com/nuvola-labs/tine/internal/caller"
 	"github.com/nuvola-labs/tine/internal/errcode"
 	"github.com/nuvola-labs/tine/internal/failpoint"
+	"github.com/nuvola-labs/tine/internal/host/call"
 	"github.com/nuvola-labs/tine/internal/host/mount/placeholder"
 	"github.com/nuvola-labs/tine/internal/host/record"
 	"github.com/nuvola-labs/tine/internal/localdir"
@@ -116,11 +117,13 @@ func (g *Manager) releaseTarget(saved *record.Mount) error {
 // openTarget returns what the overlay is attached on. It needs accessMutex.
 func (m *Mount) openTarget() (*os.File, error) {
 	if m.placeholder != 0 {
-		if root, err := m.placeholder.Open(m.record.Path); err == nil {
-			return root, nil
+		root, err := m.placeholder.Open(m.record.Path)
+		if !errors.Is(err, placeholder.ErrNotAtPath) {
+			return root, err
 		}
-		// Somebody has unmounted it, or renamed a parent.
-		_ = m.placeholder.Remove()
+		if err := m.placeholder.Remove(); err != nil && !errors.Is(err, placeholder.ErrNotAtPath) {
+			return nil, err
+		}
 		m.placeholder = 0
 	}
 	return reopenEmptyTarget(m.record)
@@ -206,10 +209,14 @@ func (m *Mount) releasePath() {
 	m.hasPath = false
 	_ = m.beneath.Close() // It may be nil, and was opened read-only.
 	m.recordReleasedPath()
+	m.manager.forgetRollback(m.record.ID)
 	m.accessMutex.Lock()
 	err := m.placeholder.Remove()
 	m.placeholder = 0
 	m.accessMutex.Unlock()
+	if err != nil && !errors.Is(err, placeholder.ErrNotAtPath) {
+		m.manager.background.Go(func() { m.manager.retryPlaceholderRemoval(m.record) })
+	}
 	if m.manager.checkSocketUnclaimed(m.record) == nil {
 		err = errors.Join(err, removeControlSocket(m.record))
 	}
@@ -218,5 +225,19 @@ func (m *Mount) releasePath() {
 	}
 	if err := errors.Join(err, m.manager.releaseTarget(m.record)); err != nil {
 		m.manager.Logger.Warn("a removed mount left something behind", "path", m.record.Path, "error", err)
+	}
+}
+
+// retryPlaceholderRemoval frees the path of a removed mount once the cause of a failure has passed, such as a shortage
+// of descriptors. It selects by the mount's id, because the kernel reuses that of a placeholder.
+func (g *Manager) retryPlaceholderRemoval(saved *record.Mount) {
+	for call.Sleep(g.lifetime, enforceRetryDelay) {
+		placeholders, err := placeholder.List()
+		if err == nil {
+			err = placeholders[saved.ID].Choose(saved.Path).Remove()
+		}
+		if err == nil || errors.Is(err, placeholder.ErrNotAtPath) {
+			return
+		}
 	}
 }

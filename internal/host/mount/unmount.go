@@ -77,6 +77,9 @@ func (m *Mount) unmount(ctx context.Context, c *call.Call, request *tinev1.Unmou
 				return err
 			}
 		}
+		if err := m.checkRollbackForUnmount(c); err != nil {
+			return err
+		}
 		options := saveOptions{requestID: request.GetRequestId(), message: request.GetMessage()}
 		m.removeRestoreLeftovers(ctx, c)
 		result.UploadedBytes, err = m.saveForUnmount(ctx, c, request, options)

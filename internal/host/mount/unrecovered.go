@@ -2,6 +2,7 @@ package mount
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"path/filepath"
 	"sync"
@@ -72,7 +73,11 @@ func (g *Manager) keepUnrecovered(ctx context.Context, found recovered, cause er
 	}
 	// Nothing would enforce the grace window on an overlay that an earlier worker left.
 	opened, err := g.Layers.Open(ctx, id)
+	var rollbackErr error
 	if err == nil {
+		if opened.HasFailedOverlay() {
+			rollbackErr = g.recordRollback(id)
+		}
 		err = opened.SetReadOnly(ctx)
 		if err == nil && u.record != nil {
 			err = opened.SelectMount(u.record.Path, false)
@@ -85,6 +90,7 @@ func (g *Manager) keepUnrecovered(ctx context.Context, found recovered, cause er
 		opened.Close()
 	} else if hasPath {
 		err = g.Layers.DetachOverlay(id, u.record.Path, func() {
+			rollbackErr = g.recordRollback(id) // The layer's image may have failed.
 			if u.placeholder == 0 {
 				u.placeholder = installPlaceholderBeneath(u.record)
 			}
@@ -96,7 +102,7 @@ func (g *Manager) keepUnrecovered(ctx context.Context, found recovered, cause er
 	g.unrecovered.Store(id, u)
 	g.unrecoveredGauge.Inc()
 	g.Logger.Error("cannot recover a mount; its layer is kept for a later try",
-		"mount_id", id, "error", cause, "seal_error", err)
+		"mount_id", id, "error", cause, "seal_error", errors.Join(err, rollbackErr))
 }
 
 // findUnrecovered returns nil unless selector is the id, workspace or path of an unrecovered mount that the caller may
@@ -133,6 +139,7 @@ func (g *Manager) discardUnrecovered(ctx context.Context, u *unrecoveredMount) e
 		g.recordAbandonedPath(u.record)
 	}
 	g.removePlaceholder(u.placeholder)
+	g.forgetRollback(u.id)
 	g.releaseRemoved(ctx, u.lease)
 	return nil
 }

@@ -57,7 +57,7 @@ func (s Store) getHostPath() string { return filepath.Join(s.directory, "host.js
 // SaveHost replaces the host's record durably.
 func (s Store) SaveHost(host Host) error { return writeDurably(s.getHostPath(), host) }
 
-// Deadline is the end of the grace window, for the next worker of the same supervisor.
+// Deadline is the end of the grace window, for the next worker of the same FUSE connection.
 type Deadline struct {
 	SinceBoot time.Duration `json:"since_boot"`
 	Grace     time.Duration `json:"grace"`

@@ -23,10 +23,12 @@ func isConversionSafe(release string) bool {
 	return major >= 7 || major == 6 && minor == 12 && patch >= 124
 }
 
-func hasSafeConversion() bool {
+func hasSafeConversion() bool { return isConversionSafe(readKernelRelease()) }
+
+func readKernelRelease() string {
 	var system unix.Utsname
 	_ = unix.Uname(&system) // It cannot fail.
-	return isConversionSafe(unix.ByteSliceToString(system.Release[:]))
+	return unix.ByteSliceToString(system.Release[:])
 }
 
 func (v *Volume) readOptions() ([]byte, error) {

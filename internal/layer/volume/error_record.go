@@ -4,12 +4,14 @@ import (
 	"bytes"
 	"encoding/binary"
 	"errors"
+	"fmt"
 	"hash/crc32"
 	"os"
 	"slices"
 
 	"golang.org/x/sys/unix"
 
+	"github.com/nuvola-labs/tine/internal/failpoint"
 	"github.com/nuvola-labs/tine/internal/fd"
 	"github.com/nuvola-labs/tine/internal/writers/freeze"
 )
@@ -97,13 +99,21 @@ func (v *Volume) writeErrorAttribute(checksum []byte) error {
 
 // RecordWarnings makes FindNewErrors report a warning that Check has not found harmless. Before Linux 6.15 that is all
 // that a failed write of data leaves. It needs no Configure, and does nothing on a volume whose journal has aborted.
-func (v *Volume) RecordWarnings() {
+func (v *Volume) RecordWarnings() (isRecorded bool) {
 	warnings, _ := os.Open(v.getSettingPath("warning_count")) // A nil file reads as 0.
 	defer warnings.Close()                                    //nolint:errcheck // It is only read.
-	if harmlessCount, err := v.readHarmlessCount(); err == nil && readCount(warnings) > harmlessCount &&
-		v.writeErrorAttribute(make([]byte, crc32.Size)) == nil {
-		_ = unix.Fsync(v.root) // If it fails, the journal aborts.
-	}
+	harmlessCount, err := v.readHarmlessCount()
+	// If the fsync fails, the journal aborts.
+	return err == nil && readCount(warnings) > harmlessCount &&
+		v.writeErrorAttribute(make([]byte, crc32.Size)) == nil && unix.Fsync(v.root) == nil
+}
+
+// CanAbortOnDataError reports whether data_err=abort covers every failed write of data, as it does from Linux 6.15 on.
+// Before, it covers only one that a commit waits for, and whose error no fsync has consumed.
+func CanAbortOnDataError() bool {
+	var major, minor int
+	_, _ = fmt.Sscanf(readKernelRelease(), "%d.%d", &major, &minor) // Missing numbers stay 0.
+	return (major > 6 || major == 6 && minor >= 15) && !failpoint.Enabled("no-abort-on-data-error")
 }
 
 // EnableAbortOnDataError gives a device the option that every image has. Without it ext4 keeps no record of a failed

@@ -14,6 +14,7 @@ import (
 
 const (
 	emptySuffix = "-empty"
+	tableName   = "tine-inodes"
 	// cloneRequest is the ioctl FUSE_DEV_IOC_CLONE.
 	cloneRequest = 0x8004e500
 )
@@ -26,7 +27,7 @@ type Connection struct {
 	Device *os.File
 	// InodeTable is a memfd, empty until the first server formats it.
 	InodeTable *os.File
-	// CanResend is false before Linux 6.9, where each server needs its own CloneDevice. Only Mount sets it.
+	// CanResend is false before Linux 6.9, where each server needs its own CloneDevice. Mount and Adopt set it.
 	CanResend bool
 }
 
@@ -56,11 +57,11 @@ func Mount(mountPoint string) (*Connection, error) {
 }
 
 func (c *Connection) mount(device int) error {
-	table, err := unix.MemfdCreate("tine-inodes", unix.MFD_CLOEXEC)
+	table, err := unix.MemfdCreate(tableName, unix.MFD_CLOEXEC)
 	if err != nil {
 		return fmt.Errorf("create the inode table's memfd: %w", err)
 	}
-	c.InodeTable = os.NewFile(uintptr(table), "tine-inodes")
+	c.InodeTable = os.NewFile(uintptr(table), tableName)
 
 	options := fmt.Sprintf("fd=%d,rootmode=40000,user_id=0,group_id=0,allow_other,default_permissions,max_read=%d",
 		device, MaxReplyBytes)
@@ -109,8 +110,11 @@ func (c *Connection) raiseReadAhead() error {
 }
 
 // Close aborts the connection and unmounts it. Overlays that still use it get ENOTCONN for whatever is not cached.
-func (c *Connection) Close() error {
-	err := errors.Join(Abort(c.MountPoint), c.Device.Close())
+func (c *Connection) Close() error { return errors.Join(Abort(c.MountPoint), c.CloseFiles()) }
+
+// CloseFiles leaves the connection to the other processes that have it open.
+func (c *Connection) CloseFiles() error {
+	err := c.Device.Close()
 	if c.InodeTable != nil {
 		err = errors.Join(err, c.InodeTable.Close())
 	}

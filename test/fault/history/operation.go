@@ -144,7 +144,7 @@ type FaultDetails struct {
 	// IsolatedShards reach no control server, so their writes must stop within Grace.
 	IsolatedShards []int         `json:"isolated_shards,omitempty"`
 	Grace          time.Duration `json:"grace,omitempty"`
-	// StoppedShards have no running daemon that could serve their reads.
+	// StoppedShards are powered off, or run with the wrong store, so they cannot serve their reads.
 	StoppedShards []int `json:"stopped_shards,omitempty"`
 	// CutsOffStore is true if no node reaches the store, for as long as other nodes take to recover.
 	CutsOffStore bool `json:"cuts_off_store,omitempty"`

@@ -109,13 +109,14 @@ func (i *injection) crashAtStep(crash Crash, step string, timeout time.Duration)
 		return false, err
 	case crash == CrashWorker:
 		return true, i.record(func() error { return i.startNodes(i.node) }, i.node)
-	}
-	return true, i.recordStop(func() error {
-		if crash == CrashPower {
+	case crash == CrashPower:
+		return true, i.recordStop(func() error {
 			err := i.powerOff(i.node)
 			release()
 			return errors.Join(err, i.powerOn("", i.node))
-		}
+		}, i.node)
+	}
+	return true, i.record(func() error {
 		err := i.killNodes(i.node)
 		release()
 		return errors.Join(err, i.startNodes(i.node))

@@ -98,7 +98,7 @@ func (i *injection) record(during func() error, nodes ...*Node) error {
 	return i.recordDetails(history.FaultDetails{}, nodes, during)
 }
 
-// recordStop records a fault that stops the nodes' processes.
+// recordStop records a fault under which the hosts among nodes cannot serve reads, such as a power loss.
 func (i *injection) recordStop(during func() error, nodes ...*Node) error {
 	return i.recordDetails(history.FaultDetails{StoppedShards: listShards(nodes)}, nodes, during)
 }
@@ -156,7 +156,7 @@ func (i *injection) startNodes(nodes ...*Node) error {
 }
 
 func (i *injection) restartNodes(downtime time.Duration, nodes ...*Node) error {
-	return i.recordStop(func() error {
+	return i.record(func() error {
 		err := i.killNodes(nodes...)
 		time.Sleep(downtime)
 		return errors.Join(err, i.startNodes(nodes...))
@@ -164,7 +164,7 @@ func (i *injection) restartNodes(downtime time.Duration, nodes ...*Node) error {
 }
 
 func (i *injection) pauseNodes(duration time.Duration, nodes ...*Node) error {
-	return i.recordStop(func() error {
+	return i.record(func() error {
 		err := i.stopProcesses(nodes)
 		time.Sleep(duration)
 		return errors.Join(err, runOnEach(nodes, func(node *Node) error { return i.Resume(node.Name) }))

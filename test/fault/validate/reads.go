@@ -8,16 +8,16 @@ import (
 	"github.com/nuvola-labs/tine/test/fault/history"
 )
 
-// remountTolerance is how long after a daemon's restart its mounts may still be missing.
+// remountTolerance is how long after a reboot a host's mounts may still be missing.
 const remountTolerance = 5 * time.Second
 
 // minFailedReadDelay is the earliest that a read fails in an outage of the store. It starts no attempt that would end
 // after its timeout.
 const minFailedReadDelay = limit.ReadStallTimeout / 2
 
-// checkReadsAreServed lets a cold read fail only while its whole daemon is down, or once it has timed out on a store
-// that nobody reaches. Every other fault, a dead worker and an outage of the control service included, may only delay
-// it. That needs a history with its faults.
+// checkReadsAreServed lets a cold read fail only while its host is off or has the wrong store, or once it has timed out
+// on a store that nobody reaches. Every other fault, a dead or paused daemon and an outage of the control service
+// included, may only delay it. That needs a history with its faults.
 func (c *checker) checkReadsAreServed() {
 	faults := slices.DeleteFunc(slices.Clone(c.operations), func(o *history.Operation) bool {
 		return o.Kind != history.Fault
@@ -30,7 +30,7 @@ func (c *checker) checkReadsAreServed() {
 			continue
 		}
 		if !wasStopped(faults, read.Shard, read.Time.SinceBoot-remountTolerance, read.Result.Time.SinceBoot) {
-			c.fail(ServedReads, "%v failed while its daemon was running: %s", read, read.Result.Message)
+			c.fail(ServedReads, "%v failed while its host was running: %s", read, read.Result.Message)
 		}
 	}
 }

@@ -147,14 +147,24 @@ func (c Candidates) Choose(path string) Placeholder {
 	return 0
 }
 
+// ErrNotAtPath means that a placeholder has been unmounted, covered, or moved by the rename of a parent.
+// After any other error of Open or Remove it may still be at its path.
+var ErrNotAtPath = errors.New("the placeholder is not at its path")
+
 // Open returns the root of p with O_PATH. It fails unless p is the top mount at path.
 func (p Placeholder) Open(path string) (*os.File, error) {
 	root, err := OpenPath(path)
-	if err != nil {
+	if errors.Is(err, unix.ENOENT) || errors.Is(err, unix.ENOTDIR) || errors.Is(err, unix.ELOOP) {
+		return nil, fmt.Errorf("%w: %w", ErrNotAtPath, err)
+	} else if err != nil {
 		return nil, err
 	}
-	if id, err := fd.GetMountID(int(root.Fd())); err != nil || Placeholder(id) != p {
-		return nil, errors.Join(fmt.Errorf("%s is in mount %d, expected %d", path, id, p), err, root.Close())
+	id, err := fd.GetMountID(int(root.Fd()))
+	if err == nil && Placeholder(id) != p {
+		err = fmt.Errorf("%w: %s is in mount %d, expected %d", ErrNotAtPath, path, id, p)
+	}
+	if err != nil {
+		return nil, errors.Join(err, root.Close())
 	}
 	return root, nil
 }

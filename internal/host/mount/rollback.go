@@ -1,0 +1,79 @@
+package mount
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"path/filepath"
+
+	"github.com/nuvola-labs/tine/internal/errcode"
+	"github.com/nuvola-labs/tine/internal/host/call"
+)
+
+// rollbackAudience is who must learn, as from a failed fsync, that a failure of the disk has returned a mount's layer
+// to its last commit. Unlike a power loss, that does not end the job, which may then believe its writes saved.
+//
+// Each audience has a marker file in the runtime directory, which needs no working disk and ends with the boot.
+// The marker is empty until a call has been rejected, and then has the request id of that call.
+type rollbackAudience string
+
+const (
+	// runnerAudience is the `tine run` that made the mount. No other caller's rejection can stand for its own.
+	runnerAudience rollbackAudience = "runner"
+	clientAudience rollbackAudience = "client"
+)
+
+var rollbackAudiences = []rollbackAudience{runnerAudience, clientAudience}
+
+func (g *Manager) getRollbackPath(mountID string, audience rollbackAudience) string {
+	return filepath.Join(filepath.Dir(g.SealedPath), fmt.Sprintf("rollback-%s-%s", mountID, audience))
+}
+
+// recordRollback must precede the detach of the failed overlay, which is the only other evidence.
+func (g *Manager) recordRollback(mountID string) (err error) {
+	for _, audience := range rollbackAudiences {
+		err = errors.Join(err, os.WriteFile(g.getRollbackPath(mountID, audience), nil, 0o600))
+	}
+	return err
+}
+
+func (g *Manager) forgetRollback(mountID string) {
+	for _, audience := range rollbackAudiences {
+		_ = os.Remove(g.getRollbackPath(mountID, audience)) // It rarely exists.
+	}
+}
+
+// checkRollback rejects the first call of audience after a rollback, and every repeat of its request id, whose reply
+// may have been lost. It needs operationLock.
+func (m *Mount) checkRollback(c *call.Call, audience rollbackAudience) error {
+	// The daemon's own calls acknowledge nothing to a job, and a mount that cannot save has a more useful error.
+	if c.Request == nil || m.record.IsReadOnly || m.layer.CheckVolume() != nil ||
+		m.lease.GetState().CheckHeld() != nil {
+		return nil
+	}
+	path := m.manager.getRollbackPath(m.record.ID, audience)
+	rejected, err := os.ReadFile(path)
+	switch {
+	case errors.Is(err, fs.ErrNotExist):
+		return nil
+	case err != nil:
+		return err
+	case len(rejected) > 0 && (c.RequestID == "" || string(rejected) != c.RequestID+"\n"):
+		return os.Remove(path)
+	}
+	return errors.Join(errcode.Corrupt.Errorf(
+		"the host's disk failed, and workspace %q has lost any change that was neither checkpointed nor synced: "+
+			"check its files, and repeat the command with a new request id to keep them as they are", m.getName(),
+	), os.WriteFile(path, []byte(c.RequestID+"\n"), 0o600))
+}
+
+// checkRollbackForUnmount is checkRollback for each audience that the caller belongs to.
+func (m *Mount) checkRollbackForUnmount(c *call.Call) error {
+	err := m.checkRollback(c, clientAudience)
+	if runner := m.getRunner(); runner != nil && runner.ID == c.Peer.ProcessID {
+		return cmp.Or(m.checkRollback(c, runnerAudience), err)
+	}
+	return err
+}

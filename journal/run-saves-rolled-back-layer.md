@@ -1,0 +1,16 @@
+# After a failed disk write, `tine run` exited with 0 and said "saved", although the job's output was gone.
+
+A model tester filled a thin disk for a moment under another mount's write. Release 0.2.0 has the fault too.
+
+**Cause.** A failed volume returns to its last commit, as after a power loss. But a power loss ends the job, and this does not. Only layers with possibly zeroed blocks were marked,
+so one that had lost whole changes came back as healthy.
+
+**Fix.** A mount that returns from a failed overlay gets a marker in the runtime directory, which needs no working disk and ends with the boot. Its next `checkpoint` or `unmount` fails with `corrupt`,
+as the next `fsync` does after a failed writeback. A repeat of that request id fails too, since the reply may have been lost; another id goes on. The job's `tine run` has a marker of its own, so it exits with 125 whoever else was told.
+Autosave and a drain acknowledge nothing to the job, and go on.
+
+**Option that lost, by reasoning.** Comparing each layer before and after the remount would spare those that lost nothing. But a lost overwrite changes no metadata, and a volume that has shut down cannot be read.
+
+**Cost.** After a disk failure one call fails for each mount of that volume, also if it lost nothing. `TestMountsReturnAfterTheirJournalAborts` and `TestMountReturnsOnceItsImageCanBeOpened` now expect that.
+
+Tests: `TestFirstSaveAfterARollbackFails`, `TestRunFailsAfterARollbackThatAnotherCallerWasToldOf`.

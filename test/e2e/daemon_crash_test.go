@@ -1,0 +1,96 @@
+package e2e
+
+import (
+	"errors"
+	"os"
+	"path/filepath"
+	"strconv"
+	"strings"
+	"syscall"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/nuvola-labs/tine/internal/devcluster"
+)
+
+// findWatchdogPID returns 0 if the host has no watchdog process.
+func (h host) findWatchdogPID() int {
+	output := h.runScript("", "pgrep -nf '^grace-watchdog "+h.node.DataDirectory+" ' || true")
+	pid, _ := strconv.Atoi(strings.TrimSpace(output)) // It is 0 without a match.
+	return pid
+}
+
+// killDaemonAndWatchdog ends the FUSE connection too, so the next start must replace every overlay.
+func (h host) killDaemonAndWatchdog() {
+	h.Helper()
+	require.NoError(h, h.cluster.Kill(h.Context(), h.node.Name))
+	if pid := h.findWatchdogPID(); pid != 0 {
+		_ = syscall.Kill(pid, syscall.SIGKILL) // It exits by itself if the host has no mount.
+	}
+	h.waitUntil("the end of the watchdog", func() bool { return h.findWatchdogPID() == 0 })
+}
+
+func TestJobKeepsReadingAfterItsDaemonRestarts(t *testing.T) {
+	t.Parallel()
+	h, _ := startHosts(t, devcluster.Options{ServerCount: 1})
+	h.pauseAt("connection-timeout") // On an overloaded machine a restart can take longer than that timeout.
+	h.importScript("main", "for name in first second third; do mkdir $name; echo $name > $name/file; done")
+	run, _ := h.startShell(h.runTine("fork", "main", "--name", "job").Path)
+	require.Equal(t, "0", run("exec 3> log; echo $?"))
+	require.NoError(t, errors.Join(h.cluster.Kill(t.Context(), h.node.Name), h.startDaemon()))
+	require.Equal(t, "first", run("cat first/file 2>&1"), "the job's read failed")
+
+	// This read starts while no daemon runs, and the restart comes in a control outage.
+	require.NoError(t, errors.Join(h.cluster.Kill(t.Context(), "server0"), h.cluster.Kill(t.Context(), h.node.Name)))
+	require.Equal(t, "started", run("cat second/file >&3 2>&1 & echo started"))
+	require.NoError(t, h.startDaemon())
+	require.Equal(t, "second", run("wait; cat log"))
+	require.Equal(t, "0", run("cat third/file >&3; echo $?"), "the grace window has not ended")
+
+	require.NoError(t, h.cluster.Start(t.Context(), "server0"))
+	h.waitForState("job", "writable")
+	h.runTine("checkpoint", "job")
+	require.Equal(t, "second\nthird\n", h.runScript(h.runTine("fork", "job").Path, "cat log"))
+}
+
+func TestJobOutlastsACrashAfterItsWatchdogWasReplaced(t *testing.T) {
+	t.Parallel()
+	h, path := startHostWithJob(t)
+	run, _ := h.startShell(path)
+	require.NoError(t, syscall.Kill(h.findWatchdogPID(), syscall.SIGKILL))
+	h.waitUntil("the record of a new watchdog", func() bool {
+		pid := h.findWatchdogPID()
+		saved := h.runScript(h.node.Directory, "cat $(find . -xdev -maxdepth 3 -type f -name connection)")
+		return pid != 0 && strings.Contains(saved, `"pid":`+strconv.Itoa(pid)+",")
+	})
+	require.NoError(t, errors.Join(h.cluster.Kill(t.Context(), h.node.Name), h.startDaemon()))
+	require.Equal(t, "snapshot", run("cat file 2>&1"))
+}
+
+func TestReadsFailOnceACrashedDaemonStaysDown(t *testing.T) {
+	t.Parallel()
+	h, path := startHostWithJob(t)
+	require.NoError(t, os.WriteFile(filepath.Join(h.node.Directory, "zero-connection-timeout"), nil, 0o600))
+	require.NoError(t, h.cluster.Kill(t.Context(), h.node.Name))
+	_, err := os.ReadFile(path + "/file")
+	require.True(t, errors.Is(err, syscall.ENOTCONN) || errors.Is(err, syscall.ECONNABORTED), "error: %v", err)
+	require.NoError(t, h.startDaemon())
+	h.waitForFile(path+"/file", "snapshot\n")
+}
+
+func TestShutdownAfterACrashSealsTheMounts(t *testing.T) {
+	t.Parallel()
+	h, path := startHostWithJob(t)
+	log, err := os.Create(path + "/log")
+	require.NoError(t, err)
+	defer func() { require.NoError(t, log.Close()) }()
+	step := h.pauseAt("watchdog-after-crash")
+	require.NoError(t, h.cluster.Kill(t.Context(), h.node.Name))
+	step.waitUntilReached()
+	step.resume()
+	require.NoError(t, syscall.Kill(h.findWatchdogPID(), syscall.SIGTERM))
+	h.waitUntil("the end of the watchdog", func() bool { return h.findWatchdogPID() == 0 })
+	_, err = log.WriteString("line\n")
+	require.ErrorIs(t, err, syscall.EPERM)
+}

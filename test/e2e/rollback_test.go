@@ -1,0 +1,62 @@
+package e2e
+
+import (
+	"errors"
+	"os"
+	"path/filepath"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/nuvola-labs/tine/internal/devcluster"
+)
+
+const rollbackMessage = "has lost any change that was neither checkpointed nor synced"
+
+// failLayerVolume drops what the shared volume has not committed, and returns once the mount at path is back.
+func (h host) failLayerVolume(path string) {
+	h.Helper()
+	layers := h.openLayerVolume()
+	require.NoError(h, layers.Shutdown())
+	layers.Close()
+	h.waitUntil("a writable mount", func() bool { return os.WriteFile(path+"/later", nil, 0o644) == nil })
+}
+
+func TestFirstSaveAfterARollbackFails(t *testing.T) {
+	t.Parallel()
+	h, path := startHostWithJob(t)
+	otherPath := h.runTine("fork", "main", "--name", "other").Path
+	h.runScript(path, "echo unsynced > result")
+	h.failLayerVolume(path)
+	h.waitForFile(otherPath+"/file", "snapshot\n")
+	for range 2 { // The first reply may have been lost.
+		h.killWorker()
+		h.requireError("corrupt", rollbackMessage, "checkpoint", "job", "--request-id", "first")
+	}
+	h.runTine("checkpoint", "job")
+	h.runTine("unmount", "job")
+
+	h.requireError("corrupt", rollbackMessage, "unmount", "other")
+	h.runTine("unmount", "other")
+}
+
+func TestRunFailsAfterARollbackThatAnotherCallerWasToldOf(t *testing.T) {
+	t.Parallel()
+	h, _ := startHosts(t, devcluster.Options{ServerCount: 1})
+	h.importScript("main", "true")
+	signals := h.newDirectory()
+	waitForReply := h.startTine("run", "main", "--name", "job", "--", "sh", "-ec",
+		"echo unsynced > result; cd "+signals+"; touch written; until [ -e exit ]; do sleep 0.02; done")
+	h.waitUntil("the job's write", func() bool {
+		_, err := os.Stat(filepath.Join(signals, "written"))
+		return !errors.Is(err, os.ErrNotExist)
+	})
+	path := h.runTine("status", "job").Path
+	h.failLayerVolume(path)
+	h.requireError("corrupt", rollbackMessage, "checkpoint", "job")
+	h.runTine("checkpoint", "job")
+
+	h.runScript(signals, "touch exit")
+	require.Equal(t, 125, waitForReply().exitStatus)
+	h.runTine("unmount", path, "--checkpoint")
+}
