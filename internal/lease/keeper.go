@@ -168,7 +168,7 @@ func (k *Keeper) GetStatus() Status {
 }
 
 var (
-	errNoSession      = errors.New("the host has not reconciled its leases yet; retry later")
+	errNoSession      = errors.New("the host has not reconciled its leases with the control service yet; retry later")
 	errDeadlinePassed = errors.New("no renewal was acknowledged within the grace window")
 )
 
