@@ -12,7 +12,7 @@ do: the new catalog would prune the old backups, and acknowledge a second `main@
 `cluster bootstrap` itself still does not read the store. It often runs before the store is reachable, and the leader must check in any case.
 
 **Elsewhere.** Pruning, aborting uploads and flushing all need the marker. Two catalogs that are both bootstrapped before the store has any pack or
-backup are not told apart.
+backup [needed a further rule](two-new-catalogs-share-a-store.md).
 
 **Cost.** Two listings in a cluster's life. A catalog of release 0.1.0 with no workspace at all is rejected if its store has an orphan.
 

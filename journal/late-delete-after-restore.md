@@ -1,15 +1,21 @@
-# A DELETE of the lost catalog that arrives after the audit corrupts checkpoints that were built after the restore
+# A DELETE of the lost catalog that arrived after the audit corrupted checkpoints that were built after the restore
 
 A model tester held one of the collector's requests in a proxy, restored the newest backup, forked a head that the audit had passed, and then let the
 request through.
 
 **Cause.** A delayed DELETE is harmless only because garbage stays garbage. A restore makes it live again.
 
-**Fix.** [No DELETE is sent for a pack of the newest backup](known-restored-backup-is-corrupt.md). The tester's script now stops because it waits for
-that request in vain.
+**First fix.** [No DELETE is sent for a pack of the newest backup](known-restored-backup-is-corrupt.md). That left an older backup, and a recovery from a server that lagged.
 
-**Open** for an older backup, and for a recovery from a server that lagged. One idea was worked through: record each batch in the store before its DELETE, and
-let the audit treat the packs of unfinished batches as lost. But most such requests never arrive, so it would declare readable checkpoints corrupt for good,
-at the moment when they matter most, and the packs cannot be copied since their keys are part of the trees.
+**Fix.** The leader writes the keys of each DELETE of packs to `backups/deletions/`, then checks for a later restore, deletes, and removes the record.
+A restored catalog records itself, then reads those records, and before any audit copies each listed pack that it has to a key number above the restore.
+So either the DELETE is never sent, or it misses the copy. `spec/backup.pml` checks that order. A record that remains goes after 7 days.
 
-**Tests.** `TestNewestBackupKeepsItsPacks`; `TestLateDeleteAfterTheRestoreOfAnOlderBackup` is expected to fail.
+**Wrong guess.** The records were first dismissed: an audit that took their packs for lost would condemn readable checkpoints, and packs seemed impossible to copy, since trees name them.
+But trees name a pack's id. Readers already search the numbered keys that flushes use, so a copy needs no new format, and hosts of 0.2.0 find it.
+
+**Limits.** A store that rejects the record but still deletes is full, and only deletions free it, so they go on without records. A copy is given up after 32 failed PUTs.
+
+**Cost.** One PUT and one DELETE for each batch of 250 packs. Every restore now adds a flush base, and so 32 GETs to the search for a pack that is really missing.
+
+**Tests.** `TestLateDeleteAfterTheRestoreOfAnOlderBackup`, `TestStoreThatAcceptsNoWriteIsStillCollected`, `TestNewestBackupKeepsItsPacks`.

@@ -9,9 +9,11 @@ pack went with their disks, although the host's cache could still export it.
 catalog's checksum. Letting the leader read the host's cache would have needed the peer protocol to accept servers. `stage.pml` is unchanged: it allows a
 pack to be declared lost, and this only makes that rarer.
 
-**Limits.** If the host is down for those 15 s or has evicted the pack, the head is rolled back as before. A majority of the disks is lost in that case;
-`staging_size = 0` avoids it.
+If the host is down for those 15 s, the head is rolled back, but [the pack stays registered](restored-staged-pack-stays-corrupt.md) and the leader goes on asking. Once the host is back, the checkpoint is intact again
+under its own ref. Waiting for the host instead would hold up the audit, every backup and the removal of servers for a machine that may never return.
+
+**Limits.** If the host has lost or evicted the pack too, no copy of it exists; its layer is kept for a rescue. `staging_size = 0` avoids that.
 
 **Cost.** A roll-back, and the audit behind it, start 15 s later.
 
-**Test.** `TestRecoveryTakesAStagedPackFromItsHost`. The tester's reproduction passes.
+**Tests.** `TestRecoveryTakesAStagedPackFromItsHost`, `TestLostStagedPackThatTurnsUpMakesItsCheckpointIntact`. The tester's reproduction passes.

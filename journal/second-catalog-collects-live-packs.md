@@ -16,9 +16,12 @@ left behind went on serving, and on deleting packs that the restored one needs.
 **Rejected.** Deleting the old marker: a restore checks the backup's marker to recognize its store, and operators are told to put a missing marker back.
 Writing the record in the offline command: a recovery that is never started would then end the cluster that still has all of its disks.
 
-**Limits.** For up to 5 s, or while it cannot list the store, an old majority still serves hosts that have not met the new catalog. Those checkpoints
+**Open.** For up to 5 s, or while it cannot list the store, an old majority still serves hosts that have not met the new catalog. Those checkpoints
 are lost with it, as all after the backup are; their sequences are not reused. It deletes nothing without a listing.
+Servers that reach neither the store nor the new catalog see exactly what they would in an outage of the store, where they must fork and stage. So no fix exists that keeps that promise.
+A listing before each acknowledgement would close only the 5 s, and save nothing: the restore has already dropped all that came before them.
 
 **Cost.** One listing for each batch of 250 deleted packs, and one every 5 s. A call waits up to 1 s after a server's start for the first.
 
 **Tests.** `TestRecoveryIsRejectedBesideALiveCatalog`, `TestCatalogStopsAfterARestoreOnOtherServers`. The tester's reproduction passes.
+`TestCatalogThatIsCutOffFromARestoreAcknowledgesNothing` is expected to fail.

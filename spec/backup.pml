@@ -4,7 +4,10 @@
  * One pack is published and released at any time. A backup commits its beginning, copies the catalog, may write its
  * manifest, and commits its end. The collector acts on a view of any age.
  *
- * Property: if the newest manifest's catalog reaches the pack, the store has it.
+ * An operator may restore an older state that reaches the pack, while the collector's DELETE is delayed.
+ *
+ * Properties: if the newest manifest's catalog reaches the pack, the store has it. If the audit of a restored catalog
+ * has found the pack, the store keeps it.
  */
 #define BACKUP_COUNT 3
 #define UNBOUNDED 255
@@ -14,6 +17,8 @@ byte last_index, registered_index, task_index, dead_index, covered_index, releas
 bool is_live;
 
 bool is_stored, is_in_newest_backup;
+/* Further objects of the store. is_copied is the pack under a key number above the restore. */
+bool is_deletion_recorded, is_restore_recorded, is_copied;
 
 active proctype user() {
 	d_step { last_index++; registered_index = last_index; is_live = true; is_stored = true }
@@ -63,7 +68,47 @@ end_deferred:
 		dead_index < released_index
 	:: else
 	fi;
-	is_stored = false
+#ifdef CHECK_BEFORE_RECORD
+end_early_check:
+	!is_restore_recorded;
+	is_deletion_recorded = true;
+#else
+	is_deletion_recorded = true;
+end_check:
+	!is_restore_recorded;
+#endif
+	is_stored = false;
+	is_deletion_recorded = false
+}
+
+active proctype restore_older_state() {
+end:	registered_index != 0;
+	is_restore_recorded = true;
+#ifndef SKIP_COPY
+	if
+	:: is_deletion_recorded -> is_copied = is_stored
+	:: else
+	fi;
+#endif
+	if
+	:: is_stored || is_copied -> assert(is_stored || is_copied)
+	:: else
+	fi
+}
+
+/* An operator deletes the newest manifest. The leader then releases its packs, unless a backup has begun since. */
+active proctype release_backup() {
+	byte seen_index;
+end:	d_step { covered_index != 0 && covered_index != UNBOUNDED -> seen_index = covered_index; is_in_newest_backup = false }
+	d_step {
+#ifdef RELEASE_ACROSS_A_BACKUP
+		seen_index = covered_index;
+#endif
+		if
+		:: seen_index == covered_index -> last_index++; covered_index = 0; released_index = last_index
+		:: else
+		fi
+	}
 }
 
 active proctype restore() {

@@ -67,6 +67,8 @@ byte members = ALL_SERVERS, retired;
 /* The servers. copies and to_repair are sets of packs, and the others are sets of servers. */
 byte copies[SERVER_COUNT], to_repair[SERVER_COUNT];
 byte unregistered, unrepaired;
+/* Server 0 has not registered since the last recovery. */
+bool is_unused;
 byte disk_loss_count;
 
 /* The store: for each pack, the key numbers that a GET finds, and those with an unfinished PUT. */
@@ -224,7 +226,7 @@ end:	do
 #endif
 	}
 	:: d_step { unregistered & BIT(self) ->
-		unregistered = unregistered & ~BIT(self); incarnation[self]++;
+		unregistered = unregistered & ~BIT(self); incarnation[self]++; is_unused = is_unused && self != 0;
 #ifndef SEARCH_ACROSS_INCARNATIONS
 		/* The catalog rejects the result of a search that began before this registration. */
 		clear_search();
@@ -248,7 +250,8 @@ end:	do
 #ifdef REMOVE_BEFORE_REPAIR
 #define MAY_REMOVE true
 #else
-#define MAY_REMOVE (SIZE(removal_reports) > (SIZE(members) - 1) / 2)
+/* A server that has not registered since a recovery has given no receipt that counts. */
+#define MAY_REMOVE (SIZE(removal_reports) > (SIZE(members) - 1) / 2 || is_unused)
 #endif
 
 proctype membership() {
@@ -329,6 +332,7 @@ inline start_generation(surviving_copies) {
 	has_lease = false; is_put_sent = false; acknowledged_packs = 0;
 	/* Registration and repair are as after a disk loss, so they matter only if one can follow. */
 	unregistered = (disk_loss_count < DISK_LOSS_COUNT -> ALL_SERVERS : 0); unrepaired = unregistered;
+	is_unused = REMOVAL_COUNT > 0 && unregistered != 0;
 	clear_receipts(); clear_flush(); clear_search();
 	if
 	:: generation == RECOVERY_COUNT -> copy_catalog(saved, empty_catalog); saved_copies = 0; is_backup_complete = false

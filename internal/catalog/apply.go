@@ -20,8 +20,8 @@ const FormatVersion = 3
 type Result struct {
 	// Response has the type of the reply to the command's request in package controlv1. It is a uint64 count for
 	// ExpireRequests and ExpireWorkspaces, the []uint64 of the workspaces that it queued for Collect, and otherwise
-	// nil. RetireStaging and BeginBackup have a uint64 index, BeginFlush a map[pack.ID]uint64 of key numbers, and
-	// RollBack a checkpoint.
+	// nil. RetireStaging and BeginBackup have a uint64 index, BeginFlush a map[pack.ID]uint64 of key numbers,
+	// BeginCopy a uint64 key number, and RollBack a checkpoint.
 	Response  any
 	Rejection error
 }
@@ -139,6 +139,10 @@ func (t *transaction) execute() (any, error) {
 		return t.beginFlush(operation.BeginFlush), nil
 	case *catalogv1.Command_RecordStored:
 		return t.recordStored(operation.RecordStored), nil
+	case *catalogv1.Command_BeginCopy:
+		return t.beginCopy(operation.BeginCopy), nil
+	case *catalogv1.Command_RecordCopy:
+		t.recordCopy(operation.RecordCopy)
 	case *catalogv1.Command_RecordLost:
 		return nil, t.recordLost(operation.RecordLost)
 	case *catalogv1.Command_RollBack:
@@ -163,6 +167,8 @@ func (t *transaction) execute() (any, error) {
 		return t.beginBackup(), nil
 	case *catalogv1.Command_EndBackup:
 		t.endBackup(operation.EndBackup)
+	case *catalogv1.Command_ReleaseBackup:
+		t.releaseBackup(operation.ReleaseBackup)
 	case *catalogv1.Command_Collect:
 		err := t.recordCollection(operation.Collect)
 		return t.queuedIDs, err

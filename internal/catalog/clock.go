@@ -3,6 +3,7 @@ package catalog
 import (
 	"cmp"
 	"math/rand/v2"
+	"sync"
 	"time"
 
 	"github.com/nuvola-labs/tine/internal/catalog/catalogv1"
@@ -10,12 +11,38 @@ import (
 )
 
 // An age decides a deletion, so it is measured in steady time, which no step of a wall clock moves. Steady time
-// advances by the leader's monotonic clock. It stands still between two leaders, so an age is never too high.
+// advances by the leader's monotonic clock. It stands still between two leaders, and while the leader has no quorum.
 
-var (
-	processClockID   = rand.Uint64() | 1
-	processStartTime = time.Now()
-)
+// maxUnconfirmedTime is how much of an outage or a pause counts as age. A leader confirms itself every second.
+const maxUnconfirmedTime = 2 * time.Second
+
+// LeaderClock measures the time in which one process has led a quorum. The zero value is ready for concurrent use.
+type LeaderClock struct {
+	mutex sync.Mutex
+	id    uint64
+	// uptime is the reading at confirmedAt.
+	uptime      time.Duration
+	confirmedAt time.Time
+}
+
+// getUptime needs c.mutex.
+func (c *LeaderClock) getUptime(now time.Time) time.Duration {
+	if c.id == 0 {
+		c.id = rand.Uint64() | 1
+		c.confirmedAt = now
+	}
+	return c.uptime + min(max(now.Sub(c.confirmedAt), 0), maxUnconfirmedTime)
+}
+
+// ConfirmLeadership records that a quorum has just followed this process.
+func (c *LeaderClock) ConfirmLeadership(now time.Time) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.uptime = c.getUptime(now)
+	if now.After(c.confirmedAt) {
+		c.confirmedAt = now
+	}
+}
 
 // ClockReading is the time of one process. Two uptimes are comparable only if their ids are equal.
 type ClockReading struct {
@@ -23,13 +50,15 @@ type ClockReading struct {
 	uptime, wallTime int64
 }
 
-// ReadClock returns the present time of this process.
-func ReadClock() ClockReading {
-	wallTime := time.Now()
+// Read returns the time of this process at now.
+func (c *LeaderClock) Read(now time.Time) ClockReading {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	uptime := c.getUptime(now)
 	if failpoint.Enabled("step-wall-clock") {
-		wallTime = wallTime.AddDate(1, 0, 0)
+		now = now.AddDate(1, 0, 0)
 	}
-	return ClockReading{id: processClockID, uptime: int64(time.Since(processStartTime)), wallTime: wallTime.UnixNano()}
+	return ClockReading{id: c.id, uptime: int64(uptime), wallTime: now.UnixNano()}
 }
 
 // StampCommand sets the time of command.

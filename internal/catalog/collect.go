@@ -94,6 +94,9 @@ func (t *transaction) deletePack(workspace *catalogv1.Workspace, packKey key, ro
 	if staged := t.getStagedPack(row.GetStagedIndex()); staged != nil {
 		t.deleteStagedPack(workspace, staged)
 	}
+	if row.GetIsLost() {
+		t.deleteRow(newKey(lostPackTable).addBytes(packKey[1:]))
+	}
 	t.deleteRow(packKey)
 	t.cluster.PackCount--
 	t.cluster.PackBytes -= row.GetSize()

@@ -28,6 +28,15 @@ func (t *transaction) endBackup(command *catalogv1.EndBackup) {
 	}
 	if command.GetIsComplete() {
 		t.cluster.BackupReleasedIndex = max(t.cluster.GetBackupReleasedIndex(), command.GetBeginIndex())
+		t.cluster.BackupName = command.GetName()
+	}
+}
+
+func (t *transaction) releaseBackup(command *catalogv1.ReleaseBackup) {
+	if command.GetBeginIndex() == t.cluster.GetBackupBeginIndex() {
+		t.hasWrites = true
+		t.cluster.BackupCoveredIndex = 0
+		t.cluster.BackupReleasedIndex = t.index
 	}
 }
 

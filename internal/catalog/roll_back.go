@@ -16,12 +16,12 @@ func isRollBackCandidate(workspace *catalogv1.Workspace, sequence uint64) bool {
 	return isIncomplete(workspace, sequence+1) && !workspace.GetIsDeleted()
 }
 
-// inheritStagedPacks is the part of a fence that voids every receipt, and gives the staged packs new key numbers.
+// inheritStagedPacks is the part of a fence that voids every receipt, and gives the packs new key numbers.
 func (t *transaction) inheritStagedPacks() {
 	if t.getStagingRegistry() != nil {
 		t.put(newKey(stagingRegistryTable), &catalogv1.StagingRegistry{Index: t.index})
 	}
-	if t.cluster.GetStagedPackCount() > 0 {
+	if t.cluster.GetStagedPackCount() > 0 || !t.isBeforeVersion3() {
 		t.cluster.FlushBases = append(t.cluster.FlushBases, t.index)
 	}
 }
@@ -41,7 +41,11 @@ func (t *transaction) recordLost(command *catalogv1.RecordLost) error {
 		workspace.HasLostPack = true
 		t.putWorkspace(workspace)
 		t.putValue(newKey(rollBackTable, id.Workspace), nil)
-		t.deletePack(workspace, newPackKey(id), row)
+		if t.isBeforeVersion3() {
+			t.deletePack(workspace, newPackKey(id), row)
+		} else {
+			t.markLost(workspace, id, row)
+		}
 	}
 	return nil
 }

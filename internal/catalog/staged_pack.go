@@ -157,9 +157,12 @@ func (t *transaction) recordStored(command *catalogv1.RecordStored) *controlv1.R
 	return &controlv1.RecordStoredResponse{}
 }
 
-// GetPack returns the row of a pack, or nil if it is not registered.
+// GetPack returns the row of a pack, or nil if it is not registered or is lost.
 func (r *Reader) GetPack(id pack.ID) (*catalogv1.Pack, error) {
 	row := getRow[catalogv1.Pack](r, newPackKey(id))
+	if row.GetIsLost() {
+		return nil, r.err
+	}
 	return row, r.err
 }
 

@@ -45,6 +45,8 @@ type Catalog interface {
 	OpenView(ctx context.Context) (*consensus.View, error)
 	// Execute sets the time of command and commits it, and returns its response or rejection.
 	Execute(ctx context.Context, command *catalogv1.Command) (any, error)
+	// ReadClock returns the time that Execute would set.
+	ReadClock() catalog.ClockReading
 }
 
 // Config configures a Collector. Only ReadPack, PrepareDeletions, Logger and Registerer are optional.
@@ -136,7 +138,7 @@ func (c *Collector) simulateCycle(
 		return nil, err
 	}
 	defer func() { err = errors.Join(err, simulation.Close()) }()
-	target := &simulatedTarget{simulation: simulation, startIndex: view.Index}
+	target := &simulatedTarget{simulation: simulation, startIndex: view.Index, readClock: c.config.Catalog.ReadClock}
 	// A dry run is how an operator decides whether to resume collection.
 	resume := &controlv1.SetCollectionRequest{RequestId: rand.Text()}
 	command := &catalogv1.Command{Operation: &catalogv1.Command_SetCollection{SetCollection: resume}}

@@ -10,7 +10,6 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/nuvola-labs/tine/api/controlv1"
-	"github.com/nuvola-labs/tine/internal/catalog"
 	"github.com/nuvola-labs/tine/internal/catalog/catalogv1"
 	"github.com/nuvola-labs/tine/internal/pack"
 )
@@ -83,7 +82,7 @@ func (c *cycle) expireWorkspaces(ctx context.Context) error {
 		err := c.target.readView(ctx, func(v view) (err error) {
 			reader := v.newReader()
 			if startTime.IsZero() {
-				startTime = reader.GetSteadyTime(catalog.ReadClock())
+				startTime = reader.GetSteadyTime(c.config.Catalog.ReadClock())
 			}
 			ids, err = reader.ListExpiryChecks(startTime, expiryBatchSize)
 			return err

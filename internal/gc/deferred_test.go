@@ -12,7 +12,6 @@ import (
 
 	"github.com/nuvola-labs/tine/api/controlv1"
 	"github.com/nuvola-labs/tine/internal/errcode"
-	"github.com/nuvola-labs/tine/internal/knownbug"
 	"github.com/nuvola-labs/tine/internal/server"
 	"github.com/nuvola-labs/tine/internal/server/servertest"
 	"github.com/nuvola-labs/tine/internal/store"
@@ -156,34 +155,19 @@ func TestSuspensionEndsTheRunningDeletion(t *testing.T) {
 	require.ErrorContains(t, collection.Wait(), "collection is suspended")
 }
 
-func TestLateDeleteAfterTheRestoreOfAnOlderBackup(t *testing.T) {
-	if knownbug.ExpectFailure(t, "late-delete-after-restore", "the fork was acknowledged") {
-		return
-	}
+func TestFullStoreIsFreedOnceTheNewestBackupIsDeleted(t *testing.T) {
 	f, objects := newMemoryFixture(t, servertest.Options{})
 	trunk := f.importContents("main", generateContents(1, 20, 500))
-	older, err := f.host.Backup(t.Context(), &controlv1.BackupRequest{})
-	require.NoError(t, err)
-	keys, _ := f.listPacks()
-	trunk.releaseAndDelete()
 	f.backUpCatalog()
-	f.setInterceptor(func(_ context.Context, operation store.Operation, _ string, proceed func() error) error {
-		if operation == store.OperationDelete {
-			return errcode.Unavailable // The request is delayed.
-		}
-		return proceed()
-	})
-	_, err = f.host.Collect(t.Context(), &controlv1.CollectRequest{})
+	newest, err := f.host.Backup(t.Context(), &controlv1.BackupRequest{})
+	require.NoError(t, err)
+	f.failRequests(store.OperationPut, "")
+	trunk.releaseAndDelete()
+	_, err = f.host.Backup(t.Context(), &controlv1.BackupRequest{})
 	require.Error(t, err)
-	f.cluster.Stop(0)
-	f.cluster.Directories[0] = t.TempDir()
-	require.NoError(t, server.Restore(t.Context(), f.cluster.BuildConfig(0), older.GetName(), f.cluster.Members))
-	f.cluster.Restart(0)
+	require.Zero(t, f.collect().GetDeletedPackCount())
 
-	fork, err := f.host.Fork(t.Context(), &controlv1.ForkRequest{Ref: "main"})
-	if !errors.Is(err, errcode.Corrupt) {
-		require.NoError(t, errors.Join(err, objects.Delete(t.Context(), keys)))
-		_, err = f.readContents(fork.GetWorkspace().GetHead())
-		require.NoError(t, err, "the fork was acknowledged")
-	}
+	manifestKey := f.cluster.ClusterID + "/backups/manifests/" + newest.GetName() + ".json"
+	require.NoError(t, objects.Delete(t.Context(), []string{manifestKey}))
+	f.requireEmpty()
 }

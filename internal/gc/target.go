@@ -63,6 +63,7 @@ func (t liveTarget) abortUpload(ctx context.Context, upload store.Upload) error 
 type simulatedTarget struct {
 	simulation *catalog.Simulation
 	startIndex uint64
+	readClock  func() catalog.ClockReading
 }
 
 func (t *simulatedTarget) readView(ctx context.Context, use func(view) error) error {
@@ -74,7 +75,7 @@ func (t *simulatedTarget) readView(ctx context.Context, use func(view) error) er
 }
 
 func (t *simulatedTarget) executeCommand(_ context.Context, command *catalogv1.Command, _ int) (any, error) {
-	catalog.ReadClock().StampCommand(command)
+	t.readClock().StampCommand(command)
 	return t.simulation.Execute(command)
 }
 

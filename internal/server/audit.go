@@ -2,6 +2,7 @@ package server
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"sync"
 	"sync/atomic"
@@ -35,6 +36,9 @@ type audits struct {
 	auditor    *gc.Auditor
 	// queue has room for every entry of requested.
 	queue chan *requestedAudit
+	// copySlot guards areCopiesComplete, and is held during the copies.
+	copySlot          chan struct{}
+	areCopiesComplete bool
 
 	mutex     sync.Mutex
 	requested map[[2]uint64]*requestedAudit
@@ -50,7 +54,9 @@ type requestedAudit struct {
 func newAudits(collector *gc.Collector) (*audits, error) {
 	auditor, err := collector.NewAuditor()
 	queue := make(chan *requestedAudit, queueFactor*maxConcurrentAudits)
-	return &audits{auditor: auditor, queue: queue, requested: map[[2]uint64]*requestedAudit{}}, err
+	return &audits{
+		auditor: auditor, queue: queue, copySlot: make(chan struct{}, 1), requested: map[[2]uint64]*requestedAudit{},
+	}, err
 }
 
 func getAuditKey(checkpoint *controlv1.Checkpoint) [2]uint64 {
@@ -144,7 +150,7 @@ func (s *server) repeatCorruptAudits(ctx context.Context) {
 			return
 		}
 		start := time.Now()
-		if err := s.auditCorrupt(ctx); err != nil && ctx.Err() == nil {
+		if err := errors.Join(s.storeLostPacks(ctx), s.auditCorrupt(ctx)); err != nil && ctx.Err() == nil {
 			s.config.Logger.Warn("cannot audit the corrupt checkpoints again", "error", err)
 		}
 		pause = min(max(minAuditPause, auditPauseFactor*time.Since(start)), maxAuditPause)
@@ -210,6 +216,9 @@ func (s *server) auditCheckpoints(
 	}
 	// An earlier catalog could otherwise delete a pack that the audit has found.
 	if err := s.ensureRestoreRecorded(ctx); err != nil {
+		return nil, err
+	}
+	if err := s.ensurePendingDeletionsCopied(ctx); err != nil {
 		return nil, err
 	}
 	corruptions = make([]error, len(checkpoints))

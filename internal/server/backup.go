@@ -17,7 +17,8 @@ import (
 
 const (
 	maxBackupCheckInterval = time.Minute
-	backupFlushTimeout     = time.Minute
+	// backupFlushTimeout is below the command line's timeout, so that the error names the store.
+	backupFlushTimeout = 55 * time.Second
 )
 
 func (s *server) Backup(
@@ -59,12 +60,19 @@ func (s *server) createBackup(ctx context.Context) (*backup.Manifest, error) {
 	if err := s.store.Verify(ctx); err != nil {
 		return nil, err
 	}
+	if err := s.ensureStoreClaimed(ctx); err != nil {
+		return nil, err
+	}
 	beginIndex, err := s.beginBackup(ctx)
 	if err != nil {
 		return nil, err
 	}
 	manifest, err := s.getBackups().Create(ctx, s.writeBackup)
-	if err := s.endBackup(ctx, beginIndex, err == nil); err != nil {
+	var completeName string
+	if err == nil {
+		completeName = manifest.Name
+	}
+	if err := s.endBackup(ctx, beginIndex, completeName); err != nil {
 		s.config.Logger.Warn("the packs of the previous backup stay until the next one", "error", err)
 	}
 	if err != nil {
@@ -74,6 +82,9 @@ func (s *server) createBackup(ctx context.Context) (*backup.Manifest, error) {
 	s.config.Logger.Info("backed up the catalog", "backup", manifest.Name, "bytes", manifest.Size)
 	if err := s.getBackups().Prune(ctx, s.config.BackupCount); err != nil {
 		s.config.Logger.Warn("cannot delete old backups", "error", err)
+	}
+	if err := s.getBackups().PruneDeletions(ctx, time.Now()); err != nil {
+		s.config.Logger.Warn("cannot delete old records of pending deletions", "error", err)
 	}
 	return manifest, nil
 }

@@ -3,10 +3,12 @@ package server
 import (
 	"context"
 	"math"
+	"slices"
 	"time"
 
 	"github.com/nuvola-labs/tine/internal/catalog"
 	"github.com/nuvola-labs/tine/internal/catalog/catalogv1"
+	"github.com/nuvola-labs/tine/internal/errcode"
 )
 
 // The catalog records when each backup begins and ends, so that the collector keeps the packs of the newest one.
@@ -21,12 +23,12 @@ func (s *server) beginBackup(ctx context.Context) (beginIndex uint64, err error)
 	return beginIndex, err
 }
 
-// endBackup releases the packs of earlier backups if isComplete is set. Otherwise the manifest may or may not exist,
-// and the packs of both this backup and the previous one stay.
-func (s *server) endBackup(ctx context.Context, beginIndex uint64, isComplete bool) error {
+// endBackup releases the packs of earlier backups if completeName is set. Otherwise the manifest may or may not
+// exist, and the packs of both this backup and the previous one stay.
+func (s *server) endBackup(ctx context.Context, beginIndex uint64, completeName string) error {
 	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), endBackupTimeout)
 	defer cancel()
-	end := &catalogv1.EndBackup{BeginIndex: beginIndex, IsComplete: isComplete}
+	end := &catalogv1.EndBackup{BeginIndex: beginIndex, IsComplete: completeName != "", Name: completeName}
 	_, err := s.proposeCommand(ctx, 0, &catalogv1.Command{Operation: &catalogv1.Command_EndBackup{EndBackup: end}})
 	return err
 }
@@ -53,7 +55,9 @@ func (s *server) protectNewestBackup(ctx context.Context) (keepsOrphans bool, er
 	case len(unknownNames) > 0 && cluster.GetBackupCoveredIndex() == 0:
 		err = s.coverAllPacks(ctx)
 	case cluster.GetBackupCoveredIndex() == math.MaxUint64 && len(s.backupSlot) == 0:
-		err = s.endBackup(ctx, cluster.GetBackupBeginIndex(), false) // An earlier leader has abandoned it.
+		err = s.endBackup(ctx, cluster.GetBackupBeginIndex(), "") // An earlier leader has abandoned it.
+	default:
+		err = s.releaseDeletedBackup(ctx, cluster)
 	}
 	return false, err
 }
@@ -69,5 +73,29 @@ func (s *server) coverAllPacks(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	return s.endBackup(ctx, beginIndex, false)
+	return s.endBackup(ctx, beginIndex, "")
+}
+
+// releaseDeletedBackup frees the packs of the newest backup if the store has neither that nor a later one. Deleting it
+// is the way out of a store that is too full for another backup.
+func (s *server) releaseDeletedBackup(ctx context.Context, cluster *catalogv1.Cluster) error {
+	if covered := cluster.GetBackupCoveredIndex(); covered == 0 || covered == math.MaxUint64 {
+		return nil
+	}
+	name := cluster.GetBackupName()
+	if name != "" {
+		// A listing may omit a manifest. After any other error the packs stay.
+		if _, err := s.getBackups().ReadManifest(ctx, name); errcode.Classify(err) != errcode.NotFound {
+			return nil
+		}
+	}
+	names, err := s.getBackups().ListNames(ctx)
+	if err != nil || slices.ContainsFunc(names, func(listed string) bool { return listed > name }) {
+		return err
+	}
+	s.config.Logger.Warn("the store lacks the newest backup, so no pack is kept for it", "backup", name)
+	release := &catalogv1.ReleaseBackup{BeginIndex: cluster.GetBackupBeginIndex()}
+	operation := &catalogv1.Command_ReleaseBackup{ReleaseBackup: release}
+	_, err = s.proposeCommand(ctx, 0, &catalogv1.Command{Operation: operation})
+	return err
 }

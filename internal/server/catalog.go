@@ -16,9 +16,11 @@ import (
 	"github.com/nuvola-labs/tine/internal/failpoint"
 )
 
+func (s *server) readClock() catalog.ClockReading { return s.leases.leaderClock.Read(time.Now()) }
+
 // proposeCommand commits command and returns its response. A term other than 0 is the only one in which it may commit.
 func (s *server) proposeCommand(ctx context.Context, term uint64, command *catalogv1.Command) (any, error) {
-	catalog.ReadClock().StampCommand(command)
+	s.readClock().StampCommand(command)
 	encoded, err := catalog.EncodeCommand(command)
 	if err != nil {
 		return nil, err
@@ -27,6 +29,7 @@ func (s *server) proposeCommand(ctx context.Context, term uint64, command *catal
 	if err != nil {
 		return nil, err
 	}
+	s.leases.leaderClock.ConfirmLeadership(time.Now())
 	result, isResult := applied.(catalog.Result)
 	if !isResult {
 		return nil, errcode.OutcomeUnknown.Errorf("the command's result has type %T", applied)
@@ -45,6 +48,12 @@ func executeCall[Response any](
 	command.IsInDoubt = command.CallId != 0 && header.Get(control.InDoubtHeader) != ""
 	if index, err := strconv.ParseUint(header.Get(control.RejectionIndexHeader), 10, 64); err == nil {
 		command.RejectionIndex = &index
+	}
+	// A staged checkpoint must need no store, and is never a catalog's first.
+	if publish := command.GetPublish(); publish != nil && publish.GetStaging() == nil {
+		if err := s.ensureStoreClaimed(ctx); err != nil {
+			return nil, newEarlyRejection(header, err)
+		}
 	}
 	if err := waitForAudits(ctx, s, command, (*catalog.Reader).ListAuditsNeeded); err != nil {
 		return nil, newEarlyRejection(header, err)
@@ -69,7 +78,7 @@ func (s *server) describeRejection(ctx context.Context, stale *catalog.StaleTryE
 	}
 	// After an error the age is 0, which is a lower bound too.
 	age, _ := readLocal(ctx, s, func(reader *catalog.Reader) (time.Duration, error) {
-		return reader.GetSteadyTime(catalog.ReadClock()).Sub(stale.RejectedAt), nil
+		return reader.GetSteadyTime(s.readClock()).Sub(stale.RejectedAt), nil
 	})
 	header.Set(control.RejectionAgeHeader, strconv.FormatInt(int64(age), 10))
 }

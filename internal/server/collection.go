@@ -24,6 +24,8 @@ func (c collectedCatalog) OpenView(ctx context.Context) (*consensus.View, error)
 	return c.server.node.OpenView()
 }
 
+func (c collectedCatalog) ReadClock() catalog.ClockReading { return c.server.readClock() }
+
 func (c collectedCatalog) Execute(ctx context.Context, command *catalogv1.Command) (any, error) {
 	return c.server.proposeCommand(ctx, 0, command)
 }

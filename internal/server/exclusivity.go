@@ -38,7 +38,10 @@ type exclusivity struct {
 	// firstCheckDone is closed once the store has been asked for its restores.
 	firstCheckDone chan struct{}
 	// isRestoreRecorded is set once the store is known to need no record of this catalog.
-	isRestoreRecorded  atomic.Bool
+	isRestoreRecorded atomic.Bool
+	// isStoreClaimed is set once ensureStoreClaimed has succeeded.
+	isStoreClaimed atomic.Bool
+	// syncedRemovalTimes holds the rejected ids at the last syncRemovedIDs, or is nil.
 	syncedRemovalTimes atomic.Pointer[map[string]int64]
 }
 
@@ -163,6 +166,12 @@ func (s *server) guardDeletion(ctx context.Context, operation store.Operation, k
 	if operation == store.OperationDelete && !strings.HasPrefix(key, clusterID+"/probes/") {
 		if err := s.checkRestores(ctx); err != nil {
 			return err
+		}
+		// The flusher's probes are packs of workspace 0, which no catalog needs.
+		if id, _, err := pack.ParseNumberedKey(clusterID, key); err == nil && id.Workspace != 0 {
+			if err := s.ensureStoreClaimed(ctx); err != nil {
+				return err
+			}
 		}
 	}
 	return proceed()

@@ -1,7 +1,10 @@
 package server_test
 
 import (
+	"cmp"
+	"context"
 	"fmt"
+	"net"
 	"os"
 	"strings"
 	"testing"
@@ -181,4 +184,23 @@ func TestRestoreRecordOfAnEarlierReleaseStopsNoCatalog(t *testing.T) {
 	// A backup checks the records before its manifest.
 	restorer{t, cluster, host}.createBackup()
 	createWorkspace(t, host, "main")
+}
+
+func TestRestoreIsRejectedBesideALeaderThatTheBackupLacks(t *testing.T) {
+	cluster, host := startParallel(t, servertest.Options{Size: 3})
+	require.Eventually(t, func() bool { return countServers(t, host, "follower") == 2 }, waitTimeout, pollInterval)
+	restorer{t, cluster, host}.createBackup()
+	added := cluster.AddMember()
+	config := cluster.BuildConfig(added)
+	// Only the followers respond, as when the leader joined after the backup.
+	config.Dial = func(ctx context.Context, address string) (net.Conn, error) {
+		status, err := host.GetClusterStatus(ctx, &controlv1.GetClusterStatusRequest{})
+		for _, member := range status.GetServers() {
+			if member.GetAddress() == address && member.GetState() != "leader" {
+				return new(net.Dialer).DialContext(ctx, "tcp", address)
+			}
+		}
+		return nil, cmp.Or(err, error(errcode.Unavailable))
+	}
+	require.ErrorContains(t, server.Restore(t.Context(), config, "", cluster.Members[added:]), "is running")
 }

@@ -113,7 +113,7 @@ func (s *server) ListWorkspaces(
 	return serveQuery(ctx, s, request, func(
 		reader *catalog.Reader, message *controlv1.ListWorkspacesRequest,
 	) (*controlv1.ListWorkspacesResponse, error) {
-		return reader.ListWorkspaces(message, reader.GetSteadyTime(catalog.ReadClock()))
+		return reader.ListWorkspaces(message, reader.GetSteadyTime(s.readClock()))
 	})
 }
 

@@ -28,7 +28,7 @@ func (s *server) runHostExpiry(ctx context.Context) {
 		}
 		for {
 			ids, err := readLatest(ctx, s, func(reader *catalog.Reader) ([]string, error) {
-				steadyTime := reader.GetSteadyTime(catalog.ReadClock())
+				steadyTime := reader.GetSteadyTime(s.readClock())
 				expiry.ReplacedBefore = steadyTime.Add(-replacedInstanceRetention).UnixNano()
 				return reader.ListExpiredHosts(expiry, hostExpiryBatchSize)
 			})

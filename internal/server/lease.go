@@ -131,6 +131,7 @@ func (s *server) runLeaseClocks(ctx context.Context, term uint64) {
 		}
 		// A late check means that this process or its quorum was stalled, and no host could renew.
 		now := time.Now()
+		s.leases.leaderClock.ConfirmLeadership(now)
 		downtime := max(now.Sub(checkedAt)-2*interval, 0)
 		checkedAt = now
 		var group errgroup.Group

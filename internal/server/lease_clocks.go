@@ -14,6 +14,9 @@ import (
 // were acknowledged, the host would write for another grace window while others may mount. So the decision to lapse
 // a session and the record of a renewal share one lock, and no renewal of a lapsing session is acknowledged.
 type leaseClocks struct {
+	// leaderClock does not restart. The checks of the other clocks keep it running while no command commits.
+	leaderClock catalog.LeaderClock
+
 	mutex sync.Mutex
 	hosts map[string]*leaseClock
 }

@@ -22,7 +22,8 @@ import (
 const liveServerTimeout = 2 * time.Second
 
 // liveServerCheck decides whether a server that has responded forbids a restore or recovery.
-type liveServerCheck func(*controlv1.GetLeaderResponse, controlv1connect.ControlServiceClient) bool
+// leader is a client of the leader that the response names, which need not be among the servers that were asked.
+type liveServerCheck func(response *controlv1.GetLeaderResponse, leader controlv1connect.ControlServiceClient) bool
 
 // hasReplica accepts a server that runs on an empty directory, and so waits for a cluster.
 func hasReplica(response *controlv1.GetLeaderResponse, _ controlv1connect.ControlServiceClient) bool {
@@ -33,7 +34,8 @@ func hasLeader(response *controlv1.GetLeaderResponse, _ controlv1connect.Control
 	return response.GetLeaderName() != ""
 }
 
-// newSharedStoreCheck accepts a leader only if it shows that c.Store is a copy of its store, as in a test restore.
+// newSharedStoreCheck accepts a server with a leader only if that shows that c.Store is a copy of its store,
+// as in a test restore.
 func (c *Config) newSharedStoreCheck(ctx context.Context) liveServerCheck {
 	return func(response *controlv1.GetLeaderResponse, service controlv1connect.ControlServiceClient) bool {
 		prober := &storeid.Prober{
@@ -45,7 +47,7 @@ func (c *Config) newSharedStoreCheck(ctx context.Context) liveServerCheck {
 				return err == nil && reply.Msg.GetIsFound(), err
 			},
 		}
-		return response.GetIsLeader() && !errors.Is(prober.Probe(ctx), storeid.ErrWrongStore)
+		return response.GetLeaderName() != "" && !errors.Is(prober.Probe(ctx), storeid.ErrWrongStore)
 	}
 }
 
@@ -55,20 +57,26 @@ func (c *Config) requireStopped(ctx context.Context, members []consensus.Member,
 		TLSClientConfig: c.Credentials.NewClientConfig(pki.RoleServer), DialContext: c.getDialer(),
 		TLSHandshakeTimeout: liveServerTimeout, DisableKeepAlives: true,
 	}
+	newService := func(member consensus.Member) controlv1connect.ControlServiceClient {
+		return controlv1connect.NewControlServiceClient(&http.Client{Transport: transport}, "https://"+member.Address)
+	}
 	var group errgroup.Group
 	for _, member := range members {
-		for _, peer := range c.Peers {
-			if peer.Name == member.Name {
-				member.Address = peer.Address
-			}
-		}
+		member = c.resolveMember(member)
 		group.Go(func() error {
 			ctx, cancel := context.WithTimeout(ctx, liveServerTimeout)
 			defer cancel()
-			client := &http.Client{Transport: transport}
-			service := controlv1connect.NewControlServiceClient(client, "https://"+member.Address)
-			response, err := service.GetLeader(ctx, connect.NewRequest(&controlv1.GetLeaderRequest{}))
-			if err == nil && isForbidden(response.Msg, service) {
+			response, err := newService(member).GetLeader(ctx, connect.NewRequest(&controlv1.GetLeaderRequest{}))
+			if err != nil {
+				return nil //nolint:nilerr // A server that does not respond counts as stopped.
+			}
+			leader := member
+			if !response.Msg.GetIsLeader() {
+				leader = c.resolveMember(consensus.Member{
+					Name: response.Msg.GetLeaderName(), Address: response.Msg.GetLeaderAddress(),
+				})
+			}
+			if isForbidden(response.Msg, newService(leader)) {
 				return errcode.FailedPrecondition.Errorf("server %q is running at %s, so a second catalog would "+
 					"result; stop all servers first. If the others have a leader, just start this server on an empty "+
 					"data directory", response.Msg.GetName(), member.Address)
@@ -77,6 +85,16 @@ func (c *Config) requireStopped(ctx context.Context, members []consensus.Member,
 		})
 	}
 	return group.Wait()
+}
+
+// resolveMember gives member the address that c.Peers has for it, if any.
+func (c *Config) resolveMember(member consensus.Member) consensus.Member {
+	for _, peer := range c.Peers {
+		if peer.Name == member.Name {
+			member.Address = peer.Address
+		}
+	}
+	return member
 }
 
 // getDialer returns Dial in the form that net/http takes, or nil.

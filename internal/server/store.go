@@ -47,8 +47,10 @@ type verifiedStore struct {
 }
 
 func newVerifiedStore(config Config, guardDeletion store.Interceptor) *verifiedStore {
-	inner := store.WithInterceptor(store.WithInterceptor(config.Store, markStoreFailure), guardDeletion)
-	return &verifiedStore{Verifier: storeid.NewVerifier(inner, config.Credentials.Identity().ClusterID, config.Logger)}
+	records := config.getBackups()
+	records.Store = store.WithInterceptor(config.Store, markStoreFailure)
+	inner := newDeletionRecorder(store.WithInterceptor(records.Store, guardDeletion), records, config.Logger)
+	return &verifiedStore{Verifier: storeid.NewVerifier(inner, records.ClusterID, config.Logger)}
 }
 
 func (v *verifiedStore) setBindError(err error) {

@@ -13,8 +13,9 @@ import (
 const (
 	minRestageDelay = 50 * time.Millisecond
 	maxRestageDelay = time.Second
-	// maxPublishCount bounds the tries of a publication whose receipts are stale because servers have restarted.
-	maxPublishCount = 4
+	// maxPublishCount bounds the tries of a publication whose receipts are stale, because servers have restarted or
+	// were added. The pauses between them cover several renewals, each of which brings the present list of servers.
+	maxPublishCount = 12
 )
 
 // PutFunc stores a pack under its unnumbered key and reads it back. It returns when ctx ends.
@@ -140,7 +141,7 @@ func (p *HedgedPack) Publish(ctx context.Context, publish func(*controlv1.Stagin
 		if count == maxPublishCount {
 			return errcode.Unavailable.Errorf("nothing was saved after %d tries: %s", count, err.Error())
 		}
-		if err := p.waitUntilDurable(ctx, minRestageDelay, true); err != nil {
+		if err := p.waitUntilDurable(ctx, min(minRestageDelay<<(count-1), maxRestageDelay), true); err != nil {
 			return err
 		}
 	}

@@ -38,7 +38,7 @@ type Command struct {
 	IsInDoubt bool `protobuf:"varint,5,opt,name=is_in_doubt,json=isInDoubt,proto3" json:"is_in_doubt,omitempty"`
 	// The members of the cluster, in the commands that count or register the servers' staged copies.
 	ServerNames []string `protobuf:"bytes,6,rep,name=server_names,json=serverNames,proto3" json:"server_names,omitempty"`
-	// The leader's monotonic clock: a random id of its process, and that process's age in nanoseconds.
+	// The leader's monotonic clock: a random id of its process, and the nanoseconds for which that has led.
 	ClockId uint64 `protobuf:"fixed64,7,opt,name=clock_id,json=clockId,proto3" json:"clock_id,omitempty"`
 	Uptime  int64  `protobuf:"varint,8,opt,name=uptime,proto3" json:"uptime,omitempty"`
 	// If present, a rejection is recorded, and the command executes only if this is the Request.rejection_index of its id.
@@ -70,12 +70,15 @@ type Command struct {
 	//	*Command_BeginBackup
 	//	*Command_EndBackup
 	//	*Command_RepeatRemoval
+	//	*Command_ReleaseBackup
 	//	*Command_RegisterStaging
 	//	*Command_RetireStaging
 	//	*Command_BeginFlush
 	//	*Command_RecordStored
 	//	*Command_RecordLost
 	//	*Command_RollBack
+	//	*Command_BeginCopy
+	//	*Command_RecordCopy
 	Operation     isCommand_Operation `protobuf_oneof:"operation"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -395,6 +398,15 @@ func (x *Command) GetRepeatRemoval() *RepeatRemoval {
 	return nil
 }
 
+func (x *Command) GetReleaseBackup() *ReleaseBackup {
+	if x != nil {
+		if x, ok := x.Operation.(*Command_ReleaseBackup); ok {
+			return x.ReleaseBackup
+		}
+	}
+	return nil
+}
+
 func (x *Command) GetRegisterStaging() *RegisterStaging {
 	if x != nil {
 		if x, ok := x.Operation.(*Command_RegisterStaging); ok {
@@ -444,6 +456,24 @@ func (x *Command) GetRollBack() *RollBack {
 	if x != nil {
 		if x, ok := x.Operation.(*Command_RollBack); ok {
 			return x.RollBack
+		}
+	}
+	return nil
+}
+
+func (x *Command) GetBeginCopy() *BeginCopy {
+	if x != nil {
+		if x, ok := x.Operation.(*Command_BeginCopy); ok {
+			return x.BeginCopy
+		}
+	}
+	return nil
+}
+
+func (x *Command) GetRecordCopy() *RecordCopy {
+	if x != nil {
+		if x, ok := x.Operation.(*Command_RecordCopy); ok {
+			return x.RecordCopy
 		}
 	}
 	return nil
@@ -545,6 +575,10 @@ type Command_RepeatRemoval struct {
 	RepeatRemoval *RepeatRemoval `protobuf:"bytes,40,opt,name=repeat_removal,json=repeatRemoval,proto3,oneof"`
 }
 
+type Command_ReleaseBackup struct {
+	ReleaseBackup *ReleaseBackup `protobuf:"bytes,41,opt,name=release_backup,json=releaseBackup,proto3,oneof"`
+}
+
 type Command_RegisterStaging struct {
 	RegisterStaging *RegisterStaging `protobuf:"bytes,50,opt,name=register_staging,json=registerStaging,proto3,oneof"`
 }
@@ -567,6 +601,14 @@ type Command_RecordLost struct {
 
 type Command_RollBack struct {
 	RollBack *RollBack `protobuf:"bytes,55,opt,name=roll_back,json=rollBack,proto3,oneof"`
+}
+
+type Command_BeginCopy struct {
+	BeginCopy *BeginCopy `protobuf:"bytes,56,opt,name=begin_copy,json=beginCopy,proto3,oneof"`
+}
+
+type Command_RecordCopy struct {
+	RecordCopy *RecordCopy `protobuf:"bytes,57,opt,name=record_copy,json=recordCopy,proto3,oneof"`
 }
 
 func (*Command_Reconcile) isCommand_Operation() {}
@@ -615,6 +657,8 @@ func (*Command_EndBackup) isCommand_Operation() {}
 
 func (*Command_RepeatRemoval) isCommand_Operation() {}
 
+func (*Command_ReleaseBackup) isCommand_Operation() {}
+
 func (*Command_RegisterStaging) isCommand_Operation() {}
 
 func (*Command_RetireStaging) isCommand_Operation() {}
@@ -626,6 +670,10 @@ func (*Command_RecordStored) isCommand_Operation() {}
 func (*Command_RecordLost) isCommand_Operation() {}
 
 func (*Command_RollBack) isCommand_Operation() {}
+
+func (*Command_BeginCopy) isCommand_Operation() {}
+
+func (*Command_RecordCopy) isCommand_Operation() {}
 
 // Lapse expires a host's leases, unless it has reconciled since session.
 type Lapse struct {
@@ -1098,8 +1146,10 @@ func (*BeginBackup) Descriptor() ([]byte, []int) {
 type EndBackup struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The index of its BeginBackup.
-	BeginIndex    uint64 `protobuf:"varint,1,opt,name=begin_index,json=beginIndex,proto3" json:"begin_index,omitempty"`
-	IsComplete    bool   `protobuf:"varint,2,opt,name=is_complete,json=isComplete,proto3" json:"is_complete,omitempty"`
+	BeginIndex uint64 `protobuf:"varint,1,opt,name=begin_index,json=beginIndex,proto3" json:"begin_index,omitempty"`
+	IsComplete bool   `protobuf:"varint,2,opt,name=is_complete,json=isComplete,proto3" json:"is_complete,omitempty"`
+	// That of a complete backup.
+	Name          string `protobuf:"bytes,3,opt,name=name,proto3" json:"name,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1148,6 +1198,59 @@ func (x *EndBackup) GetIsComplete() bool {
 	return false
 }
 
+func (x *EndBackup) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+// ReleaseBackup follows the deletion of the newest backup by an operator. No pack is kept for a backup afterwards.
+type ReleaseBackup struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The command has no effect unless this is still the last BeginBackup.
+	BeginIndex    uint64 `protobuf:"varint,1,opt,name=begin_index,json=beginIndex,proto3" json:"begin_index,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ReleaseBackup) Reset() {
+	*x = ReleaseBackup{}
+	mi := &file_tine_catalog_v1_command_proto_msgTypes[11]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ReleaseBackup) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ReleaseBackup) ProtoMessage() {}
+
+func (x *ReleaseBackup) ProtoReflect() protoreflect.Message {
+	mi := &file_tine_catalog_v1_command_proto_msgTypes[11]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ReleaseBackup.ProtoReflect.Descriptor instead.
+func (*ReleaseBackup) Descriptor() ([]byte, []int) {
+	return file_tine_catalog_v1_command_proto_rawDescGZIP(), []int{11}
+}
+
+func (x *ReleaseBackup) GetBeginIndex() uint64 {
+	if x != nil {
+		return x.BeginIndex
+	}
+	return 0
+}
+
 // Collect records what the collector did with the view at view_index.
 type Collect struct {
 	state        protoimpl.MessageState `protogen:"open.v1"`
@@ -1162,7 +1265,7 @@ type Collect struct {
 
 func (x *Collect) Reset() {
 	*x = Collect{}
-	mi := &file_tine_catalog_v1_command_proto_msgTypes[11]
+	mi := &file_tine_catalog_v1_command_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1174,7 +1277,7 @@ func (x *Collect) String() string {
 func (*Collect) ProtoMessage() {}
 
 func (x *Collect) ProtoReflect() protoreflect.Message {
-	mi := &file_tine_catalog_v1_command_proto_msgTypes[11]
+	mi := &file_tine_catalog_v1_command_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1187,7 +1290,7 @@ func (x *Collect) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Collect.ProtoReflect.Descriptor instead.
 func (*Collect) Descriptor() ([]byte, []int) {
-	return file_tine_catalog_v1_command_proto_rawDescGZIP(), []int{11}
+	return file_tine_catalog_v1_command_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Collect) GetViewIndex() uint64 {
@@ -1245,7 +1348,7 @@ type WorkspaceCollection struct {
 
 func (x *WorkspaceCollection) Reset() {
 	*x = WorkspaceCollection{}
-	mi := &file_tine_catalog_v1_command_proto_msgTypes[12]
+	mi := &file_tine_catalog_v1_command_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1257,7 +1360,7 @@ func (x *WorkspaceCollection) String() string {
 func (*WorkspaceCollection) ProtoMessage() {}
 
 func (x *WorkspaceCollection) ProtoReflect() protoreflect.Message {
-	mi := &file_tine_catalog_v1_command_proto_msgTypes[12]
+	mi := &file_tine_catalog_v1_command_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1270,7 +1373,7 @@ func (x *WorkspaceCollection) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WorkspaceCollection.ProtoReflect.Descriptor instead.
 func (*WorkspaceCollection) Descriptor() ([]byte, []int) {
-	return file_tine_catalog_v1_command_proto_rawDescGZIP(), []int{12}
+	return file_tine_catalog_v1_command_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *WorkspaceCollection) GetWorkspaceId() uint64 {
@@ -1369,7 +1472,7 @@ type RegisterStaging struct {
 
 func (x *RegisterStaging) Reset() {
 	*x = RegisterStaging{}
-	mi := &file_tine_catalog_v1_command_proto_msgTypes[13]
+	mi := &file_tine_catalog_v1_command_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1381,7 +1484,7 @@ func (x *RegisterStaging) String() string {
 func (*RegisterStaging) ProtoMessage() {}
 
 func (x *RegisterStaging) ProtoReflect() protoreflect.Message {
-	mi := &file_tine_catalog_v1_command_proto_msgTypes[13]
+	mi := &file_tine_catalog_v1_command_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1394,7 +1497,7 @@ func (x *RegisterStaging) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RegisterStaging.ProtoReflect.Descriptor instead.
 func (*RegisterStaging) Descriptor() ([]byte, []int) {
-	return file_tine_catalog_v1_command_proto_rawDescGZIP(), []int{13}
+	return file_tine_catalog_v1_command_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *RegisterStaging) GetServerName() string {
@@ -1421,7 +1524,7 @@ type RetireStaging struct {
 
 func (x *RetireStaging) Reset() {
 	*x = RetireStaging{}
-	mi := &file_tine_catalog_v1_command_proto_msgTypes[14]
+	mi := &file_tine_catalog_v1_command_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1433,7 +1536,7 @@ func (x *RetireStaging) String() string {
 func (*RetireStaging) ProtoMessage() {}
 
 func (x *RetireStaging) ProtoReflect() protoreflect.Message {
-	mi := &file_tine_catalog_v1_command_proto_msgTypes[14]
+	mi := &file_tine_catalog_v1_command_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1446,7 +1549,7 @@ func (x *RetireStaging) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RetireStaging.ProtoReflect.Descriptor instead.
 func (*RetireStaging) Descriptor() ([]byte, []int) {
-	return file_tine_catalog_v1_command_proto_rawDescGZIP(), []int{14}
+	return file_tine_catalog_v1_command_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *RetireStaging) GetServerName() string {
@@ -1466,7 +1569,7 @@ type BeginFlush struct {
 
 func (x *BeginFlush) Reset() {
 	*x = BeginFlush{}
-	mi := &file_tine_catalog_v1_command_proto_msgTypes[15]
+	mi := &file_tine_catalog_v1_command_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1478,7 +1581,7 @@ func (x *BeginFlush) String() string {
 func (*BeginFlush) ProtoMessage() {}
 
 func (x *BeginFlush) ProtoReflect() protoreflect.Message {
-	mi := &file_tine_catalog_v1_command_proto_msgTypes[15]
+	mi := &file_tine_catalog_v1_command_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1491,7 +1594,7 @@ func (x *BeginFlush) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BeginFlush.ProtoReflect.Descriptor instead.
 func (*BeginFlush) Descriptor() ([]byte, []int) {
-	return file_tine_catalog_v1_command_proto_rawDescGZIP(), []int{15}
+	return file_tine_catalog_v1_command_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *BeginFlush) GetPacks() []*controlv1.PackID {
@@ -1511,7 +1614,7 @@ type RecordStored struct {
 
 func (x *RecordStored) Reset() {
 	*x = RecordStored{}
-	mi := &file_tine_catalog_v1_command_proto_msgTypes[16]
+	mi := &file_tine_catalog_v1_command_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1523,7 +1626,7 @@ func (x *RecordStored) String() string {
 func (*RecordStored) ProtoMessage() {}
 
 func (x *RecordStored) ProtoReflect() protoreflect.Message {
-	mi := &file_tine_catalog_v1_command_proto_msgTypes[16]
+	mi := &file_tine_catalog_v1_command_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1536,7 +1639,7 @@ func (x *RecordStored) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecordStored.ProtoReflect.Descriptor instead.
 func (*RecordStored) Descriptor() ([]byte, []int) {
-	return file_tine_catalog_v1_command_proto_rawDescGZIP(), []int{16}
+	return file_tine_catalog_v1_command_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *RecordStored) GetPacks() []*StoredPack {
@@ -1556,7 +1659,7 @@ type StoredPack struct {
 
 func (x *StoredPack) Reset() {
 	*x = StoredPack{}
-	mi := &file_tine_catalog_v1_command_proto_msgTypes[17]
+	mi := &file_tine_catalog_v1_command_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1568,7 +1671,7 @@ func (x *StoredPack) String() string {
 func (*StoredPack) ProtoMessage() {}
 
 func (x *StoredPack) ProtoReflect() protoreflect.Message {
-	mi := &file_tine_catalog_v1_command_proto_msgTypes[17]
+	mi := &file_tine_catalog_v1_command_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1581,7 +1684,7 @@ func (x *StoredPack) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StoredPack.ProtoReflect.Descriptor instead.
 func (*StoredPack) Descriptor() ([]byte, []int) {
-	return file_tine_catalog_v1_command_proto_rawDescGZIP(), []int{17}
+	return file_tine_catalog_v1_command_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *StoredPack) GetId() *controlv1.PackID {
@@ -1598,7 +1701,98 @@ func (x *StoredPack) GetKeyNumber() uint64 {
 	return 0
 }
 
-// RecordLost unregisters staged packs from before a restore or recovery that neither a server nor the store has.
+// BeginCopy takes the next key number of a pack that a lost catalog was deleting, or that was lost and is found.
+type BeginCopy struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Id            *controlv1.PackID      `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *BeginCopy) Reset() {
+	*x = BeginCopy{}
+	mi := &file_tine_catalog_v1_command_proto_msgTypes[19]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *BeginCopy) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*BeginCopy) ProtoMessage() {}
+
+func (x *BeginCopy) ProtoReflect() protoreflect.Message {
+	mi := &file_tine_catalog_v1_command_proto_msgTypes[19]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use BeginCopy.ProtoReflect.Descriptor instead.
+func (*BeginCopy) Descriptor() ([]byte, []int) {
+	return file_tine_catalog_v1_command_proto_rawDescGZIP(), []int{19}
+}
+
+func (x *BeginCopy) GetId() *controlv1.PackID {
+	if x != nil {
+		return x.Id
+	}
+	return nil
+}
+
+// RecordCopy makes a key that BeginCopy took, and whose PUT was acknowledged, the key of its pack.
+type RecordCopy struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Pack          *StoredPack            `protobuf:"bytes,1,opt,name=pack,proto3" json:"pack,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RecordCopy) Reset() {
+	*x = RecordCopy{}
+	mi := &file_tine_catalog_v1_command_proto_msgTypes[20]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RecordCopy) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RecordCopy) ProtoMessage() {}
+
+func (x *RecordCopy) ProtoReflect() protoreflect.Message {
+	mi := &file_tine_catalog_v1_command_proto_msgTypes[20]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RecordCopy.ProtoReflect.Descriptor instead.
+func (*RecordCopy) Descriptor() ([]byte, []int) {
+	return file_tine_catalog_v1_command_proto_rawDescGZIP(), []int{20}
+}
+
+func (x *RecordCopy) GetPack() *StoredPack {
+	if x != nil {
+		return x.Pack
+	}
+	return nil
+}
+
+// RecordLost ends the staging of packs from before a restore or recovery that neither a server nor the store has.
+// Before format version 3 it unregisters them.
 type RecordLost struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The StagingRegistry.index from before the search.
@@ -1610,7 +1804,7 @@ type RecordLost struct {
 
 func (x *RecordLost) Reset() {
 	*x = RecordLost{}
-	mi := &file_tine_catalog_v1_command_proto_msgTypes[18]
+	mi := &file_tine_catalog_v1_command_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1622,7 +1816,7 @@ func (x *RecordLost) String() string {
 func (*RecordLost) ProtoMessage() {}
 
 func (x *RecordLost) ProtoReflect() protoreflect.Message {
-	mi := &file_tine_catalog_v1_command_proto_msgTypes[18]
+	mi := &file_tine_catalog_v1_command_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1635,7 +1829,7 @@ func (x *RecordLost) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecordLost.ProtoReflect.Descriptor instead.
 func (*RecordLost) Descriptor() ([]byte, []int) {
-	return file_tine_catalog_v1_command_proto_rawDescGZIP(), []int{18}
+	return file_tine_catalog_v1_command_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *RecordLost) GetRegistryIndex() uint64 {
@@ -1664,7 +1858,7 @@ type RollBack struct {
 
 func (x *RollBack) Reset() {
 	*x = RollBack{}
-	mi := &file_tine_catalog_v1_command_proto_msgTypes[19]
+	mi := &file_tine_catalog_v1_command_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1676,7 +1870,7 @@ func (x *RollBack) String() string {
 func (*RollBack) ProtoMessage() {}
 
 func (x *RollBack) ProtoReflect() protoreflect.Message {
-	mi := &file_tine_catalog_v1_command_proto_msgTypes[19]
+	mi := &file_tine_catalog_v1_command_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1689,7 +1883,7 @@ func (x *RollBack) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RollBack.ProtoReflect.Descriptor instead.
 func (*RollBack) Descriptor() ([]byte, []int) {
-	return file_tine_catalog_v1_command_proto_rawDescGZIP(), []int{19}
+	return file_tine_catalog_v1_command_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *RollBack) GetWorkspaceId() uint64 {
@@ -1710,7 +1904,7 @@ var File_tine_catalog_v1_command_proto protoreflect.FileDescriptor
 
 const file_tine_catalog_v1_command_proto_rawDesc = "" +
 	"\n" +
-	"\x1dtine/catalog/v1/command.proto\x12\x0ftine.catalog.v1\x1a\x1atine/catalog/v1/rows.proto\x1a\x1dtine/control/v1/cluster.proto\x1a\x1btine/control/v1/lease.proto\x1a\x1btine/control/v1/types.proto\x1a\x1ftine/control/v1/workspace.proto\"\xdc\x11\n" +
+	"\x1dtine/catalog/v1/command.proto\x12\x0ftine.catalog.v1\x1a\x1atine/catalog/v1/rows.proto\x1a\x1dtine/control/v1/cluster.proto\x1a\x1btine/control/v1/lease.proto\x1a\x1btine/control/v1/types.proto\x1a\x1ftine/control/v1/workspace.proto\"\xa2\x13\n" +
 	"\aCommand\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12\x12\n" +
 	"\x04time\x18\x02 \x01(\x03R\x04time\x12\x16\n" +
@@ -1750,7 +1944,8 @@ const file_tine_catalog_v1_command_proto_rawDesc = "" +
 	"\fbegin_backup\x18& \x01(\v2\x1c.tine.catalog.v1.BeginBackupH\x00R\vbeginBackup\x12;\n" +
 	"\n" +
 	"end_backup\x18' \x01(\v2\x1a.tine.catalog.v1.EndBackupH\x00R\tendBackup\x12G\n" +
-	"\x0erepeat_removal\x18( \x01(\v2\x1e.tine.catalog.v1.RepeatRemovalH\x00R\rrepeatRemoval\x12M\n" +
+	"\x0erepeat_removal\x18( \x01(\v2\x1e.tine.catalog.v1.RepeatRemovalH\x00R\rrepeatRemoval\x12G\n" +
+	"\x0erelease_backup\x18) \x01(\v2\x1e.tine.catalog.v1.ReleaseBackupH\x00R\rreleaseBackup\x12M\n" +
 	"\x10register_staging\x182 \x01(\v2 .tine.catalog.v1.RegisterStagingH\x00R\x0fregisterStaging\x12G\n" +
 	"\x0eretire_staging\x183 \x01(\v2\x1e.tine.catalog.v1.RetireStagingH\x00R\rretireStaging\x12>\n" +
 	"\vbegin_flush\x184 \x01(\v2\x1b.tine.catalog.v1.BeginFlushH\x00R\n" +
@@ -1758,7 +1953,11 @@ const file_tine_catalog_v1_command_proto_rawDesc = "" +
 	"\rrecord_stored\x185 \x01(\v2\x1d.tine.catalog.v1.RecordStoredH\x00R\frecordStored\x12>\n" +
 	"\vrecord_lost\x186 \x01(\v2\x1b.tine.catalog.v1.RecordLostH\x00R\n" +
 	"recordLost\x128\n" +
-	"\troll_back\x187 \x01(\v2\x19.tine.catalog.v1.RollBackH\x00R\brollBackB\v\n" +
+	"\troll_back\x187 \x01(\v2\x19.tine.catalog.v1.RollBackH\x00R\brollBack\x12;\n" +
+	"\n" +
+	"begin_copy\x188 \x01(\v2\x1a.tine.catalog.v1.BeginCopyH\x00R\tbeginCopy\x12>\n" +
+	"\vrecord_copy\x189 \x01(\v2\x1b.tine.catalog.v1.RecordCopyH\x00R\n" +
+	"recordCopyB\v\n" +
 	"\toperationB\x12\n" +
 	"\x10_rejection_index\":\n" +
 	"\x05Lapse\x12\x17\n" +
@@ -1787,12 +1986,16 @@ const file_tine_catalog_v1_command_proto_rawDesc = "" +
 	"\twatermark\x18\x01 \x01(\x03R\twatermark\"7\n" +
 	"\x10ExpireWorkspaces\x12#\n" +
 	"\rworkspace_ids\x18\x01 \x03(\x04R\fworkspaceIds\"\r\n" +
-	"\vBeginBackup\"M\n" +
+	"\vBeginBackup\"a\n" +
 	"\tEndBackup\x12\x1f\n" +
 	"\vbegin_index\x18\x01 \x01(\x04R\n" +
 	"beginIndex\x12\x1f\n" +
 	"\vis_complete\x18\x02 \x01(\bR\n" +
-	"isComplete\"\xea\x01\n" +
+	"isComplete\x12\x12\n" +
+	"\x04name\x18\x03 \x01(\tR\x04name\"0\n" +
+	"\rReleaseBackup\x12\x1f\n" +
+	"\vbegin_index\x18\x01 \x01(\x04R\n" +
+	"beginIndex\"\xea\x01\n" +
 	"\aCollect\x12\x1d\n" +
 	"\n" +
 	"view_index\x18\x01 \x01(\x04R\tviewIndex\x12D\n" +
@@ -1836,7 +2039,12 @@ const file_tine_catalog_v1_command_proto_rawDesc = "" +
 	"StoredPack\x12'\n" +
 	"\x02id\x18\x01 \x01(\v2\x17.tine.control.v1.PackIDR\x02id\x12\x1d\n" +
 	"\n" +
-	"key_number\x18\x02 \x01(\x04R\tkeyNumber\"b\n" +
+	"key_number\x18\x02 \x01(\x04R\tkeyNumber\"4\n" +
+	"\tBeginCopy\x12'\n" +
+	"\x02id\x18\x01 \x01(\v2\x17.tine.control.v1.PackIDR\x02id\"=\n" +
+	"\n" +
+	"RecordCopy\x12/\n" +
+	"\x04pack\x18\x01 \x01(\v2\x1b.tine.catalog.v1.StoredPackR\x04pack\"b\n" +
 	"\n" +
 	"RecordLost\x12%\n" +
 	"\x0eregistry_index\x18\x01 \x01(\x04R\rregistryIndex\x12-\n" +
@@ -1858,7 +2066,7 @@ func file_tine_catalog_v1_command_proto_rawDescGZIP() []byte {
 	return file_tine_catalog_v1_command_proto_rawDescData
 }
 
-var file_tine_catalog_v1_command_proto_msgTypes = make([]protoimpl.MessageInfo, 20)
+var file_tine_catalog_v1_command_proto_msgTypes = make([]protoimpl.MessageInfo, 23)
 var file_tine_catalog_v1_command_proto_goTypes = []any{
 	(*Command)(nil),                          // 0: tine.catalog.v1.Command
 	(*Lapse)(nil),                            // 1: tine.catalog.v1.Lapse
@@ -1871,81 +2079,89 @@ var file_tine_catalog_v1_command_proto_goTypes = []any{
 	(*ExpireWorkspaces)(nil),                 // 8: tine.catalog.v1.ExpireWorkspaces
 	(*BeginBackup)(nil),                      // 9: tine.catalog.v1.BeginBackup
 	(*EndBackup)(nil),                        // 10: tine.catalog.v1.EndBackup
-	(*Collect)(nil),                          // 11: tine.catalog.v1.Collect
-	(*WorkspaceCollection)(nil),              // 12: tine.catalog.v1.WorkspaceCollection
-	(*RegisterStaging)(nil),                  // 13: tine.catalog.v1.RegisterStaging
-	(*RetireStaging)(nil),                    // 14: tine.catalog.v1.RetireStaging
-	(*BeginFlush)(nil),                       // 15: tine.catalog.v1.BeginFlush
-	(*RecordStored)(nil),                     // 16: tine.catalog.v1.RecordStored
-	(*StoredPack)(nil),                       // 17: tine.catalog.v1.StoredPack
-	(*RecordLost)(nil),                       // 18: tine.catalog.v1.RecordLost
-	(*RollBack)(nil),                         // 19: tine.catalog.v1.RollBack
-	(*controlv1.ReconcileRequest)(nil),       // 20: tine.control.v1.ReconcileRequest
-	(*controlv1.ForkRequest)(nil),            // 21: tine.control.v1.ForkRequest
-	(*controlv1.AcquireRequest)(nil),         // 22: tine.control.v1.AcquireRequest
-	(*controlv1.PinRequest)(nil),             // 23: tine.control.v1.PinRequest
-	(*controlv1.ReleaseRequest)(nil),         // 24: tine.control.v1.ReleaseRequest
-	(*controlv1.PublishRequest)(nil),         // 25: tine.control.v1.PublishRequest
-	(*controlv1.DeleteWorkspaceRequest)(nil), // 26: tine.control.v1.DeleteWorkspaceRequest
-	(*controlv1.DeleteMatchingRequest)(nil),  // 27: tine.control.v1.DeleteMatchingRequest
-	(*controlv1.SetOptionsRequest)(nil),      // 28: tine.control.v1.SetOptionsRequest
-	(*controlv1.SetCollectionRequest)(nil),   // 29: tine.control.v1.SetCollectionRequest
-	(*controlv1.RemoveHostRequest)(nil),      // 30: tine.control.v1.RemoveHostRequest
-	(*controlv1.RetainHeadRequest)(nil),      // 31: tine.control.v1.RetainHeadRequest
-	(*controlv1.CheckpointID)(nil),           // 32: tine.control.v1.CheckpointID
-	(*controlv1.PackID)(nil),                 // 33: tine.control.v1.PackID
-	(*Frontier)(nil),                         // 34: tine.catalog.v1.Frontier
-	(*controlv1.RewriteHint)(nil),            // 35: tine.control.v1.RewriteHint
+	(*ReleaseBackup)(nil),                    // 11: tine.catalog.v1.ReleaseBackup
+	(*Collect)(nil),                          // 12: tine.catalog.v1.Collect
+	(*WorkspaceCollection)(nil),              // 13: tine.catalog.v1.WorkspaceCollection
+	(*RegisterStaging)(nil),                  // 14: tine.catalog.v1.RegisterStaging
+	(*RetireStaging)(nil),                    // 15: tine.catalog.v1.RetireStaging
+	(*BeginFlush)(nil),                       // 16: tine.catalog.v1.BeginFlush
+	(*RecordStored)(nil),                     // 17: tine.catalog.v1.RecordStored
+	(*StoredPack)(nil),                       // 18: tine.catalog.v1.StoredPack
+	(*BeginCopy)(nil),                        // 19: tine.catalog.v1.BeginCopy
+	(*RecordCopy)(nil),                       // 20: tine.catalog.v1.RecordCopy
+	(*RecordLost)(nil),                       // 21: tine.catalog.v1.RecordLost
+	(*RollBack)(nil),                         // 22: tine.catalog.v1.RollBack
+	(*controlv1.ReconcileRequest)(nil),       // 23: tine.control.v1.ReconcileRequest
+	(*controlv1.ForkRequest)(nil),            // 24: tine.control.v1.ForkRequest
+	(*controlv1.AcquireRequest)(nil),         // 25: tine.control.v1.AcquireRequest
+	(*controlv1.PinRequest)(nil),             // 26: tine.control.v1.PinRequest
+	(*controlv1.ReleaseRequest)(nil),         // 27: tine.control.v1.ReleaseRequest
+	(*controlv1.PublishRequest)(nil),         // 28: tine.control.v1.PublishRequest
+	(*controlv1.DeleteWorkspaceRequest)(nil), // 29: tine.control.v1.DeleteWorkspaceRequest
+	(*controlv1.DeleteMatchingRequest)(nil),  // 30: tine.control.v1.DeleteMatchingRequest
+	(*controlv1.SetOptionsRequest)(nil),      // 31: tine.control.v1.SetOptionsRequest
+	(*controlv1.SetCollectionRequest)(nil),   // 32: tine.control.v1.SetCollectionRequest
+	(*controlv1.RemoveHostRequest)(nil),      // 33: tine.control.v1.RemoveHostRequest
+	(*controlv1.RetainHeadRequest)(nil),      // 34: tine.control.v1.RetainHeadRequest
+	(*controlv1.CheckpointID)(nil),           // 35: tine.control.v1.CheckpointID
+	(*controlv1.PackID)(nil),                 // 36: tine.control.v1.PackID
+	(*Frontier)(nil),                         // 37: tine.catalog.v1.Frontier
+	(*controlv1.RewriteHint)(nil),            // 38: tine.control.v1.RewriteHint
 }
 var file_tine_catalog_v1_command_proto_depIdxs = []int32{
-	20, // 0: tine.catalog.v1.Command.reconcile:type_name -> tine.control.v1.ReconcileRequest
-	21, // 1: tine.catalog.v1.Command.fork:type_name -> tine.control.v1.ForkRequest
-	22, // 2: tine.catalog.v1.Command.acquire:type_name -> tine.control.v1.AcquireRequest
-	23, // 3: tine.catalog.v1.Command.pin:type_name -> tine.control.v1.PinRequest
-	24, // 4: tine.catalog.v1.Command.release:type_name -> tine.control.v1.ReleaseRequest
-	25, // 5: tine.catalog.v1.Command.publish:type_name -> tine.control.v1.PublishRequest
-	26, // 6: tine.catalog.v1.Command.delete_workspace:type_name -> tine.control.v1.DeleteWorkspaceRequest
-	27, // 7: tine.catalog.v1.Command.delete_matching:type_name -> tine.control.v1.DeleteMatchingRequest
-	28, // 8: tine.catalog.v1.Command.set_options:type_name -> tine.control.v1.SetOptionsRequest
-	29, // 9: tine.catalog.v1.Command.set_collection:type_name -> tine.control.v1.SetCollectionRequest
-	30, // 10: tine.catalog.v1.Command.remove_host:type_name -> tine.control.v1.RemoveHostRequest
-	31, // 11: tine.catalog.v1.Command.retain_head:type_name -> tine.control.v1.RetainHeadRequest
+	23, // 0: tine.catalog.v1.Command.reconcile:type_name -> tine.control.v1.ReconcileRequest
+	24, // 1: tine.catalog.v1.Command.fork:type_name -> tine.control.v1.ForkRequest
+	25, // 2: tine.catalog.v1.Command.acquire:type_name -> tine.control.v1.AcquireRequest
+	26, // 3: tine.catalog.v1.Command.pin:type_name -> tine.control.v1.PinRequest
+	27, // 4: tine.catalog.v1.Command.release:type_name -> tine.control.v1.ReleaseRequest
+	28, // 5: tine.catalog.v1.Command.publish:type_name -> tine.control.v1.PublishRequest
+	29, // 6: tine.catalog.v1.Command.delete_workspace:type_name -> tine.control.v1.DeleteWorkspaceRequest
+	30, // 7: tine.catalog.v1.Command.delete_matching:type_name -> tine.control.v1.DeleteMatchingRequest
+	31, // 8: tine.catalog.v1.Command.set_options:type_name -> tine.control.v1.SetOptionsRequest
+	32, // 9: tine.catalog.v1.Command.set_collection:type_name -> tine.control.v1.SetCollectionRequest
+	33, // 10: tine.catalog.v1.Command.remove_host:type_name -> tine.control.v1.RemoveHostRequest
+	34, // 11: tine.catalog.v1.Command.retain_head:type_name -> tine.control.v1.RetainHeadRequest
 	1,  // 12: tine.catalog.v1.Command.lapse:type_name -> tine.catalog.v1.Lapse
 	2,  // 13: tine.catalog.v1.Command.fence:type_name -> tine.catalog.v1.Fence
 	7,  // 14: tine.catalog.v1.Command.expire_requests:type_name -> tine.catalog.v1.ExpireRequests
 	8,  // 15: tine.catalog.v1.Command.expire_workspaces:type_name -> tine.catalog.v1.ExpireWorkspaces
-	11, // 16: tine.catalog.v1.Command.collect:type_name -> tine.catalog.v1.Collect
+	12, // 16: tine.catalog.v1.Command.collect:type_name -> tine.catalog.v1.Collect
 	3,  // 17: tine.catalog.v1.Command.bind_store:type_name -> tine.catalog.v1.BindStore
 	4,  // 18: tine.catalog.v1.Command.record_audit:type_name -> tine.catalog.v1.RecordAudit
 	5,  // 19: tine.catalog.v1.Command.expire_hosts:type_name -> tine.catalog.v1.ExpireHosts
 	9,  // 20: tine.catalog.v1.Command.begin_backup:type_name -> tine.catalog.v1.BeginBackup
 	10, // 21: tine.catalog.v1.Command.end_backup:type_name -> tine.catalog.v1.EndBackup
 	6,  // 22: tine.catalog.v1.Command.repeat_removal:type_name -> tine.catalog.v1.RepeatRemoval
-	13, // 23: tine.catalog.v1.Command.register_staging:type_name -> tine.catalog.v1.RegisterStaging
-	14, // 24: tine.catalog.v1.Command.retire_staging:type_name -> tine.catalog.v1.RetireStaging
-	15, // 25: tine.catalog.v1.Command.begin_flush:type_name -> tine.catalog.v1.BeginFlush
-	16, // 26: tine.catalog.v1.Command.record_stored:type_name -> tine.catalog.v1.RecordStored
-	18, // 27: tine.catalog.v1.Command.record_lost:type_name -> tine.catalog.v1.RecordLost
-	19, // 28: tine.catalog.v1.Command.roll_back:type_name -> tine.catalog.v1.RollBack
-	32, // 29: tine.catalog.v1.RecordAudit.intact:type_name -> tine.control.v1.CheckpointID
-	32, // 30: tine.catalog.v1.RecordAudit.corrupt:type_name -> tine.control.v1.CheckpointID
-	32, // 31: tine.catalog.v1.RecordAudit.cursor:type_name -> tine.control.v1.CheckpointID
-	12, // 32: tine.catalog.v1.Collect.workspaces:type_name -> tine.catalog.v1.WorkspaceCollection
-	33, // 33: tine.catalog.v1.Collect.released_packs:type_name -> tine.control.v1.PackID
-	33, // 34: tine.catalog.v1.WorkspaceCollection.dead_packs:type_name -> tine.control.v1.PackID
-	33, // 35: tine.catalog.v1.WorkspaceCollection.deferred_packs:type_name -> tine.control.v1.PackID
-	34, // 36: tine.catalog.v1.WorkspaceCollection.frontiers:type_name -> tine.catalog.v1.Frontier
-	33, // 37: tine.catalog.v1.WorkspaceCollection.sparse_packs:type_name -> tine.control.v1.PackID
-	35, // 38: tine.catalog.v1.WorkspaceCollection.rewrite_hint:type_name -> tine.control.v1.RewriteHint
-	33, // 39: tine.catalog.v1.BeginFlush.packs:type_name -> tine.control.v1.PackID
-	17, // 40: tine.catalog.v1.RecordStored.packs:type_name -> tine.catalog.v1.StoredPack
-	33, // 41: tine.catalog.v1.StoredPack.id:type_name -> tine.control.v1.PackID
-	33, // 42: tine.catalog.v1.RecordLost.packs:type_name -> tine.control.v1.PackID
-	43, // [43:43] is the sub-list for method output_type
-	43, // [43:43] is the sub-list for method input_type
-	43, // [43:43] is the sub-list for extension type_name
-	43, // [43:43] is the sub-list for extension extendee
-	0,  // [0:43] is the sub-list for field type_name
+	11, // 23: tine.catalog.v1.Command.release_backup:type_name -> tine.catalog.v1.ReleaseBackup
+	14, // 24: tine.catalog.v1.Command.register_staging:type_name -> tine.catalog.v1.RegisterStaging
+	15, // 25: tine.catalog.v1.Command.retire_staging:type_name -> tine.catalog.v1.RetireStaging
+	16, // 26: tine.catalog.v1.Command.begin_flush:type_name -> tine.catalog.v1.BeginFlush
+	17, // 27: tine.catalog.v1.Command.record_stored:type_name -> tine.catalog.v1.RecordStored
+	21, // 28: tine.catalog.v1.Command.record_lost:type_name -> tine.catalog.v1.RecordLost
+	22, // 29: tine.catalog.v1.Command.roll_back:type_name -> tine.catalog.v1.RollBack
+	19, // 30: tine.catalog.v1.Command.begin_copy:type_name -> tine.catalog.v1.BeginCopy
+	20, // 31: tine.catalog.v1.Command.record_copy:type_name -> tine.catalog.v1.RecordCopy
+	35, // 32: tine.catalog.v1.RecordAudit.intact:type_name -> tine.control.v1.CheckpointID
+	35, // 33: tine.catalog.v1.RecordAudit.corrupt:type_name -> tine.control.v1.CheckpointID
+	35, // 34: tine.catalog.v1.RecordAudit.cursor:type_name -> tine.control.v1.CheckpointID
+	13, // 35: tine.catalog.v1.Collect.workspaces:type_name -> tine.catalog.v1.WorkspaceCollection
+	36, // 36: tine.catalog.v1.Collect.released_packs:type_name -> tine.control.v1.PackID
+	36, // 37: tine.catalog.v1.WorkspaceCollection.dead_packs:type_name -> tine.control.v1.PackID
+	36, // 38: tine.catalog.v1.WorkspaceCollection.deferred_packs:type_name -> tine.control.v1.PackID
+	37, // 39: tine.catalog.v1.WorkspaceCollection.frontiers:type_name -> tine.catalog.v1.Frontier
+	36, // 40: tine.catalog.v1.WorkspaceCollection.sparse_packs:type_name -> tine.control.v1.PackID
+	38, // 41: tine.catalog.v1.WorkspaceCollection.rewrite_hint:type_name -> tine.control.v1.RewriteHint
+	36, // 42: tine.catalog.v1.BeginFlush.packs:type_name -> tine.control.v1.PackID
+	18, // 43: tine.catalog.v1.RecordStored.packs:type_name -> tine.catalog.v1.StoredPack
+	36, // 44: tine.catalog.v1.StoredPack.id:type_name -> tine.control.v1.PackID
+	36, // 45: tine.catalog.v1.BeginCopy.id:type_name -> tine.control.v1.PackID
+	18, // 46: tine.catalog.v1.RecordCopy.pack:type_name -> tine.catalog.v1.StoredPack
+	36, // 47: tine.catalog.v1.RecordLost.packs:type_name -> tine.control.v1.PackID
+	48, // [48:48] is the sub-list for method output_type
+	48, // [48:48] is the sub-list for method input_type
+	48, // [48:48] is the sub-list for extension type_name
+	48, // [48:48] is the sub-list for extension extendee
+	0,  // [0:48] is the sub-list for field type_name
 }
 
 func init() { file_tine_catalog_v1_command_proto_init() }
@@ -1978,22 +2194,25 @@ func file_tine_catalog_v1_command_proto_init() {
 		(*Command_BeginBackup)(nil),
 		(*Command_EndBackup)(nil),
 		(*Command_RepeatRemoval)(nil),
+		(*Command_ReleaseBackup)(nil),
 		(*Command_RegisterStaging)(nil),
 		(*Command_RetireStaging)(nil),
 		(*Command_BeginFlush)(nil),
 		(*Command_RecordStored)(nil),
 		(*Command_RecordLost)(nil),
 		(*Command_RollBack)(nil),
+		(*Command_BeginCopy)(nil),
+		(*Command_RecordCopy)(nil),
 	}
-	file_tine_catalog_v1_command_proto_msgTypes[11].OneofWrappers = []any{}
-	file_tine_catalog_v1_command_proto_msgTypes[19].OneofWrappers = []any{}
+	file_tine_catalog_v1_command_proto_msgTypes[12].OneofWrappers = []any{}
+	file_tine_catalog_v1_command_proto_msgTypes[22].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_tine_catalog_v1_command_proto_rawDesc), len(file_tine_catalog_v1_command_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   20,
+			NumMessages:   23,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

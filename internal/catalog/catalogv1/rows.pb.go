@@ -66,9 +66,12 @@ type Cluster struct {
 	BackupCoveredIndex uint64 `protobuf:"varint,21,opt,name=backup_covered_index,json=backupCoveredIndex,proto3" json:"backup_covered_index,omitempty"`
 	// The BeginBackup of the newest complete backup, which needs no pack that was dead by then.
 	BackupReleasedIndex uint64 `protobuf:"varint,22,opt,name=backup_released_index,json=backupReleasedIndex,proto3" json:"backup_released_index,omitempty"`
-	StagedPackCount     uint64 `protobuf:"varint,30,opt,name=staged_pack_count,json=stagedPackCount,proto3" json:"staged_pack_count,omitempty"`
-	StagedPackBytes     uint64 `protobuf:"varint,31,opt,name=staged_pack_bytes,json=stagedPackBytes,proto3" json:"staged_pack_bytes,omitempty"`
-	// The restores and recoveries that inherited staged packs. The key numbers of those packs follow these indexes.
+	// The name of that backup.
+	BackupName      string `protobuf:"bytes,23,opt,name=backup_name,json=backupName,proto3" json:"backup_name,omitempty"`
+	StagedPackCount uint64 `protobuf:"varint,30,opt,name=staged_pack_count,json=stagedPackCount,proto3" json:"staged_pack_count,omitempty"`
+	StagedPackBytes uint64 `protobuf:"varint,31,opt,name=staged_pack_bytes,json=stagedPackBytes,proto3" json:"staged_pack_bytes,omitempty"`
+	// The restores and recoveries; before format version 3, those that inherited staged packs. The key numbers that
+	// their catalogs take for older packs follow these indexes.
 	FlushBases    []uint64 `protobuf:"varint,32,rep,packed,name=flush_bases,json=flushBases,proto3" json:"flush_bases,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -263,6 +266,13 @@ func (x *Cluster) GetBackupReleasedIndex() uint64 {
 		return x.BackupReleasedIndex
 	}
 	return 0
+}
+
+func (x *Cluster) GetBackupName() string {
+	if x != nil {
+		return x.BackupName
+	}
+	return ""
 }
 
 func (x *Cluster) GetStagedPackCount() uint64 {
@@ -1092,7 +1102,9 @@ type Pack struct {
 	// The Publish that registered the pack; 0 before format version 3.
 	RegisteredIndex uint64 `protobuf:"varint,6,opt,name=registered_index,json=registeredIndex,proto3" json:"registered_index,omitempty"`
 	// The Collect that moved the row to the table of deferred packs.
-	DeadIndex     uint64 `protobuf:"varint,7,opt,name=dead_index,json=deadIndex,proto3" json:"dead_index,omitempty"`
+	DeadIndex uint64 `protobuf:"varint,7,opt,name=dead_index,json=deadIndex,proto3" json:"dead_index,omitempty"`
+	// It was staged before a restore or recovery, and no copy has been found since.
+	IsLost        bool `protobuf:"varint,8,opt,name=is_lost,json=isLost,proto3" json:"is_lost,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1174,6 +1186,13 @@ func (x *Pack) GetDeadIndex() uint64 {
 		return x.DeadIndex
 	}
 	return 0
+}
+
+func (x *Pack) GetIsLost() bool {
+	if x != nil {
+		return x.IsLost
+	}
+	return false
 }
 
 // StagedPack is a pack that is on the servers' disks, and not known to be in the store.
@@ -1870,7 +1889,7 @@ var File_tine_catalog_v1_rows_proto protoreflect.FileDescriptor
 
 const file_tine_catalog_v1_rows_proto_rawDesc = "" +
 	"\n" +
-	"\x1atine/catalog/v1/rows.proto\x12\x0ftine.catalog.v1\x1a\x1btine/control/v1/types.proto\x1a\x1ftine/control/v1/workspace.proto\"\xa7\b\n" +
+	"\x1atine/catalog/v1/rows.proto\x12\x0ftine.catalog.v1\x1a\x1btine/control/v1/types.proto\x1a\x1ftine/control/v1/workspace.proto\"\xc8\b\n" +
 	"\aCluster\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12\x1f\n" +
 	"\vfence_index\x18\x02 \x01(\x04R\n" +
@@ -1901,7 +1920,9 @@ const file_tine_catalog_v1_rows_proto_rawDesc = "" +
 	"\x06uptime\x18\x13 \x01(\x03R\x06uptime\x12,\n" +
 	"\x12backup_begin_index\x18\x14 \x01(\x04R\x10backupBeginIndex\x120\n" +
 	"\x14backup_covered_index\x18\x15 \x01(\x04R\x12backupCoveredIndex\x122\n" +
-	"\x15backup_released_index\x18\x16 \x01(\x04R\x13backupReleasedIndex\x12*\n" +
+	"\x15backup_released_index\x18\x16 \x01(\x04R\x13backupReleasedIndex\x12\x1f\n" +
+	"\vbackup_name\x18\x17 \x01(\tR\n" +
+	"backupName\x12*\n" +
 	"\x11staged_pack_count\x18\x1e \x01(\x04R\x0fstagedPackCount\x12*\n" +
 	"\x11staged_pack_bytes\x18\x1f \x01(\x04R\x0fstagedPackBytes\x12\x1f\n" +
 	"\vflush_bases\x18  \x03(\x04R\n" +
@@ -1996,7 +2017,7 @@ const file_tine_catalog_v1_rows_proto_rawDesc = "" +
 	"\x12_complete_sequence\"=\n" +
 	"\vSequenceGap\x12\x1a\n" +
 	"\bprevious\x18\x01 \x01(\x04R\bprevious\x12\x12\n" +
-	"\x04next\x18\x02 \x01(\x04R\x04next\"\xe8\x01\n" +
+	"\x04next\x18\x02 \x01(\x04R\x04next\"\x81\x02\n" +
 	"\x04Pack\x12\x12\n" +
 	"\x04size\x18\x01 \x01(\x04R\x04size\x12\x1b\n" +
 	"\tis_sparse\x18\x02 \x01(\bR\bisSparse\x12!\n" +
@@ -2006,7 +2027,8 @@ const file_tine_catalog_v1_rows_proto_rawDesc = "" +
 	"\rflush_numbers\x18\x05 \x03(\x04R\fflushNumbers\x12)\n" +
 	"\x10registered_index\x18\x06 \x01(\x04R\x0fregisteredIndex\x12\x1d\n" +
 	"\n" +
-	"dead_index\x18\a \x01(\x04R\tdeadIndex\"\xf6\x01\n" +
+	"dead_index\x18\a \x01(\x04R\tdeadIndex\x12\x17\n" +
+	"\ais_lost\x18\b \x01(\bR\x06isLost\"\xf6\x01\n" +
 	"\n" +
 	"StagedPack\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x12'\n" +

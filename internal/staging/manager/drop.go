@@ -75,7 +75,7 @@ func (d *dropper) dropPage(ids []pack.ID) error {
 			row, err := reader.GetPack(id)
 			isUnneeded := row.GetStagedIndex() == 0 || failpoint.Enabled("drop-before-stored")
 			if row == nil {
-				isUnneeded, err = reader.IsAttemptClosed(id, viewIndex)
+				isUnneeded, err = reader.IsOrphan(id, viewIndex) // A lost pack is none.
 			}
 			switch {
 			case err != nil:

@@ -173,11 +173,28 @@ func (m *Manager) RetireServer(ctx context.Context, name string) error {
 	if err != nil {
 		return err
 	}
+	if isUnused, err := m.isUnusedSinceRecovery(ctx, name); isUnused || err != nil {
+		return err
+	}
 	if retireIndex, _ := result.(uint64); !m.waitForMajority(ctx, name, retireIndex) {
 		return errcode.FailedPrecondition.Errorf("server %q accepts no more staged packs, but no majority of the "+
 			"others has all of them yet; repeat the removal", name)
 	}
 	return nil
+}
+
+// isUnusedSinceRecovery reports whether the retired member name is down, and has given no receipt that counts.
+// Its removal must not wait for the packs that a recovery has lost: their search waits for every other such member.
+func (m *Manager) isUnusedSinceRecovery(ctx context.Context, name string) (bool, error) {
+	state, err := m.readState()
+	if err != nil || state.cluster.GetFenceIndex() == 0 {
+		return false, err
+	}
+	registration := catalog.FindRegistration(state.registry, name)
+	if registration.GetRetireIndex() == 0 || registration.GetIncarnation() != 0 {
+		return false, nil
+	}
+	return len(m.selectServers(ctx, []string{name}, func(*controlv1.GetStateResponse) bool { return true })) == 0, nil
 }
 
 // waitForMajority reports whether a majority of the voters other than removedName is complete up to index.

@@ -116,6 +116,17 @@ func (m *Manager) searchLost(ctx context.Context, staged *catalogv1.StagedPack) 
 	return err
 }
 
+// FindLostPack returns a pack that searchLost has given up on, if a server or the store now has it, and otherwise nil.
+// It also asks the pack's host to stage it again, for the next call.
+func (m *Manager) FindLostPack(ctx context.Context, staged *catalogv1.StagedPack) []byte {
+	data, err := m.readStaged(ctx, staged)
+	if err != nil {
+		m.missing.askHost(staged)
+		return nil
+	}
+	return data
+}
+
 // isAbsentFrom reports whether the registered process of the member name lacks the pack id.
 func (m *Manager) isAbsentFrom(
 	ctx context.Context, registry *catalogv1.StagingRegistry, name string, id pack.ID,

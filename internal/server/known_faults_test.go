@@ -1,0 +1,68 @@
+package server_test
+
+import (
+	"context"
+	"sync/atomic"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/nuvola-labs/tine/api/controlv1"
+	"github.com/nuvola-labs/tine/internal/errcode"
+	"github.com/nuvola-labs/tine/internal/knownbug"
+	"github.com/nuvola-labs/tine/internal/server"
+	"github.com/nuvola-labs/tine/internal/server/servertest"
+	"github.com/nuvola-labs/tine/internal/store"
+)
+
+func TestCatalogThatIsCutOffFromARestoreAcknowledgesNothing(t *testing.T) {
+	if knownbug.ExpectFailure(t, "second-catalog-collects-live-packs", "the old catalog has acknowledged a fork") {
+		return
+	}
+	var isCutOff atomic.Bool
+	cluster, host := startParallel(t, servertest.Options{Configure: func(index int, config *server.Config) {
+		config.Store = store.WithInterceptor(config.Store,
+			func(_ context.Context, _ store.Operation, _ string, proceed func() error) error {
+				if index == 0 && isCutOff.Load() {
+					return errcode.Unavailable
+				}
+				return proceed()
+			})
+	}})
+	createWorkspace(t, host, "main")
+	r := restorer{t, cluster, host}
+	r.createBackup()
+	isCutOff.Store(true)
+	cluster.Stop(0)
+	added := cluster.AddMember()
+	require.NoError(t, server.Restore(t.Context(), cluster.BuildConfig(added), "", cluster.Members[added:]))
+	cluster.Restart(added)
+	require.Eventually(t, func() bool { return len(r.listRestoreRecords()) > 0 }, waitTimeout, pollInterval)
+	cluster.Restart(0)
+
+	_, err := host.Fork(t.Context(), &controlv1.ForkRequest{Ref: "main", Name: "job"})
+	require.Error(t, err, "the old catalog has acknowledged a fork")
+}
+
+func TestStartOfALostForkHasNoSecondMeaning(t *testing.T) {
+	if knownbug.ExpectFailure(t, "sequence-zero-missing-after-recovery", "job@0 names another checkpoint") {
+		return
+	}
+	cluster, host := startParallel(t, servertest.Options{})
+	createWorkspace(t, host, "first")
+	createWorkspace(t, host, "second")
+	r := restorer{t, cluster, host}
+	name := r.createBackup()
+	lost, err := host.Fork(t.Context(), &controlv1.ForkRequest{Ref: "first", Name: "job"})
+	require.NoError(t, err)
+	r.restoreBackup(name)
+	_, err = host.SetCollection(t.Context(), &controlv1.SetCollectionRequest{})
+	require.NoError(t, err)
+	_, err = host.Fork(t.Context(), &controlv1.ForkRequest{Ref: "second", Name: "job"})
+	require.NoError(t, err)
+
+	if resolved, err := host.Resolve(t.Context(), &controlv1.ResolveRequest{Ref: "job@0"}); err == nil {
+		require.Equal(t, lost.GetWorkspace().GetForkedFrom(), resolved.GetCheckpoint().GetForkedFrom(),
+			"job@0 names another checkpoint")
+	}
+}
