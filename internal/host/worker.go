@@ -66,7 +66,7 @@ func RunWorker(ctx context.Context, config Config) error {
 	if err := d.openState(lifetime); err != nil {
 		return err
 	}
-	d.control.SetState(d.records.LoadControlState())
+	d.control.SetState(d.records.LoadControlState(d.host.Get().ClusterID))
 	background.Go(func() { d.keeper.Run(lifetime) })
 	background.Go(func() { d.control.RunStateSaver(lifetime, d.saveControlState) })
 	background.Go(func() { d.runStoreVerifier(lifetime) })
@@ -88,7 +88,7 @@ func RunWorker(ctx context.Context, config Config) error {
 }
 
 func (d *daemon) saveControlState(state control.State) {
-	if err := d.records.SaveControlState(state); err != nil {
+	if err := d.records.SaveControlState(d.host.Get().ClusterID, state); err != nil {
 		d.logger.Debug("cannot save the state of the control client", "error", err)
 	}
 }

@@ -62,7 +62,8 @@ type Config struct {
 	OnStagingServers func(servers *controlv1.StagingServers)
 	// OnMissingPacks reports the packs that a renewal asks this host to stage again.
 	OnMissingPacks func(packs []*controlv1.Pack)
-	// SaveFlushBases may block. A session starts only after it has succeeded.
+	// SaveFlushBases may block. A session starts only after it has succeeded, or has failed for lack of space.
+	// It is then repeated, since a host needs a session to free its disk.
 	SaveFlushBases func(bases []uint64) error
 	Logger         *slog.Logger
 }
@@ -91,6 +92,8 @@ type Keeper struct {
 	isReconciled bool
 	// isRunning is true during Run. Only then can a reconciliation end.
 	isRunning bool
+	// unsavedFlushBases belongs to the goroutine that reconciles. It is nil unless their last save has failed.
+	unsavedFlushBases []uint64
 	// attemptBase is that of session.
 	attemptBase uint64
 	// sessionToken is in every Reconcile since the one that started session. It is empty if there has been none.

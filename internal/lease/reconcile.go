@@ -38,8 +38,15 @@ func (k *Keeper) requestReconciliationLocked() {
 
 func (k *Keeper) runReconciliations(ctx context.Context) {
 	for {
+		var saveTimer <-chan time.Time
+		if k.unsavedFlushBases != nil {
+			saveTimer = time.After(maxReconcileDelay)
+		}
 		select {
 		case <-k.reconcileSignal:
+		case <-saveTimer:
+			_ = k.saveFlushBases(k.unsavedFlushBases) // The first failure is logged.
+			continue
 		case <-ctx.Done():
 			return
 		}
@@ -90,11 +97,11 @@ func (k *Keeper) reconcile(ctx context.Context) error {
 	if len(response.GetResults()) != len(claimed) {
 		return fmt.Errorf("reconciliation has %d results for %d claims", len(response.GetResults()), len(claimed))
 	}
-	if k.config.SaveFlushBases != nil {
-		if err := k.config.SaveFlushBases(response.GetFlushBases()); err != nil {
-			k.config.Logger.Error("cannot save the key numbers of staged packs, so no session starts", "error", err)
-			return err
-		}
+	if err := k.saveFlushBases(response.GetFlushBases()); errcode.Classify(err) == errcode.NoSpace {
+		k.config.Logger.Warn("the key numbers of packs are only in memory until the disk has space", "error", err)
+	} else if err != nil {
+		k.config.Logger.Error("cannot save the key numbers of staged packs, so no session starts", "error", err)
+		return err
 	}
 	k.mutex.Lock()
 	defer k.mutex.Unlock()
@@ -113,6 +120,17 @@ func (k *Keeper) reconcile(ctx context.Context) error {
 	k.wakeCalls()
 	k.config.Logger.Info("reconciled leases", "session", k.session, "claim_count", len(claimed))
 	return nil
+}
+
+func (k *Keeper) saveFlushBases(bases []uint64) (err error) {
+	if k.config.SaveFlushBases != nil {
+		err = k.config.SaveFlushBases(bases)
+	}
+	k.unsavedFlushBases = nil
+	if err != nil {
+		k.unsavedFlushBases = bases
+	}
+	return err
 }
 
 // buildReconcileRequest also returns the leases in the order of their claims.

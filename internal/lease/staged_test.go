@@ -48,11 +48,11 @@ func (s restoredService) Reconcile(
 
 func TestNoSessionStartsUntilItsFlushBasesAreSaved(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		var hasSpace atomic.Bool
+		var isWritable atomic.Bool
 		keeper := lease.NewKeeper(lease.Config{Service: restoredService{}, SaveFlushBases: func(bases []uint64) error {
 			assert.Equal(t, flushBases, bases)
-			if !hasSpace.Load() {
-				return errcode.NoSpace
+			if !isWritable.Load() {
+				return errcode.PermissionDenied
 			}
 			return nil
 		}})
@@ -62,7 +62,29 @@ func TestNoSessionStartsUntilItsFlushBasesAreSaved(t *testing.T) {
 		defer cancel()
 		group.Go(func() { keeper.Run(ctx) })
 		require.Error(t, keeper.WaitForSession(ctx))
-		hasSpace.Store(true)
+		isWritable.Store(true)
 		require.NoError(t, keeper.WaitForSession(ctx))
+	})
+}
+
+func TestFullDiskDelaysOnlyTheSaveOfFlushBases(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var hasSpace atomic.Bool
+		saved := make(chan []uint64, 1)
+		keeper := lease.NewKeeper(lease.Config{Service: restoredService{}, SaveFlushBases: func(bases []uint64) error {
+			if !hasSpace.Load() {
+				return errcode.NoSpace
+			}
+			saved <- bases
+			return nil
+		}})
+		ctx, cancel := context.WithCancel(t.Context())
+		var group sync.WaitGroup
+		defer group.Wait()
+		defer cancel()
+		group.Go(func() { keeper.Run(ctx) })
+		require.NoError(t, keeper.WaitForSession(ctx))
+		hasSpace.Store(true)
+		require.Equal(t, flushBases, <-saved)
 	})
 }

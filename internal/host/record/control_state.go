@@ -8,16 +8,22 @@ import (
 
 func (s Store) getControlStatePath() string { return filepath.Join(s.directory, "control.json") }
 
-// SaveControlState writes state with no flush: it changes with every command, and an older one is safe.
-func (s Store) SaveControlState(state control.State) error {
-	return writeHint(s.getControlStatePath(), state)
+// clusterState ties a state to its cluster. Another cluster's leader would take it for evidence that its disk is old.
+type clusterState struct {
+	control.State
+	ClusterID string `json:"cluster_id"`
 }
 
-// LoadControlState returns the saved state, or the zero value if none can be read.
-func (s Store) LoadControlState() control.State {
-	var state control.State
-	if readFile(s.getControlStatePath(), &state) != nil {
+// SaveControlState writes state with no flush: it changes with every command, and an older one is safe.
+func (s Store) SaveControlState(clusterID string, state control.State) error {
+	return writeHint(s.getControlStatePath(), clusterState{State: state, ClusterID: clusterID})
+}
+
+// LoadControlState returns the saved state of clusterID, or the zero value if none can be read.
+func (s Store) LoadControlState(clusterID string) control.State {
+	var saved clusterState
+	if readFile(s.getControlStatePath(), &saved) != nil || saved.ClusterID != clusterID {
 		return control.State{}
 	}
-	return state
+	return saved.State
 }
