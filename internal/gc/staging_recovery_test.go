@@ -84,3 +84,12 @@ func TestLostStagedPackThatTurnsUpMakesItsCheckpointIntact(t *testing.T) {
 		})
 	}
 }
+
+func TestStagedPackWhoseOnlyCopyIsCorruptIsLost(t *testing.T) {
+	t.Parallel()
+	f := newStagingFixture(t, 1)
+	key := catalog.DecodePackID(f.saveStaged(0)).Key(f.cluster.ClusterID)
+	require.NoError(t, f.store.Put(t.Context(), key, []byte("truncated")))
+	f.recoverWithoutPacks()
+	require.Len(t, f.waitForAudit().GetStaging().GetRolledBackRefs(), 1)
+}

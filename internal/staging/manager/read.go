@@ -104,7 +104,9 @@ func (m *Manager) searchLost(ctx context.Context, staged *catalogv1.StagedPack) 
 	if hasTimedOut := m.missing.askHost(staged); !hasTimedOut {
 		return nil
 	}
-	if _, err := m.readFromStore(ctx, staged); errcode.Classify(err) != errcode.NotFound {
+	// A copy that does not match its checksum can never be flushed.
+	_, err = m.readFromStore(ctx, staged)
+	if code := errcode.Classify(err); code != errcode.NotFound && code != errcode.Corrupt {
 		return err
 	}
 	lost := &catalogv1.RecordLost{RegistryIndex: state.registry.GetIndex()}
