@@ -23,8 +23,8 @@ func TestOutageUnderOneLeaderAddsNoAge(t *testing.T) {
 		return NewReader(batch).GetSteadyTime(clock.Read(f.now.Add(elapsed))).Sub(f.now)
 	}
 
-	for second := range time.Duration(11) {
-		clock.ConfirmLeadership(f.now.Add(second * time.Second))
+	for count := range 11 {
+		clock.ConfirmLeadership(f.now.Add(time.Duration(count) * time.Second))
 	}
 	require.Equal(t, 11*time.Second, getAge(11*time.Second))
 	require.Equal(t, 10*time.Second+maxUnconfirmedTime, getAge(time.Hour))
