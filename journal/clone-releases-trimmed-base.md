@@ -18,8 +18,12 @@ Imports, exports and unmounted mounts have no files to keep, and are released at
 Keeping the pins until an operator acts would page one after every crash with a fork in flight, which is far more common than a clone.
 The highest command index on the disk would have told a lost release from a newer mount, but not a fork in flight.
 
+**Open.** The kept pins do not keep the workspace from expiring, or from a selection. If the stall outlasts its `--ttl`, the original can rescue all of its files, but the name and the older checkpoints are gone.
+The first version did keep the workspace, and `TestDeletions/host-old-disk` failed: a host on an old disk looks exactly like a clone, and the workspaces of its later mounts outlived their TTL by 30 days.
+
 **Limits.** A stall of over 30 days. A copy of a running machine whose daemon restarts on that same boot, before it has reconciled, sends exactly what a restarted original would, and releases the mounts that its disk lacks.
 
-**Cost.** After a reboot, a mount that was being made or released keeps its garbage, and its workspace from expiring, for 30 days or until `remove-host`. So do the later mounts of an old disk.
+**Cost.** After a reboot, a mount that was being made or released keeps its garbage for 30 days or until `remove-host`. So do the later mounts of an old disk.
 
 **Tests.** `TestCloneReleasesNoBaseThatOnlyItsOriginalHolds`, `TestPinsOfAReplacedInstanceEnd`, `TestOnlyMountsOfAnotherInstanceKeepTheirPins` and `TestRunningCloneReleasesOnlyItsOwnMounts`.
+`TestWorkspaceOfAStalledOriginalDoesNotExpire` is expected to fail.

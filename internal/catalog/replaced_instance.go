@@ -63,8 +63,8 @@ func (t *transaction) keepReplacedPins(host *catalogv1.Host, mount *catalogv1.Mo
 	t.putHost(holder)
 	kept := proto.CloneOf(mount)
 	kept.HostId = id
+	kept.LostReason = replacedInstanceReason
 	if kept.GetWorkspaceId() != 0 {
-		kept.LostReason = replacedInstanceReason
 		t.putValue(newPinKey(kept.GetWorkspaceId(), kept), nil)
 	}
 	for _, pin := range listPins(kept) {

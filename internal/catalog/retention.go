@@ -195,7 +195,8 @@ func (r *Reader) isInUse(workspace *catalogv1.Workspace) bool {
 }
 
 func isMountOf(mount *catalogv1.Mount, workspace *catalogv1.Workspace) bool {
-	return getMountedID(mount) == workspace.GetId()
+	// The copy for a replaced instance keeps only checkpoints. Far more often than not, its mount no longer exists.
+	return getMountedID(mount) == workspace.GetId() && mount.GetLostReason() != replacedInstanceReason
 }
 
 // getMountedID returns the id of the workspace that mount shows.

@@ -297,10 +297,12 @@ func TestRunningCloneReleasesOnlyItsOwnMounts(t *testing.T) {
 	held.Release(cancelled)
 	require.NoError(t, clone.WaitForSession(t.Context()))
 
-	response, err := original.DeleteMatching(t.Context(), &controlv1.DeleteMatchingRequest{
+	_, err = original.DeleteMatching(t.Context(), &controlv1.DeleteMatchingRequest{
 		Filter: &controlv1.WorkspaceFilter{Selector: "!label"},
 	})
 	require.NoError(t, err)
-	require.Equal(t, []string{"abandoned", "main"}, response.GetDeletedNames())
-	require.Equal(t, []string{"original"}, response.GetSkippedNames())
+	pinned, err := original.ListRetained(t.Context(), &controlv1.ListRetainedRequest{})
+	require.NoError(t, err)
+	require.Len(t, pinned.GetCheckpoints(), 1)
+	require.Equal(t, "original", pinned.GetCheckpoints()[0].GetWorkspace())
 }
