@@ -30,20 +30,25 @@ func setEntryFlags(ctx context.Context, flags immutable.Layer, mount *overlay.Mo
 // The eviction is then repeated in the background.
 func (l *Layer) clearSymlinkFlags(ctx context.Context) (isComplete bool, err error) {
 	hasSymlinks, err := l.getFlagTarget(l.mount).ClearSymlinks(ctx)
-	if err != nil || !hasSymlinks || !l.mount.IsOpen() || l.evictSymlinks(ctx, l.mount) {
+	if err != nil || !hasSymlinks || !l.mount.IsOpen() {
 		return err == nil, err
+	}
+	kept := l.mount.Keep()
+	defer kept.Close()
+	if l.evictSymlinks(ctx, kept) {
+		return true, nil
 	}
 	l.manager.background.Go(l.runSymlinkEvictions)
 	return false, nil
 }
 
-// evictSymlinks reports whether mount has no immutable symlink left.
+// evictSymlinks reports whether mount has no immutable symlink left. mount is a result of Keep, which cannot be cloned
+// again before Linux 6.15.
 func (l *Layer) evictSymlinks(ctx context.Context, mount *overlay.Mount) bool {
-	root, private, err := mount.OpenRoot()
+	root, err := mount.OpenAttachedRoot()
 	if err != nil {
 		return false
 	}
-	defer fd.Close(private)
 	defer fd.Close(root)
 	return mount.EvictInodes() == nil && !l.getFlagTarget(mount).HasImmutableSymlink(ctx, root)
 }
