@@ -108,6 +108,9 @@ func (w *watchdogProcess) watchSupervisor(sealer *layer.Sealer) {
 		if length, _ := unix.Read(unix.Stdin, buffer); length > 0 { // It is -1 without a heartbeat.
 			missedCount = 0
 		}
+		if missedCount == maxMissedHeartbeatCount+1 {
+			sealer.TrackOverlays() // An overlay may be unmounted before the seal is due.
+		}
 		if missedCount > maxMissedHeartbeatCount {
 			w.sealIfDue(sealer, false)
 		}
@@ -146,7 +149,7 @@ func waitForHangup(pipe int, timeout time.Duration) bool {
 
 func (w *watchdogProcess) isResponsible(sealer *layer.Sealer) bool {
 	token, _ := os.ReadFile(w.config.getRuntimePath(watchdogFileName)) // No token is empty.
-	return string(token) == w.token && sealer.HasMounts()
+	return string(token) == w.token && sealer.TrackOverlays()
 }
 
 // sealIfDue reports whether the latest deadline has been kept. isForced makes it due at once.

@@ -28,6 +28,8 @@ type Sealer struct {
 	// mutex serializes the methods, and guards images, which has the open ones by file name.
 	mutex  sync.Mutex
 	images map[string]*image
+	// overlays are those that TrackOverlays has found alive. It needs mutex too.
+	overlays overlay.Liveness
 }
 
 // Prepare opens the shared images ahead of Seal. Call it after each start of a Manager, which may have replaced them.
@@ -63,12 +65,24 @@ func (s *Sealer) openImages(ctx context.Context) error {
 
 // HasMounts reports whether this mount namespace may have an overlay of a layer in Directory. It opens no image.
 func (s *Sealer) HasMounts() bool {
+	return s.findOverlays(func(*overlay.Table, string) bool { return false })
+}
+
+// TrackOverlays is HasMounts that also counts each overlay that an earlier call has seen, for as long as anything uses
+// that. Seal covers those too.
+func (s *Sealer) TrackOverlays() bool {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return s.findOverlays(s.overlays.Update)
+}
+
+func (s *Sealer) findOverlays(hasOthers func(table *overlay.Table, owner string) bool) bool {
 	identity, err := volume.ReadIdentity(filepath.Join(s.Directory, SharedImageName))
 	if errors.Is(err, fs.ErrNotExist) {
 		identity, err = volume.ReadIdentity(s.Directory)
 	}
 	table, tableErr := overlay.ReadTable()
-	return err == nil && (tableErr != nil || table.ContainsOwner(identity))
+	return err == nil && (tableErr != nil || hasOthers(table, identity) || table.ContainsOwner(identity))
 }
 
 // Close releases the images.
@@ -115,15 +129,15 @@ func (s *Sealer) Seal(ctx context.Context) error {
 			}
 		}
 	}
-	return m.sealMountedLayers(ctx)
+	return m.sealMountedLayers(ctx, &s.overlays)
 }
 
-func (m *Manager) sealMountedLayers(ctx context.Context) error {
+func (m *Manager) sealMountedLayers(ctx context.Context, tracked *overlay.Liveness) error {
 	ids, _ := m.List() // A directory of release 0.1.0 has only images.
 	var group errgroup.Group
 	group.SetLimit(sealParallelism)
 	for _, id := range ids {
-		if m.startupMounts.Contains(m.getOverlayName(id)) {
+		if name := m.getOverlayName(id); m.startupMounts.Contains(name) || tracked.Contains(name) {
 			group.Go(func() error {
 				opened, err := m.Open(ctx, id)
 				if err != nil {

@@ -46,8 +46,14 @@ func TestWriteThatFailsAfterACrashOutlastsAReboot(t *testing.T) {
 	require.NoError(t, errors.Join(file.Close(), os.Remove(poolPath+"/filler")))
 	h.runScript(poolPath, "sync -f .; umount --lazy "+path)
 	step.resume()
+	h.waitUntil("the watchdog's record", func() bool {
+		var record [5]byte
+		_, err := syscall.Getxattr(layerDirectory, "trusted.tine.errors", record[:])
+		return err == nil && bytes.HasPrefix(record[:], make([]byte, 4))
+	})
 	require.NoError(t, h.cluster.DetachMounts(t.Context(), h.node.Name))
-	h.waitUntil("an idle device", func() bool { return syscall.Unmount(layerDirectory, 0) == nil })
+	h.killDaemonAndWatchdog() // A parallel test's copy of the overlay could keep the watchdog running.
+	h.runScript("", "sync -f "+layerDirectory+"; umount --lazy "+layerDirectory)
 	// A mount namespace of a parallel test may keep the superblock, which mount would reuse for the same image.
 	h.runScript(poolPath, "cp --sparse=always thin copy; mv copy thin; "+mountDevice+layerDirectory)
 

@@ -120,3 +120,24 @@ func TestWatchdogReplacesAStoppedWorkerThatHasNoPIDFile(t *testing.T) {
 		return err == nil
 	})
 }
+
+func TestWatchdogStopsWritesToAnOverlayThatHasLeftItsPath(t *testing.T) {
+	t.Parallel()
+	h, _ := startHosts(t, devcluster.Options{ServerCount: 1, Grace: 8 * time.Second})
+	h.importScript("main", "true")
+	path := h.runTine("fork", "main", "--name", "job").Path
+	log, err := os.Create(path + "/log")
+	require.NoError(t, err)
+	step := h.pauseAt("watchdog-after-crash")
+	require.NoError(t, h.cluster.Kill(t.Context(), h.node.Name))
+	step.waitUntilReached()
+	require.NoError(t, syscall.Unmount(path, syscall.MNT_DETACH))
+	step.resume()
+	h.waitUntil("a rejected write", func() bool {
+		_, err := log.WriteString("line\n")
+		return err != nil
+	})
+	require.NoError(t, log.Close())
+	require.NoError(t, h.startDaemon())
+	h.waitUntil("an accepted write", func() bool { return os.WriteFile(path+"/later", nil, 0o644) == nil })
+}

@@ -76,7 +76,9 @@ func (r mountRecord) openThroughProcess() (mount *Mount, process string) {
 }
 
 // findMounts lists the mounts of the overlay called name in the namespaces of all processes.
-func findMounts(name Name) ([]mountRecord, error) {
+func findMounts(name Name) ([]mountRecord, error) { return findSelectedMounts(name.matches) }
+
+func findSelectedMounts(isSelected func(Name) bool) ([]mountRecord, error) {
 	processes, err := fd.ListProcesses()
 	var namespaces []string
 	members := map[string][]string{}
@@ -93,7 +95,7 @@ func findMounts(name Name) ([]mountRecord, error) {
 		records, readErr := readNamespaceMounts(namespace, members[namespace])
 		err = errors.Join(err, readErr)
 		for _, record := range records {
-			if name.matches(record.name) {
+			if isSelected(record.name) {
 				matches = append(matches, record)
 			}
 		}
