@@ -124,11 +124,14 @@ func callOnSelectedMount[Response any](
 		return response, err
 	}
 	response, err = call()
-	if isOtherSelectorError(err) && pathErr == nil && *field != path {
-		// The first try may have selected its mount by this path, which can be gone by now.
+	if errors.Is(err, errcode.InvalidArgument) && pathErr == nil {
+		// The first try of this request id may have selected its mount by the path, which can be gone by now.
 		resolved, _ := filepath.EvalSymlinks(path)
-		*field = cmp.Or(resolved, path)
-		return call()
+		selector := cmp.Or(resolved, path)
+		if strings.HasSuffix(err.Error(), fmt.Sprintf("%s %q", errcode.FirstSelectorText, selector)) {
+			*field = selector
+			return call()
+		}
 	}
 	// After the not_found of a ref, the argument has selected a mount, and must not select another.
 	if !isNoMountError(err) || pathErr != nil {
@@ -146,10 +149,6 @@ func callOnSelectedMount[Response any](
 
 func isNoMountError(err error) bool {
 	return errors.Is(err, errcode.NotFound) && strings.Contains(err.Error(), errcode.NoMountText)
-}
-
-func isOtherSelectorError(err error) bool {
-	return errors.Is(err, errcode.InvalidArgument) && strings.Contains(err.Error(), errcode.OtherSelectorText)
 }
 
 // expandRefs puts the name of mount's workspace before each ref that has none, such as "@3" or "".

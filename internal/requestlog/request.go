@@ -60,7 +60,7 @@ func (l *Log) Begin(id string, binding Binding) (*Request, error) {
 	case !earlier.accepts(binding):
 		return nil, NewReuseError(id)
 	case !earlier.acceptsSelector(binding):
-		return nil, fmt.Errorf("%w; %s %q", NewReuseError(id), errcode.OtherSelectorText, binding.Selector)
+		return nil, fmt.Errorf("%w; %s %q", NewReuseError(id), errcode.FirstSelectorText, earlier.binding.Selector)
 	default:
 		r.entry = *earlier
 		r.isRepeated = true

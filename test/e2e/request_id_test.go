@@ -220,3 +220,13 @@ func TestRequestThatNamedItsMountByDirectoryCanBeRepeated(t *testing.T) {
 		tine mount job work; repeat discard work
 		tine mount job other; tine discard other --request-id discard && exit 1; tine status other`)
 }
+
+func TestRequestIDOfTheCurrentMountAcknowledgesNoOtherWorkspace(t *testing.T) {
+	t.Parallel()
+	h, _ := startHosts(t, devcluster.Options{ServerCount: 1})
+	h.importScript("main", "mkdir other")
+	h.runTine("fork", "main", "--name", "other")
+	require.Equal(t, "invalid_argument\n", h.runScript(h.runTine("fork", "main", "--name", "job").Path, `
+		touch file; tine checkpoint job --request-id step >/dev/null
+		{ tine checkpoint other --request-id step --json || true; } | jq -r .error.code`))
+}
