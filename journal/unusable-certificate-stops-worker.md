@@ -7,7 +7,7 @@ A model tester truncated `host.pem`, which the running worker ignores, and then 
 **Fix.** A worker keeps a copy in the runtime directory, with mode 0600, and the next one starts from it. The copy is deleted when the daemon stops or
 starts. The supervisor could have passed on its own, but that one may be years old.
 
-**Elsewhere.** An unusable `store_credentials_file` or configuration file is not covered: nothing promises to ignore those.
+**Elsewhere.** [The store's credentials](bad-credentials-file-stops-worker.md) had the same bug.
 
 **Cost.** A second copy of the key on the host.
 

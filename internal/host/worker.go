@@ -20,8 +20,17 @@ import (
 	"github.com/nuvola-labs/tine/internal/supervisor"
 )
 
-// credentialsFileName, in the runtime directory, holds the last usable certificates and key.
-const credentialsFileName = "credentials"
+// These files, in the runtime directory, hold the last usable certificates and key, and those for the store.
+const (
+	credentialsFileName      = "credentials"
+	storeCredentialsFileName = "store-credentials"
+)
+
+// removeCredentialCopies leaves a file that it cannot remove to the next start.
+func (c *Config) removeCredentialCopies() {
+	_ = os.Remove(c.getRuntimePath(credentialsFileName))
+	_ = os.Remove(c.getRuntimePath(storeCredentialsFileName))
+}
 
 // RunWorker is the process that RunSupervisor starts. The process must exit when it returns: until then it keeps
 // serving the lower filesystem, whose pending requests pass to the next worker.
@@ -33,10 +42,11 @@ func RunWorker(ctx context.Context, config Config) error {
 	if err != nil {
 		return err
 	}
-	fallbackPath := config.getRuntimePath(credentialsFileName)
 	if worker.Generation == 1 {
-		_ = os.Remove(fallbackPath) // A restart of the daemon may change the host's name.
+		config.removeCredentialCopies() // A restart of the daemon may change the host's name.
 	}
+	config.Store.CredentialsCopyPath = config.getRuntimePath(storeCredentialsFileName)
+	fallbackPath := config.getRuntimePath(credentialsFileName)
 	credentials, err := pki.LoadWithFallback(config.CAPath, config.CertificatePath, fallbackPath, config.Logger)
 	if err != nil {
 		return err
@@ -78,7 +88,7 @@ func RunWorker(ctx context.Context, config Config) error {
 	d.service.ShutDown(untilExit)
 	if _, statErr := os.Stat(config.getRuntimePath(stoppingFileName)); statErr == nil {
 		err = errors.Join(err, d.service.Mounts.DetachAll(untilExit))
-		_ = os.Remove(fallbackPath) // The next start tries again.
+		config.removeCredentialCopies()
 		failpoint.Pause("stop-after-detach")
 	}
 	stop(nil)
@@ -106,7 +116,7 @@ func (d *daemon) probe() bool {
 func (d *daemon) serveAPI(ctx context.Context) error {
 	operatorGID, err := lookupOperatorGroup(d.config.OperatorGroup)
 	if err != nil {
-		return err
+		d.logger.Error("only root can use the socket", "error", err) // The group existed when the daemon started.
 	}
 	mux := d.newMonitoringMux()
 	mux.Handle(d.service.NewOperatorHandler(operatorGID))

@@ -34,6 +34,9 @@ type Config struct {
 	// CredentialsFile is a file in the format of ~/.aws/credentials, and then the only source of credentials.
 	// Empty means the standard chain: the environment, the shared file, then the role of the container or instance.
 	CredentialsFile string
+	// CredentialsCopyPath, if not empty, gets the last usable credentials other than those of a machine's role.
+	// While that file exists, Open uses it in place of a configuration that has become unusable.
+	CredentialsCopyPath string
 
 	// AddedLatency delays every request. It is for benchmarks, in which 25 ms makes a local store resemble S3.
 	AddedLatency time.Duration
@@ -95,8 +98,9 @@ func openBackend(config Config) (store.Store, error) {
 func OpenBucket(config Config) (*s3.Store, error) {
 	return s3.Open(s3.Config{
 		Bucket: config.Bucket, Endpoints: config.Endpoints, Region: config.Region,
-		CredentialsFile: config.CredentialsFile, Limiter: cmp.Or(config.Limiter, limit.New(limit.Config{})),
-		Logger: config.Logger, Registerer: config.Registerer,
+		CredentialsFile: config.CredentialsFile, CredentialsCopyPath: config.CredentialsCopyPath,
+		Limiter: cmp.Or(config.Limiter, limit.New(limit.Config{})),
+		Logger:  config.Logger, Registerer: config.Registerer,
 	})
 }
 

@@ -38,9 +38,11 @@ const (
 // a request starts and refreshTimeout ends. A failed refresh leaves the last credentials in use until they expire.
 type credentialSource struct {
 	// file is empty for the standard chain.
-	file   string
-	region string
-	logger *slog.Logger
+	file string
+	// copyPath is Config.CredentialsCopyPath.
+	copyPath string
+	region   string
+	logger   *slog.Logger
 	// isMachineRoleAllowed is false if anything else was configured at the start, so a file that is emptied or
 	// removed does not change the process's identity.
 	isMachineRoleAllowed bool
@@ -58,21 +60,35 @@ type credentialSource struct {
 }
 
 // openCredentials checks the configuration, and sends no request.
-func openCredentials(file, region string, logger *slog.Logger) (*credentialSource, error) {
-	s := &credentialSource{file: file, region: region, logger: logger, isMachineRoleAllowed: file == ""}
+func openCredentials(file, copyPath, region string, logger *slog.Logger) (*credentialSource, error) {
+	copied, hasCopy := readCredentialsCopy(copyPath)
+	s := &credentialSource{
+		file: file, copyPath: copyPath, region: region, logger: logger, isMachineRoleAllowed: file == "" && !hasCopy,
+	}
+	err := s.checkConfiguration()
+	if err != nil && hasCopy {
+		logger.Warn("using the last usable S3 credentials", "error", err)
+		s.value = copied
+	} else if err != nil {
+		return nil, err
+	}
+	return s, nil
+}
+
+func (s *credentialSource) checkConfiguration() error {
 	if _, err := s.readFiles(); err != nil {
-		return nil, errcode.InvalidArgument.Errorf("S3 credentials: %w", err)
+		return errcode.InvalidArgument.Errorf("S3 credentials: %w", err)
 	}
 	provider, err := s.loadProvider(context.Background())
-	if err != nil && file != "" {
-		return nil, errcode.InvalidArgument.Errorf(
+	if err != nil && s.file != "" {
+		return errcode.InvalidArgument.Errorf(
 			"S3 credentials file %s needs a [default] section with aws_access_key_id and aws_secret_access_key, "+
-				"in UTF-8 with no byte order mark", file)
+				"in UTF-8 with no byte order mark", s.file)
 	} else if err != nil {
-		return nil, errcode.InvalidArgument.Errorf("S3 credentials: %w", err)
+		return errcode.InvalidArgument.Errorf("S3 credentials: %w", err)
 	}
 	s.isMachineRoleAllowed = isMachineRole(provider)
-	return s, nil
+	return nil
 }
 
 // readFiles returns a digest of the files that configure the credentials.
@@ -193,6 +209,11 @@ func (s *credentialSource) reloadIfDue() error {
 	value, err := s.retrieve()
 	if err != nil {
 		return err
+	}
+	if s.copyPath != "" && !s.isMachineRoleAllowed {
+		if err := writeCredentialsCopy(s.copyPath, value); err != nil {
+			s.logger.Warn("cannot keep a copy of the S3 credentials for the next worker", "error", err)
+		}
 	}
 	interval := maxReloadInterval
 	if value.CanExpire {

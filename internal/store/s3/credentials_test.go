@@ -102,7 +102,7 @@ func serveMachineRole(t *testing.T, beforeResponse func()) {
 }
 
 func openStandardChain(t *testing.T) *credentialSource {
-	source, err := openCredentials("", defaultRegion, slog.New(slog.DiscardHandler))
+	source, err := openCredentials("", "", defaultRegion, slog.New(slog.DiscardHandler))
 	require.NoError(t, err)
 	return source
 }

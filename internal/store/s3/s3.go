@@ -21,10 +21,11 @@ import (
 
 // Config configures a Store. Package backend documents the fields that it shares.
 type Config struct {
-	Bucket          string
-	Endpoints       []string
-	Region          string
-	CredentialsFile string
+	Bucket              string
+	Endpoints           []string
+	Region              string
+	CredentialsFile     string
+	CredentialsCopyPath string
 	// Limiter learns of progress and throttling, and holds the budget for hedges. It is required.
 	// The Store has no timeout for a whole call, so use it through Limiter.Wrap.
 	Limiter *limit.Limiter
@@ -92,7 +93,8 @@ func Open(config Config) (*Store, error) {
 		s.endpoints = append(s.endpoints, e)
 	}
 	var err error
-	s.credentials, err = openCredentials(config.CredentialsFile, s.endpoints[0].address.region, s.logger)
+	s.credentials, err = openCredentials(
+		config.CredentialsFile, config.CredentialsCopyPath, s.endpoints[0].address.region, s.logger)
 	if err != nil {
 		return nil, err
 	}
