@@ -92,3 +92,19 @@ func TestRescueSharesNoLostPackOfItsHead(t *testing.T) {
 	first.runTine("rescue", "job", "--name", "rescued")
 	second.runTine("verify", "rescued")
 }
+
+func TestUnmountKeepsTheLastCopyOfALostPack(t *testing.T) {
+	t.Parallel()
+	first, second := startHosts(t, devcluster.Options{ServerCount: 1})
+	first.importScript("main", "echo base > base")
+	path := first.runTine("fork", "main", "--name", "job").Path
+	first.runScript(path, "head -c 150000 /dev/urandom > saved")
+	first.runTine("checkpoint", "job")
+	first.deleteLargestPack()
+	first.requireError("unsaved_changes", "may hold its last copy", "unmount", "job")
+	first.runScript(path, "echo later > later")
+	first.requireError("unsaved_changes", "may hold its last copy", "unmount", "job", "--checkpoint")
+	first.runTine("import", path, "imported")
+	first.runTine("discard", "job")
+	second.runScript(second.runTine("fork", "imported").Path, "test $(cat saved later | wc -c) = 150006")
+}

@@ -15,6 +15,7 @@ import (
 	"github.com/nuvola-labs/tine/internal/layer"
 	"github.com/nuvola-labs/tine/internal/lease"
 	"github.com/nuvola-labs/tine/internal/pack"
+	"github.com/nuvola-labs/tine/internal/server/servertest"
 	"github.com/nuvola-labs/tine/internal/snapshot/snapshottest"
 	"github.com/nuvola-labs/tine/internal/tree"
 )
@@ -140,11 +141,16 @@ func (s faultyService) ConfirmLease(
 
 type faultyUploader struct {
 	packs *snapshottest.Packs
+	// cluster gets each pack too, since an unmount has its leader look for them.
+	cluster *servertest.Cluster
 	*injector
 }
 
 func (u faultyUploader) Upload(ctx context.Context, _ *checkpoint.Publication, id pack.ID, data []byte) error {
-	return u.run("Upload", func() error { return u.packs.GetWriterConfig().Upload(ctx, id, data) })
+	return u.run("Upload", func() error {
+		return errors.Join(u.packs.GetWriterConfig().Upload(ctx, id, data),
+			u.cluster.Store.Put(ctx, id.Key(u.cluster.ClusterID), data))
+	})
 }
 
 type faultyLower struct {

@@ -9,6 +9,7 @@ import (
 	"github.com/nuvola-labs/tine/internal/errcode"
 	"github.com/nuvola-labs/tine/internal/host/call"
 	"github.com/nuvola-labs/tine/internal/host/checkpoint"
+	"github.com/nuvola-labs/tine/internal/host/mount/lifecycle"
 	"github.com/nuvola-labs/tine/internal/lease"
 )
 
@@ -16,10 +17,13 @@ import (
 const statusConfirmationTimeout = time.Second
 
 // confirmHeadIntact returns errcode.UnsavedChanges if the cluster has lost the head of a mount that has no lease, as
-// in a restore of the catalog. A layer that equals that head may be its last copy. A lease proves its head by itself.
+// in a restore of the catalog. A layer that equals that head may be its last copy. A lease proves that the catalog has
+// its head, so the last check of an unmount asks only for that head's packs.
 func (m *Mount) confirmHeadIntact(ctx context.Context, c *call.Call) error {
 	state := m.lease.GetState()
-	if state.Phase != lease.Lost {
+	if state.Phase == lease.Held && m.getLifecycle().Phase == lifecycle.Unmounting {
+		return m.checkNoPackLost(ctx, c, state.Head)
+	} else if state.Phase != lease.Lost {
 		return nil
 	}
 	head := state.Head
