@@ -24,3 +24,4 @@ A burst of 5,000 checkpoints in 3 s gave these figures, on the virtual clock and
 | 80 PUTs a second | 1,000 | 55 | 96% | 5.10 | 1,147 |
 
 The small store took 580 bare PUTs a second, and by computation 260 checkpoints before [a majority confirmed each](leader-confirms-pack-in-store-copy.md). Its 220 are below the design's peak of 250, which it now needs staging to absorb.
+An unmount adds [another GET](unmount-drops-lost-pack.md) for each stored pack, which this simulation leaves out. [The runs on a real cluster](store-runs.md) are apart.

@@ -20,8 +20,8 @@ scripts/bench-host.sh stall --seed 7                                           #
 | Unstaged checkpoint beside a writer, p50 | 6.9, 7.2, 6.9 | 8.2, 8.1, 7.6 |
 | That writer's stall, p99 | 1.1, 1.3, 0.9 | 1.4, 1.2, 0.9 |
 
-Unmounts take half as long again, and unstaged checkpoints about 1 ms more. The storm's final check takes twice as long; it was not
-profiled. The other differences are within the spread of the runs. Three earlier pairs at 24a027a, with random seeds, had forks about 2 ms slower.
+Unmounts take half as long again, and unstaged checkpoints about 1 ms more. The storm's final check takes twice as long, because
+[it mounts twice as often](store-runs.md#why-the-storms-final-check-takes-twice-as-long). The other differences are within the spread of the runs. Three earlier pairs at 24a027a, with random seeds, had forks about 2 ms slower.
 
 The largest cost does not show on this store: each pack now takes a PUT and three GETs, which [lowers the rate](read-back.md) that a
 store with a request limit allows.
