@@ -80,6 +80,14 @@ func (i *interceptor) runOnce(
 	if err != nil {
 		i.service.Logger.Warn("cannot record the response of a call", "request_id", c.RequestID, "error", err)
 	}
+	// The call may have committed in a catalog that was replaced before it ended. A repetition tells what remains.
+	if generation != 0 && generation < i.service.getCatalogGeneration() {
+		if err := i.service.checkCallSurvived(ctx, c, response.Any().(proto.Message)); err != nil {
+			return nil, errcode.OutcomeUnknown.Errorf(
+				"the catalog was restored or recovered during the call; repeat it with the same request id: %s",
+				err.Error())
+		}
+	}
 	return response, nil
 }
 
