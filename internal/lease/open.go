@@ -8,6 +8,16 @@ import (
 	"github.com/nuvola-labs/tine/internal/errcode"
 )
 
+// RunStartedError rejects a repeated Fork whose request id belongs to a run that has started its command.
+type RunStartedError struct {
+	// Head is that of the run's workspace.
+	Head  *controlv1.Checkpoint
+	cause error
+}
+
+func (e *RunStartedError) Error() string { return e.cause.Error() }
+func (e *RunStartedError) Unwrap() error { return e.cause }
+
 // Fork creates a workspace and takes its lease. It sets request.Mount.
 // If the request id has already created the workspace, Fork takes the lease of that one, and isReplayed is true.
 func (k *Keeper) Fork(ctx context.Context, request *controlv1.ForkRequest) (l *Lease, isReplayed bool, err error) {
@@ -66,6 +76,8 @@ func (k *Keeper) holdOrAcquire(
 				"workspace %q, which this request id refers to, has been deleted: use a new request id",
 				workspace.GetName(),
 			)
+		case errors.Is(err, errcode.AlreadyExists):
+			return &RunStartedError{Head: workspace.GetHead(), cause: err}
 		case err != nil:
 			return err
 		}

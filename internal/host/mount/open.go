@@ -205,6 +205,9 @@ func (g *Manager) runOpening(ctx context.Context, c *call.Call, o *opening, requ
 		held, o.isNewWorkspace, err = request.takeLease(ctx)
 		return err
 	})
+	if started, isStarted := errors.AsType[*lease.RunStartedError](err); isStarted {
+		return nil, cmp.Or(checkOwnableHead(o.record, started.Head), err)
+	}
 	if err != nil {
 		return nil, err
 	}
