@@ -93,3 +93,26 @@ func TestSignalToTheCallersGroupReachesTheCommandOnce(t *testing.T) {
 			kill -CONT $!; wait_until test -s signals; kill -USR2 $!; wait_until test ! -e /proc/$!/cwd'
 		cat signals`, "USR1")
 }
+
+func TestSuspendedCommandContinuesInTheBackground(t *testing.T) {
+	t.Parallel()
+	runWithAndWithoutChildren(t, `cat >job <<-'END'
+		read -r answer </dev/tty; : >$SCRATCH/prompted
+		until test -e $SCRATCH/suspended; do :; done; echo $answer >$SCRATCH/answer
+		END
+		run_in_terminal 'set -m +e
+			TINE run main --rm -- sh $SCRATCH/job </dev/null
+			echo $? >suspended; bg; wait %1' . $'yes\n' prompted $'\x1a'
+		cat suspended answer`, "148\nyes")
+}
+
+func TestKeyboardInterruptsACommandThatLeavesTheForegroundGroup(t *testing.T) {
+	t.Parallel()
+	runWithAndWithoutChildren(t, `cat >job <<-'END'
+		trap ': >$SCRATCH/interrupted; exit' INT; : >$SCRATCH/started
+		while :; do sleep 0.01; done
+		END
+		run_in_terminal 'set -m +e; trap : INT
+			TINE run main --rm -- timeout 600 sh $SCRATCH/job; ls interrupted >result' started $'\x03'
+		cat result`, "interrupted")
+}

@@ -48,12 +48,15 @@ func superviseChildren(
 			killTimeout = 0
 			_ = syscall.Kill(commandPID, syscall.SIGKILL)
 		case received := <-signals:
+			// A command such as timeout(1) leaves the foreground group by itself.
+			group, _ := syscall.Getpgid(commandPID)
+			isGroupLeader := hasOwnGroup || group == commandPID
 			target := commandPID
-			if hasOwnGroup {
+			if isGroupLeader {
 				target = -commandPID
 			}
 			// A kill fails only if the command has just ended. The terminal sends SIGINT and SIGQUIT itself.
-			if hasOwnGroup || (received != syscall.SIGINT && received != syscall.SIGQUIT) {
+			if isGroupLeader || (received != syscall.SIGINT && received != syscall.SIGQUIT) {
 				_ = syscall.Kill(target, received.(syscall.Signal))
 			}
 			if received != syscall.SIGUSR1 && received != syscall.SIGUSR2 {

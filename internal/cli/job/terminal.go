@@ -1,9 +1,11 @@
 package job
 
 import (
+	"os"
 	"syscall"
 	"time"
 
+	"github.com/prometheus/procfs"
 	"golang.org/x/sys/unix"
 
 	"github.com/nuvola-labs/tine/internal/fd"
@@ -24,10 +26,13 @@ type jobControl struct {
 	callerGroup, commandGroup int
 	// retry is not nil while the command is stopped and waits for the terminal.
 	retry <-chan time.Time
+	// isSuspended is true if Ctrl-Z has stopped the command, which may then continue in the background too.
+	isSuspended bool
 }
 
 // handleStop reacts to the signal that has stopped the command.
 func (c *jobControl) handleStop(stopSignal syscall.Signal) {
+	c.isSuspended = stopSignal == syscall.SIGTSTP
 	switch {
 	case stopSignal == syscall.SIGTTIN || stopSignal == syscall.SIGTTOU:
 		c.resumeCommand()
@@ -42,13 +47,25 @@ func (c *jobControl) handleStop(stopSignal syscall.Signal) {
 }
 
 // resumeCommand continues the command in the foreground, unless another job has the terminal.
+// A suspended command also continues once the caller's group has.
 func (c *jobControl) resumeCommand() {
 	c.retry = nil
-	if setForegroundGroup(c.callerGroup, c.commandGroup) || setForegroundGroup(c.commandGroup, c.commandGroup) {
+	if setForegroundGroup(c.callerGroup, c.commandGroup) || setForegroundGroup(c.commandGroup, c.commandGroup) ||
+		(c.isSuspended && !c.isCallerGroupStopped()) {
 		_ = syscall.Kill(-c.commandGroup, syscall.SIGCONT) // It fails only if the command has just ended.
 	} else {
 		c.retry = time.After(foregroundPollInterval)
 	}
+}
+
+// isCallerGroupStopped can be true only in a delegate, whose parent is in that group.
+func (c *jobControl) isCallerGroupStopped() bool {
+	parent, err := procfs.NewProc(os.Getppid())
+	if err != nil || syscall.Getpgrp() == c.callerGroup {
+		return false
+	}
+	stat, err := parent.Stat()
+	return err == nil && stat.State == "T"
 }
 
 // returnTerminal makes the caller's group the foreground group again, if the command's is.
