@@ -94,8 +94,16 @@ func releaseBlockedThreads(node *Node) error {
 
 // isKilled is true for a process that cannot exit yet, because a thread is blocked.
 func isKilled(process procfs.ProcStat) bool {
+	const signaledFlag = 0x400 // PF_SIGNALED, which a thread has once it has taken its fatal signal.
 	thread, err := procstat.ReadThread(fmt.Sprint("/proc/", process.PID))
-	return err != nil || thread.IsKilled || thread.State == 'Z'
+	if err != nil || thread.IsKilled || thread.State == 'Z' {
+		return true
+	}
+	current, err := procfs.NewProc(process.PID)
+	if err == nil {
+		process, err = current.Stat()
+	}
+	return err != nil || process.Flags&signaledFlag != 0
 }
 
 // waitForKilledProcesses follows releaseBlockedThreads. It cannot use findProcesses, which misses a zombie.
