@@ -10,8 +10,8 @@ The draining flag needed a new copy of the host's record.
 
 ## Fix
 
-After `ENOSPC` an empty file, `draining`, records it. That needs an inode but no block. The next successful drain or
-resume removes it.
+After `ENOSPC` an empty file, `draining`, records it. Creating that file can fail too, so it is now
+[created ahead and renamed](drain-fails-on-full-xfs.md).
 
 ## Alternatives and wrong guesses
 

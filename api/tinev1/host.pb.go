@@ -3930,8 +3930,10 @@ func (x *SetDrainingRequest) GetRequestId() string {
 }
 
 type SetDrainingResponse struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	MountCount    uint64                 `protobuf:"varint,1,opt,name=mount_count,json=mountCount,proto3" json:"mount_count,omitempty"`
+	state      protoimpl.MessageState `protogen:"open.v1"`
+	MountCount uint64                 `protobuf:"varint,1,opt,name=mount_count,json=mountCount,proto3" json:"mount_count,omitempty"`
+	// With unmount, why mounts have stayed.
+	Warnings      []string `protobuf:"bytes,60,rep,name=warnings,proto3" json:"warnings,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3971,6 +3973,13 @@ func (x *SetDrainingResponse) GetMountCount() uint64 {
 		return x.MountCount
 	}
 	return 0
+}
+
+func (x *SetDrainingResponse) GetWarnings() []string {
+	if x != nil {
+		return x.Warnings
+	}
+	return nil
 }
 
 type UpgradeRequest struct {
@@ -4449,10 +4458,11 @@ const file_tine_v1_host_proto_rawDesc = "" +
 	"\bdraining\x18\x01 \x01(\bR\bdraining\x12\x18\n" +
 	"\aunmount\x18\x02 \x01(\bR\aunmount\x12\x1d\n" +
 	"\n" +
-	"request_id\x18\x03 \x01(\tR\trequestId\"6\n" +
+	"request_id\x18\x03 \x01(\tR\trequestId\"R\n" +
 	"\x13SetDrainingResponse\x12\x1f\n" +
 	"\vmount_count\x18\x01 \x01(\x04R\n" +
-	"mountCount\"1\n" +
+	"mountCount\x12\x1a\n" +
+	"\bwarnings\x18< \x03(\tR\bwarnings\"1\n" +
 	"\x0eUpgradeRequest\x12\x1f\n" +
 	"\vbinary_path\x18\x01 \x01(\tR\n" +
 	"binaryPath\"\x11\n" +

@@ -165,6 +165,13 @@ func (d *daemon) openRequestLogs() error {
 	if err != nil {
 		return err
 	}
+	stages, err := d.records.ListMounts()
+	if err != nil {
+		return err
+	}
+	if err := d.requests.CancelRemovals(func(id string) bool { return stages[id] == record.Mounted }); err != nil {
+		d.logger.Warn("cannot record that an interrupted unmount has not committed", "error", err)
+	}
 	d.jobRequests, err = requestlog.Open(requestlog.Config{
 		Directory: filepath.Join(d.config.DataDirectory, "job-requests"), Ring: ring, MaxBytes: maxJobRequestBytes,
 	})

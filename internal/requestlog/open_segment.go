@@ -21,6 +21,8 @@ type openSegment struct {
 	segment
 	file    *os.File
 	offsets map[key]int64
+	// removals has the mount id of each request that scanSegment has found in stateRemoving.
+	removals map[key]string
 	// writtenEnd is segment.end for a flush, which does not hold Log.mutex.
 	writtenEnd atomic.Int64
 
@@ -82,10 +84,15 @@ func scanSegment(path string) (*openSegment, error) {
 		return nil, err
 	}
 	s := newOpenSegment(path, int64(len(data)), file)
+	s.removals = map[key]string{}
 	for offset := segmentHeaderBytes; offset < len(data); {
 		found, length := decodeEntry(data[offset:])
 		if length > 0 {
 			s.addRecord(&found, int64(offset), length)
+			delete(s.removals, found.key)
+			if found.state == stateRemoving {
+				s.removals[found.key] = found.target.MountID
+			}
 		}
 		offset += max(length, recordAlignment)
 	}

@@ -48,3 +48,28 @@ func TestDrainTrimsNoCheckpointOfAMountThatStays(t *testing.T) {
 		require.Equal(t, expected, h.runTine("log", name).Checkpoints[0].Sequence, name)
 	}
 }
+
+func TestDrainSavesAMountThatWaitsToReturnAfterARestart(t *testing.T) {
+	t.Parallel()
+	h, path := startHostWithJob(t)
+	h.runScript(path, "echo work > unsaved")
+	_, stop := h.startShell(path)
+	defer stop()
+	h.restartDaemon()
+	h.waitForState("job", "read_only")
+	h.runTine("host", "drain", "--unmount")
+	require.Equal(t, []string{"read_only"}, h.listLocalStates())
+	exported := h.newDirectory()
+	h.runTine("export", "job", exported)
+	require.FileExists(t, exported+"/unsaved")
+}
+
+func TestDrainSaysWhyAnIdleMountStays(t *testing.T) {
+	t.Parallel()
+	h, _ := startHosts(t, devcluster.Options{ServerCount: 1})
+	h.importScript("main", "true")
+	h.runScript(h.runTine("fork", "main", "--name", "job", "--exclude", "output").Path, "touch output")
+	output := h.runScript("", "tine host drain --unmount")
+	require.Contains(t, output, `the mount of "job" stays`)
+	require.Contains(t, output, "--discard-excluded")
+}

@@ -6,6 +6,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/nuvola-labs/tine/internal/devcluster"
+	"github.com/nuvola-labs/tine/internal/devcluster/devclustertest"
 )
 
 func TestRepeatedCallNeverActsOnALaterMountOfItsWorkspace(t *testing.T) {
@@ -87,4 +88,24 @@ func TestRepetitionMayUseAMountIDOrAShortRef(t *testing.T) {
 		require.Equal(t, restored, h.withTest(t).runTine("restore", "job", "@0", "--request-id", "restore"))
 	})
 	h.requireError("not_found", "", "restore", "job", "@0", "--request-id", "another")
+}
+
+func TestUnmountThatCrashedBeforeItsCommitIsNotFoundAfterADiscard(t *testing.T) {
+	t.Parallel()
+	h, path := startHostWithJob(t)
+	h.runScript(path, "touch first")
+	unmount := []string{"unmount", "job", "--checkpoint", "--request-id", "unmount"}
+	step := h.pauseAt("unmount-before-removal")
+	// The CLI would repeat the call after the crash.
+	client := h.newCommand("", append([]string{devclustertest.GetBinary()}, unmount...)...)
+	require.NoError(t, client.Start())
+	step.waitUntilReached()
+	require.NoError(t, client.Process.Kill())
+	require.Error(t, client.Wait())
+	h.killWorker()
+	step.resume()
+	h.waitForState("job", "writable")
+	h.runScript(path, "touch second")
+	h.runTine("discard", "job")
+	h.requireError("not_found", "another call has removed", unmount...)
 }

@@ -50,9 +50,11 @@ func (s *Service) SetDraining(
 	}
 	err := s.Host.SetDraining(request.Msg.GetDraining())
 	if err == nil && request.Msg.GetDraining() && request.Msg.GetUnmount() {
-		s.Mounts.UnmountIdle(ctx, getCall(ctx))
+		err = s.Mounts.UnmountIdle(ctx, getCall(ctx))
 	}
-	return connect.NewResponse(&tinev1.SetDrainingResponse{MountCount: uint64(s.Mounts.CountRemaining())}), err
+	return connect.NewResponse(&tinev1.SetDrainingResponse{
+		MountCount: uint64(s.Mounts.CountRemaining()), Warnings: getCall(ctx).GetWarnings(),
+	}), err
 }
 
 // Upgrade implements the API.

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"fmt"
 
 	"github.com/nuvola-labs/tine/api/controlv1"
 	"github.com/nuvola-labs/tine/api/tinev1"
@@ -144,7 +145,14 @@ func (m *Mount) saveLayer(ctx context.Context, c *call.Call, options saveOptions
 		}
 		return result, err
 	}
-	return checkpoint.RunAttempts(ctx, c, m.lease, runAttempt)
+	result, err := checkpoint.RunAttempts(ctx, c, m.lease, runAttempt)
+	if errcode.Classify(err) == errcode.Corrupt {
+		m.hasCorruptSave = true
+		err = fmt.Errorf("%w; `tine rescue` saves what remains of workspace %q", err, m.getName())
+	} else if err == nil {
+		m.hasCorruptSave = false
+	}
+	return result, err
 }
 
 // rebase makes the layer's next capture apply to head. A head that is not the baseline was published by a call whose

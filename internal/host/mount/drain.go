@@ -3,6 +3,10 @@ package mount
 import (
 	"context"
 	"errors"
+	"fmt"
+	"slices"
+	"strings"
+	"sync"
 
 	"golang.org/x/sync/errgroup"
 
@@ -11,9 +15,14 @@ import (
 	"github.com/nuvola-labs/tine/internal/errcode"
 	"github.com/nuvola-labs/tine/internal/host/call"
 	"github.com/nuvola-labs/tine/internal/host/mount/lifecycle"
+	"github.com/nuvola-labs/tine/internal/lease"
+	"github.com/nuvola-labs/tine/internal/snapshot"
 )
 
-const maxConcurrentDrains = 8
+const (
+	maxConcurrentDrains = 8
+	maxReasonCount      = 20
+)
 
 // CountRemaining returns how many mounts keep a draining host from being retired. Unlike GetCount it includes those
 // that are being made, and the unrecovered ones. A mount that is just becoming ready may count twice.
@@ -22,50 +31,117 @@ func (g *Manager) CountRemaining() int {
 	return count + len(g.List())
 }
 
-// UnmountIdle saves the mounts without stopping its writers, and unmounts those that nothing uses.
-func (g *Manager) UnmountIdle(ctx context.Context, c *call.Call) {
+// UnmountIdle saves the mounts without stopping its writers, and unmounts those that nothing uses. c's warnings say
+// why the others stay. It returns errcode.UnsavedChanges if the save of a mount that still has its lease has failed.
+func (g *Manager) UnmountIdle(ctx context.Context, c *call.Call) error {
 	var group errgroup.Group
 	group.SetLimit(maxConcurrentDrains)
+	var mutex sync.Mutex
+	var reasons, failures []string
 	for _, m := range g.mounts.listVisible() {
 		group.Go(func() error {
-			if m.record.OwnerProcess != nil {
-				return nil // Its caller has asked for a discard at the end of that process.
-			}
-			c := c.NewSubcall()
-			err := m.runLocked(ctx, c, func(ctx context.Context) error { return m.saveForDrain(ctx, c) })
-			if err == nil {
-				_, err = m.unmount(ctx, c, &tinev1.UnmountRequest{})
-			}
-			if err != nil {
-				g.Logger.Info("drain leaves a mount", "workspace", m.getName(), "reason", err)
-			}
+			isSaveFailure, err := m.drain(ctx, c.NewSubcall())
 			c.ReportProgress(1, 0)
+			if err == nil || !m.getLifecycle().IsListed() {
+				return nil
+			}
+			g.Logger.Info("drain leaves a mount", "workspace", m.getName(), "reason", err)
+			reason := fmt.Sprintf("the mount of %q stays: %v", m.getName(), err)
+			mutex.Lock()
+			defer mutex.Unlock()
+			reasons = append(reasons, reason)
+			if isSaveFailure {
+				failures = append(failures, reason)
+			}
 			return nil
 		})
 	}
 	_ = group.Wait() // The goroutines report their own errors.
+	c.AddWarnings(limitReasons(reasons)...)
+	if len(failures) > 0 {
+		return errcode.UnsavedChanges.Errorf("the host is draining, but could not save %d of its mounts: %s",
+			len(failures), strings.Join(limitReasons(failures), "; "))
+	}
+	return nil
+}
+
+// limitReasons sorts reasons, and replaces those after the first maxReasonCount by their count.
+func limitReasons(reasons []string) []string {
+	slices.Sort(reasons)
+	if len(reasons) <= maxReasonCount {
+		return reasons
+	}
+	return append(reasons[:maxReasonCount],
+		fmt.Sprintf("%d more mounts stay: see the daemon's log", len(reasons)-maxReasonCount))
+}
+
+// drain saves and unmounts m, or returns why it stays.
+func (m *Mount) drain(ctx context.Context, c *call.Call) (isSaveFailure bool, err error) {
+	if owner := m.record.OwnerProcess; owner != nil {
+		return false, errcode.Busy.Errorf("it is discarded when process %d exits", owner.ID)
+	}
+	var exemption error
+	err = m.runLocked(ctx, c, func(ctx context.Context) (err error) {
+		exemption, err = m.saveForDrain(ctx, c)
+		return err
+	})
+	if err != nil {
+		return m.mayPublish(), err
+	}
+	err = exemption
+	if err == nil {
+		err = m.checkOldOverlayUnused()
+	}
+	if err == nil {
+		_, err = m.unmount(ctx, c, &tinev1.UnmountRequest{})
+	}
+	return false, err
+}
+
+// checkOldOverlayUnused returns errcode.Busy if m waits to return, because a process still uses its earlier overlay.
+func (m *Mount) checkOldOverlayUnused() error {
+	m.accessMutex.Lock()
+	defer m.accessMutex.Unlock()
+	if state := m.getLifecycle(); state.IsAttached || !state.IsListed() {
+		return nil
+	}
+	isAlive, err := m.layer.IsOverlayAlive()
+	if isAlive {
+		return errcode.Busy.Errorf("a process has used it since before the daemon's restart")
+	}
+	return err
+}
+
+// mayPublish reports whether m has a lease that is not known to be lost. Its overlay need not be writable or attached.
+func (m *Mount) mayPublish() bool {
+	phase := m.lease.GetState().Phase
+	return phase == lease.Held || phase == lease.Unconfirmed
 }
 
 // saveForDrain also saves a mount that stays, since its host may be about to go, unless keep_last would then drop
-// a checkpoint that its job relies on. A job with autosave relies on none.
-func (m *Mount) saveForDrain(ctx context.Context, c *call.Call) error {
-	if m.getState() != stateWritable {
-		return nil
+// a checkpoint that its job relies on. A job with autosave relies on none. exemption is why such a mount stays.
+func (m *Mount) saveForDrain(ctx context.Context, c *call.Call) (exemption, err error) {
+	if !m.mayPublish() || m.record.Restore.HasReplays() {
+		return nil, nil
 	}
 	// The lease's options lack later changes.
 	current, err := call.Control(ctx, c, m.manager.Catalog.Control.Resolve, &controlv1.ResolveRequest{Ref: m.getName()})
 	if err == nil && current.GetWorkspace().GetOptions().GetKeepLast() > 0 && m.record.Autosave == 0 {
 		err = m.tryUnmount(ctx, c)
+		if errors.Is(err, snapshot.ErrChanged) || errors.Is(err, errcode.UnsavedChanges) ||
+			errcode.Classify(err) == errcode.Busy {
+			return err, nil
+		}
 	}
 	if err == nil {
 		_, err = m.saveMount(ctx, c, saveOptions{message: "host drain"})
 	}
-	return err
+	return nil, err
 }
 
 // tryUnmount returns why an unmount after a checkpoint would fail, and leaves the mount as it was.
 func (m *Mount) tryUnmount(ctx context.Context, c *call.Call) error {
-	if err := m.checkJobEnded(c); err != nil {
+	if err := errors.Join(m.checkJobEnded(c), m.checkOldOverlayUnused()); err != nil {
 		return err
 	}
 	unsaved, err := m.findUnsaved(ctx, c, firstChangePage, false)
@@ -73,7 +149,9 @@ func (m *Mount) tryUnmount(ctx context.Context, c *call.Call) error {
 	case err != nil:
 		return err
 	case len(unsaved.excluded) > 0 || unsaved.isExcludedIncomplete:
-		return errcode.UnsavedChanges.Errorf("workspace %q has excluded files", m.getName())
+		return errcode.UnsavedChanges.Errorf(
+			"workspace %q has excluded files: remove them with `tine unmount --checkpoint --discard-excluded`",
+			m.getName())
 	case !m.apply(lifecycle.BeginUnmount):
 		return m.newRemovedError()
 	}

@@ -26,7 +26,7 @@ func (g *Manager) Fork(
 		info, err := g.tryFork(ctx, c, message, options)
 		if message.GetAdvanceTo() == "" || !errors.Is(err, errcode.NotFound) || ctx.Err() != nil ||
 			time.Since(startTime) >= c.IdleTimeout || count == maxForkAttemptCount {
-			return info, err
+			return info, g.undoAbandonedFork(ctx, c, err)
 		}
 	}
 }
@@ -50,14 +50,25 @@ func (g *Manager) tryFork(
 	return g.openMount(ctx, c, openRequest{
 		subject: fmt.Sprintf("fork %q as %q", message.GetRef(), message.GetName()),
 		path:    message.GetPath(), options: message.GetMountOptions(), ownerProcess: owner, ref: fork.GetRef(),
-		takeLease: func(ctx context.Context) (checkpoint.Lease, bool, error) {
+		takeLease: func(ctx context.Context) (checkpoint.Lease, workspaceOrigin, error) {
 			if owner != nil { // If the owner's death cancelled the call, no record would name the workspace.
 				var cancel context.CancelFunc
 				ctx, cancel = context.WithTimeout(context.WithoutCancel(ctx), min(c.IdleTimeout, call.ControlTimeout))
 				defer cancel()
 			}
 			held, isReplayed, err := g.Leases.Fork(ctx, fork)
-			return held, !isReplayed, err
+			if err != nil {
+				if errcode.Classify(err) == errcode.OutcomeUnknown && fork.GetMount() != nil {
+					g.abandonedForks.add(c.RequestID, fork.GetMount().GetMountId(), owner)
+				}
+				return nil, existingWorkspace, err
+			}
+			abandoned := g.abandonedForks.get(c.RequestID)
+			g.abandonedForks.remove(c.RequestID, abandoned)
+			if isReplayed && !g.isFirstMount(ctx, c, abandoned, held) {
+				return held, replayedWorkspace, nil
+			}
+			return held, newWorkspace, nil
 		},
 	})
 }
@@ -111,16 +122,16 @@ func (g *Manager) MountWorkspace(
 	if message.GetForce() {
 		request.takeover = message.GetRef()
 	}
-	request.takeLease = func(ctx context.Context) (held checkpoint.Lease, _ bool, err error) {
+	request.takeLease = func(ctx context.Context) (held checkpoint.Lease, _ workspaceOrigin, err error) {
 		if message.GetReadOnly() {
 			held, err = g.Leases.Pin(ctx, message.GetRef())
-			return held, false, err
+			return held, existingWorkspace, err
 		}
 		held, err = g.Leases.Acquire(ctx, &controlv1.AcquireRequest{
 			RequestId: message.GetRequestId(), Name: message.GetRef(), Force: message.GetForce(),
 			Purpose: controlv1.Purpose_PURPOSE_MOUNT,
 		})
-		return held, false, err
+		return held, existingWorkspace, err
 	}
 	return g.openMount(ctx, c, request)
 }

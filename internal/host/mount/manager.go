@@ -79,7 +79,8 @@ type Manager struct {
 	// unrecovered maps a mount id to its *unrecoveredMount.
 	unrecovered sync.Map
 	// deletions maps a mount id to its *pendingDeletion.
-	deletions sync.Map
+	deletions      sync.Map
+	abandonedForks abandonedForks
 	// recordDeletions has one element for each pending startRecordDeletion.
 	recordDeletions chan struct{}
 	// releasedPaths maps the path of an earlier mount to the digest of its last files, or to "" after a discard.

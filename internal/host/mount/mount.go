@@ -68,6 +68,8 @@ type Mount struct {
 	hasPath bool
 	// isRetentionReleased is true once releaseRetainedHead has succeeded for record.EndedRestore.
 	isRetentionReleased bool
+	// hasCorruptSave is true if a checkpoint has failed with errcode.Corrupt since the last one that succeeded.
+	hasCorruptSave bool
 	// beneath is the directory that the overlay covers, or nil if it has not been opened.
 	beneath *os.File
 

@@ -39,9 +39,21 @@ type openRequest struct {
 	ownerProcess *caller.Process
 	// ref is what takeLease builds on.
 	ref string
-	// takeLease takes the lease or pin. isNewWorkspace is true if that call created the workspace.
-	takeLease func(ctx context.Context) (held checkpoint.Lease, isNewWorkspace bool, err error)
+	// takeLease takes the lease or pin.
+	takeLease func(ctx context.Context) (checkpoint.Lease, workspaceOrigin, error)
 }
+
+// workspaceOrigin says which call created the workspace of a new mount, and so what a failure does with it.
+type workspaceOrigin int
+
+const (
+	// existingWorkspace is not the result of this request id.
+	existingWorkspace workspaceOrigin = iota
+	// newWorkspace is the result of this request id, and has had no mount. A failure deletes it.
+	newWorkspace
+	// replayedWorkspace is the result of this request id, and may have had a mount. It stays.
+	replayedWorkspace
+)
 
 // opening is a mount that is being made, with the steps that undo it.
 type opening struct {
@@ -51,8 +63,9 @@ type opening struct {
 	timer  stepTimer
 
 	prefetchPaths []string
-	// isNewWorkspace is set if taking the lease created the workspace.
-	isNewWorkspace bool
+	origin        workspaceOrigin
+	// hasFenced is set if taking the lease has fenced another mount.
+	hasFenced bool
 }
 
 // findOpenedMount returns the mount that an earlier call with c's request id made, or nil.
@@ -100,7 +113,7 @@ func (g *Manager) openMount(ctx context.Context, c *call.Call, request openReque
 			// The mount has been writable, and visible to other processes, during the replay.
 			ctx, cancel := c.WithIdleTimeout(context.WithoutCancel(ctx))
 			defer cancel()
-			return Info{}, m.classifyOpenError(errors.Join(err, m.removeUnchanged(ctx, c)))
+			return Info{}, o.addLastingEffects(m.classifyOpenError(errors.Join(err, m.removeUnchanged(ctx, c))))
 		}
 		m.addOpenWarnings(c)
 		return m.describe(), nil
@@ -113,7 +126,21 @@ func (g *Manager) openMount(ctx context.Context, c *call.Call, request openReque
 			}
 		}
 	}
-	return Info{}, err
+	return Info{}, o.addLastingEffects(err)
+}
+
+// addLastingEffects makes err an errcode.OutcomeUnknown if the failed opening leaves an effect that no undo removes.
+func (o *opening) addLastingEffects(err error) error {
+	switch {
+	case o.hasFenced:
+		return errcode.OutcomeUnknown.Errorf(
+			"the workspace's earlier mount is fenced, but the new one has failed: %w", err)
+	case o.origin == replayedWorkspace && errcode.Classify(err) != errcode.InvalidArgument:
+		return errcode.OutcomeUnknown.Errorf(
+			"the workspace that an earlier try has forked stays, but its new mount has failed: %w", err)
+	default:
+		return err
+	}
 }
 
 // finishRepeated lets a restarted worker confirm the lease first, so that the retry of a fork gets a writable mount.
@@ -202,7 +229,7 @@ func (g *Manager) runOpening(ctx context.Context, c *call.Call, o *opening, requ
 	failpoint.Reach("mount-before-lease")
 	var held checkpoint.Lease
 	err := g.Catalog.RetryUntilStored(ctx, c, request.ref, func() (err error) {
-		held, o.isNewWorkspace, err = request.takeLease(ctx)
+		held, o.origin, err = request.takeLease(ctx)
 		return err
 	})
 	if started, isStarted := errors.AsType[*lease.RunStartedError](err); isStarted {
@@ -215,11 +242,12 @@ func (g *Manager) runOpening(ctx context.Context, c *call.Call, o *opening, requ
 	failpoint.Reach("mount-after-lease")
 	// The lease is committed, so finishing is cheaper than undoing, whether or not the caller still waits.
 	ctx = context.WithoutCancel(ctx)
-	if request.takeover != "" || held.GetState().HasFenced {
+	o.hasFenced = held.GetState().HasFenced
+	if request.takeover != "" || o.hasFenced {
 		c.MayHaveCommitted = true // No undo gives the lease back to a holder that it has fenced.
 	}
 	state := held.GetState()
-	o.undo = append(o.undo, func() error { return undoLease(ctx, c, held, o.isNewWorkspace) })
+	o.undo = append(o.undo, func() error { return undoLease(ctx, c, held, o.origin == newWorkspace) })
 	if state.Head == nil {
 		return nil, errcode.NotFound.Errorf("workspace %q has no checkpoint: import into it first", state.Name)
 	}
@@ -270,7 +298,7 @@ func (g *Manager) attachNewMount(ctx context.Context, o *opening, held checkpoin
 	}
 	m.savedHead.Checkpoint = o.record.Base
 	o.undo = append(o.undo, m.abandon, m.undoLayerAndRecord)
-	g.ObserveMount(*m.base, o.isNewWorkspace)
+	g.ObserveMount(*m.base, o.origin == newWorkspace)
 	g.StartJob(profile.Job{
 		Root: *m.base, UID: o.record.Owner.UID, GID: o.record.Owner.GID, Tag: m.getReadTag(),
 		WorkspaceID: held.GetState().WorkspaceID, PrefetchPaths: o.prefetchPaths,

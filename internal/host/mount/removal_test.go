@@ -9,6 +9,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/nuvola-labs/tine/internal/errcode"
+	"github.com/nuvola-labs/tine/internal/host/call"
 	"github.com/nuvola-labs/tine/internal/host/record"
 	"github.com/nuvola-labs/tine/internal/layer"
 )
@@ -50,4 +51,26 @@ func TestUnmountFindsChangeThatTheTrackerHasLost(t *testing.T) {
 	require.ErrorIs(t, runUnmount(false)(f, f.newCall("plain"), "job"), errcode.UnsavedChanges)
 	require.NoError(t, runUnmount(true)(f, f.newCall("saving"), "job"))
 	require.Equal(t, "edited", f.readHead("job"))
+}
+
+func TestRepeatedUnmountIsNotFoundAfterAnotherCallRemovedItsMount(t *testing.T) {
+	t.Parallel()
+	f := startFixture(t)
+	for name, test := range map[string]struct {
+		failingStep string
+		remove      func(*fixture, *call.Call, string) error
+	}{
+		"discarded":   {"TryDetach#1", runDiscard},
+		"unmounted":   {"TryDetach#1", runUnmount(true)},
+		"uncommitted": {"SetStage#1", runDiscard},
+	} {
+		f.forkWithWork(name)
+		f.faults.start(test.failingStep)
+		require.ErrorIs(t, runUnmount(true)(f, f.newCall(name), name), errInjected)
+		require.Equal(t, "work", f.readHead(name))
+		f.writeWork(f.getPath(name), "later")
+		require.NoError(t, test.remove(f, f.newCall(name+"-removal"), name))
+		f.waitForCleanup()
+		require.ErrorIs(t, runUnmount(true)(f, f.newCall(name), name), errcode.NotFound)
+	}
 }

@@ -50,6 +50,8 @@ func (m *Mount) prepareRescue(ctx context.Context, c *call.Call) error {
 	case m.getState() == stateFenced:
 	case m.record.Restore != nil: // A checkpoint must finish that restore first, which may be impossible.
 		return nil
+	case m.hasCorruptSave: // A checkpoint needs lost data, which a rescue leaves out.
+		return nil
 	default:
 		return errcode.FailedPrecondition.Errorf(
 			"workspace %q is not fenced: save it with `tine checkpoint`, then fork it", m.getName())

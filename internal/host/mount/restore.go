@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"fmt"
 	"slices"
 	"time"
 
@@ -59,10 +60,13 @@ func (m *Mount) runRestoreCall(
 	ctx context.Context, c *call.Call, plan planRestoreFunc,
 ) (result checkpoint.Outcome, err error) {
 	err = m.runLocked(ctx, c, func(ctx context.Context) (err error) {
+		isPending := func() bool { return m.record.Restore != nil && m.record.Restore.RequestID == c.RequestID }
+		hasResumer := isPending() // The earlier try, or the recovery, has started one.
 		result, err = m.restore(ctx, c, plan)
-		isPending := m.record.Restore != nil && m.record.Restore.RequestID == c.RequestID
-		if err != nil && isPending && m.getLifecycle().IsListed() {
-			m.manager.background.Go(func() { m.resumeRestore(m.lifetime) })
+		if err != nil && isPending() && m.getLifecycle().IsListed() {
+			if !hasResumer {
+				m.manager.background.Go(func() { m.resumeRestore(m.lifetime) })
+			}
 			return errcode.OutcomeUnknown.Errorf(
 				"the restore has begun, and the daemon finishes it when it can: %w", err)
 		}
@@ -130,8 +134,8 @@ func (m *Mount) saveRestoreIntent(intent *record.Restore) error {
 }
 
 // finishRestore carries out the mount's intent. After a failure the intent stays, and blocks every checkpoint, if the
-// mount may be half restored, or if its files may have changed and time may remove the cause. A fenced mount has no
-// later checkpoint, and keeps the intent of a replay as the proof that it never was ready.
+// mount may be half restored, is restored but not published, or may have changed while time may remove the cause.
+// A fenced mount has no later checkpoint, and keeps the intent of a replay as the proof that it never was ready.
 func (m *Mount) finishRestore(ctx context.Context, c *call.Call) (checkpoint.Outcome, error) {
 	result, isRolledBack, err := m.runRestore(ctx, c)
 	code := errcode.Classify(err)
@@ -139,7 +143,9 @@ func (m *Mount) finishRestore(ctx context.Context, c *call.Call) (checkpoint.Out
 		code == errcode.NoSpace && !m.layer.IsLimitedByQuota()
 	mayBeMixed := err != nil && code != errcode.Fenced && !m.record.Restore.IsApplied &&
 		!errors.Is(err, restore.ErrLeftover)
-	if (isTransient || mayBeMixed) && !isRolledBack || code == errcode.Fenced && m.record.Restore.HasReplays() {
+	isUnpublished := errors.Is(err, errUnpublished) && code != errcode.Fenced
+	if (isTransient || mayBeMixed || isUnpublished) && !isRolledBack ||
+		code == errcode.Fenced && m.record.Restore.HasReplays() {
 		return checkpoint.Outcome{}, err
 	}
 	saveErr := m.saveRestoreIntent(nil)
@@ -161,6 +167,9 @@ func isHostError(err error) bool {
 	return isErrno && !fd.IsReplaced(errno) && !slices.Contains(jobErrors, errno)
 }
 
+// errUnpublished marks a failure that follows the commit of a restore's files.
+var errUnpublished = errors.New("the files are restored, but have no checkpoint yet")
+
 // runRestore reports isRolledBack if it failed and the mount's files are known to be as they were.
 func (m *Mount) runRestore(
 	ctx context.Context, c *call.Call,
@@ -172,8 +181,10 @@ func (m *Mount) runRestore(
 		return head, false, err
 	}
 	defer m.attachGit()
-	if err := m.restoreFiles(ctx, c); err != nil {
-		return checkpoint.Outcome{}, !m.record.Restore.IsApplied && !errors.Is(err, restore.ErrInterrupted), err
+	if err := m.restoreFiles(ctx, c); err != nil && m.record.Restore.IsApplied {
+		return checkpoint.Outcome{}, false, fmt.Errorf("%w: %w", errUnpublished, err)
+	} else if err != nil {
+		return checkpoint.Outcome{}, !errors.Is(err, restore.ErrInterrupted), err
 	}
 	m.watchDatabases(intent.To.Checkpoint)
 	if intent.HasReplays() {
@@ -182,7 +193,10 @@ func (m *Mount) runRestore(
 	failpoint.Reach("restore-before-checkpoint")
 	options := saveOptions{requestID: intent.RequestID, message: intent.Message, reference: intent.To.Checkpoint}
 	result, err = m.saveLayer(ctx, c, options)
-	if err == nil && checkpoint.IsSame(result.Checkpoint, intent.From.Checkpoint) {
+	if err != nil {
+		return result, false, fmt.Errorf("%w: %w", errUnpublished, err)
+	}
+	if checkpoint.IsSame(result.Checkpoint, intent.From.Checkpoint) {
 		err = m.releaseRestoreTarget(ctx, c, intent.To.Checkpoint)
 		if err == nil {
 			err = m.clearOwnNameTarget()

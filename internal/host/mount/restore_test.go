@@ -21,3 +21,25 @@ func TestRestoreIsFinishedAfterAnErrorOfTheHost(t *testing.T) {
 	require.Equal(t, errcode.OutcomeUnknown, errcode.Classify(err), "%v", err)
 	f.waitUntil("the restore's checkpoint", func() bool { return f.readHead("job") == "base" })
 }
+
+func TestRestoreIsFinishedAfterItsCheckpointIsRejected(t *testing.T) {
+	t.Parallel()
+	f := startFixture(t)
+	for _, code := range []errcode.Code{errcode.PermissionDenied, errcode.FailedPrecondition, errcode.LimitExceeded} {
+		name := string(code)
+		f.forkWithWork(name)
+		require.NoError(t, f.saveMount(name))
+		f.faults.cause = code
+		f.faults.start("SyncCapture#1")
+		request := &tinev1.RestoreRequest{RequestId: name, Mount: name, Ref: "main"}
+		_, err := f.Restore(t.Context(), f.newCall(name), request)
+		require.Equal(t, errcode.OutcomeUnknown, errcode.Classify(err), "%v", err)
+		f.waitUntil("the restore's checkpoint", func() bool { return f.readHead(name) == "base" })
+
+		f.writeWork(f.getPath(name), "later")
+		result, err := f.Restore(t.Context(), f.newCall(name), request)
+		require.NoError(t, err)
+		require.EqualValues(t, 2, result.Checkpoint.GetSequence())
+		require.Equal(t, "later", f.checkStatus(name))
+	}
+}

@@ -16,6 +16,9 @@ import (
 // resumeDelay is the pause between tries of work that needs a writable mount, such as an interrupted restore.
 const resumeDelay = 250 * time.Millisecond
 
+// maxRejectionDelay bounds the further pause after a try of a restore that was rejected, as by a full store.
+const maxRejectionDelay = 8 * time.Second
+
 // startServices starts what runs beside a mount: its autosave, an interrupted restore, and its control socket.
 // It does nothing while they run, since only the current stopServices can end them.
 func (m *Mount) startServices() error {
@@ -115,6 +118,7 @@ func (m *Mount) runAutosave(ctx context.Context) {
 }
 
 func (m *Mount) resumeRestore(ctx context.Context) {
+	rejectionDelay := resumeDelay
 	for isPending := true; isPending && m.waitUntilWritable(ctx); {
 		err := runOwnOperation(ctx, m, func(ctx context.Context, c *call.Call) (err error) {
 			if m.record.Restore != nil {
@@ -125,6 +129,10 @@ func (m *Mount) resumeRestore(ctx context.Context) {
 		})
 		if err != nil && ctx.Err() == nil {
 			m.manager.Logger.Warn("cannot finish a restore", "workspace", m.getName(), "error", err)
+		}
+		if isPending && errors.Is(err, errUnpublished) && errcode.Classify(err) != errcode.Unavailable {
+			call.Sleep(ctx, rejectionDelay)
+			rejectionDelay = min(2*rejectionDelay, maxRejectionDelay)
 		}
 	}
 }

@@ -68,6 +68,11 @@ func (g *Manager) GetStatus(
 func (m *Mount) buildStatus(ctx context.Context, c *call.Call, page StatusPage) (*Status, error) {
 	unsaved, err := m.findUnsaved(ctx, c, page, false)
 	isIncomplete := (errors.Is(err, errcode.Unavailable) || errors.Is(err, snapshot.ErrChanged)) && ctx.Err() == nil
+	if errcode.Classify(err) == errcode.Corrupt {
+		// The state and its reason matter most for a mount that may hold the last copy of its head.
+		c.AddWarnings("the unsaved changes cannot be listed: " + err.Error())
+		isIncomplete = true
+	}
 	if err != nil && !isIncomplete {
 		return nil, err
 	}

@@ -42,14 +42,14 @@ func (g *Manager) Unmount(
 		var result controlv1.PublishResponse
 		err := proto.Unmarshal(removal.Result, &result)
 		return checkpoint.Outcome{Checkpoint: result.GetCheckpoint(), UploadedBytes: result.GetUploadedBytes()}, err
+	case !removal.HasResult:
+		// A checkpoint under this request id proves only the first save, which a rejected unmount has too.
+		return checkpoint.Outcome{}, newRemovedMountError(c)
 	}
+	// Release 0.1.0 recorded the removal without its result.
 	var result checkpoint.Outcome
-	var isPublished bool
 	if request.GetCheckpoint() {
-		result, isPublished, err = g.Catalog.FindPublished(ctx, c, "")
-	}
-	if err == nil && !isPublished && !removal.HasResult {
-		err = newRemovedMountError(c)
+		result, _, err = g.Catalog.FindPublished(ctx, c, "")
 	}
 	return result, err
 }
@@ -161,7 +161,10 @@ func (m *Mount) detachAndCommit(
 		return err
 	}
 	failpoint.Reach("unmount-before-removal")
-	return m.commitStage(record.Unmounted, lifecycle.CommitUnmount)
+	if err := m.commitStage(record.Unmounted, lifecycle.CommitUnmount); err != nil {
+		return errors.Join(err, c.Request.CancelRemoval())
+	}
+	return nil
 }
 
 // detachAndSeal returns errcode.Busy, and has failed no write, if a process uses the overlay.

@@ -44,13 +44,12 @@ func Open(dataDirectory, clusterID string) (Store, Host, error) {
 			"data directory %s belongs to cluster %s, but the certificate to cluster %s: use another data directory",
 			dataDirectory, host.ClusterID, clusterID)
 	}
-	if _, markerErr := os.Lstat(s.getDrainingMarkerPath()); markerErr == nil {
-		host.IsDraining = true
+	if err == nil {
+		s.applyDrainMarker(&host)
+		s.fillReserve()
 	}
 	return s, host, err
 }
-
-func (s Store) getDrainingMarkerPath() string { return filepath.Join(s.directory, "draining") }
 
 func (s Store) getHostPath() string { return filepath.Join(s.directory, "host.json") }
 

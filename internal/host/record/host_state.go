@@ -1,13 +1,10 @@
 package record
 
 import (
-	"errors"
-	"os"
 	"slices"
 	"sync"
 
 	"github.com/nuvola-labs/tine/internal/errcode"
-	"github.com/nuvola-labs/tine/internal/fd"
 )
 
 // HostState is a host's record in memory. It is safe for concurrent use.
@@ -27,20 +24,22 @@ func (s *HostState) Get() Host {
 	return s.host
 }
 
-// SetDraining changes the record durably. A drain is the remedy for a full disk, so an empty file stands in for it.
+// SetDraining changes the record durably. A drain is the remedy for a full disk, so a rename stands in for it.
 func (s *HostState) SetDraining(isDraining bool) error {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	updated := s.host
 	updated.IsDraining = isDraining
-	markerPath := s.store.getDrainingMarkerPath()
 	err := s.store.SaveHost(updated)
-	if isDraining && errcode.Classify(err) == errcode.NoSpace {
-		err = os.WriteFile(markerPath, nil, 0o600)
-	} else if err == nil {
-		err = os.RemoveAll(markerPath)
+	switch isFull := errcode.Classify(err) == errcode.NoSpace; {
+	case isFull && isDraining:
+		err = s.store.setDrainMarker(drainingMarker)
+	case isFull:
+		err = s.store.setDrainMarker(resumingMarker)
+	case err == nil:
+		err = s.store.setDrainMarker(inactiveMarker)
 	}
-	if err := errors.Join(err, fd.SyncDirectory(s.store.directory)); err != nil {
+	if err != nil {
 		return err
 	}
 	s.host = updated

@@ -183,7 +183,7 @@ func (s Store) SetStage(id string, stage Stage) error {
 	path := s.getStagePath(id, stage)
 	for _, earlier := range stages[:slices.Index(stages, stage)] {
 		earlierPath := s.getStagePath(id, earlier)
-		err := os.Rename(earlierPath, path)
+		err := s.renameWithReserve(earlierPath, path)
 		switch {
 		case errors.Is(err, fs.ErrNotExist):
 			continue

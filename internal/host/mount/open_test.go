@@ -1,0 +1,96 @@
+package mount
+
+import (
+	"os/exec"
+	"testing"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/nuvola-labs/tine/api/tinev1"
+	"github.com/nuvola-labs/tine/internal/errcode"
+)
+
+// runFork forks "main" with name as the request id and the workspace's name, while failingStep fails.
+func (f *fixture) runFork(name, failingStep string, ownerProcessID int) errcode.Code {
+	f.faults.start(failingStep)
+	defer f.faults.stop()
+	c := f.newCall(name)
+	c.Peer.ProcessID = ownerProcessID
+	request := &tinev1.ForkRequest{RequestId: name, Ref: "main", Name: name, OwnerPid: uint32(ownerProcessID)}
+	if _, err := f.Fork(f.Context(), c, request, nil); err != nil {
+		require.ErrorIs(f, err, errInjected)
+		return errcode.Classify(err)
+	}
+	return ""
+}
+
+func TestMountThatFailsAfterFencingGivesOutcomeUnknown(t *testing.T) {
+	t.Parallel()
+	f := startFixture(t)
+	prepareUnmounted(f, "job")
+	_, err := f.takeOver("job", false)
+	require.NoError(t, err)
+	f.faults.cause = errcode.NoSpace
+	// Only the first takeover has a holder to fence.
+	for _, expected := range []errcode.Code{errcode.OutcomeUnknown, errcode.NoSpace} {
+		f.faults.start("CreateLayer#2")
+		err := runMount(true)(f, f.newCall(string(expected)), "job")
+		require.Equal(t, expected, errcode.Classify(err), "%v", err)
+		require.NoError(t, f.Catalog.Keeper.WaitForSession(t.Context()))
+	}
+}
+
+func TestFailedRepetitionDeletesTheWorkspaceOfALostReply(t *testing.T) {
+	t.Parallel()
+	f := startFixture(t)
+	f.faults.cause = errcode.NoSpace
+	require.Equal(t, errcode.OutcomeUnknown, f.runFork("after-lease", "ForkReply#1", 0))
+	require.Equal(t, errcode.NoSpace, f.runFork("after-lease", "Mount#1", 0))
+	require.False(t, f.hasWorkspace("after-lease"))
+
+	require.Equal(t, errcode.OutcomeUnknown, f.runFork("before-lease", "ForkReply#1", 0))
+	f.CheckStore = func() error { return errcode.FailedPrecondition.Errorf("%w", errInjected) }
+	require.Equal(t, errcode.FailedPrecondition, f.runFork("before-lease", "", 0))
+	require.False(t, f.hasWorkspace("before-lease"))
+}
+
+func TestFailedRepetitionKeepsAWorkspaceThatHasHadAMount(t *testing.T) {
+	t.Parallel()
+	f := startFixture(t)
+	f.faults.cause = errcode.NoSpace
+	require.Empty(t, f.runFork("acknowledged", "", 0))
+	require.NoError(t, runUnmount(false)(f, f.newCall("unmount"), "acknowledged"))
+	f.waitForCleanup()
+	require.Equal(t, errcode.OutcomeUnknown, f.runFork("acknowledged", "ForkReply#1", 0))
+
+	require.Equal(t, errcode.OutcomeUnknown, f.runFork("taken", "ForkReply#1", 0))
+	held, err := f.takeOver("taken", true)
+	require.NoError(t, err)
+	held.Release(t.Context())
+	for _, name := range []string{"acknowledged", "taken"} {
+		require.Equal(t, errcode.OutcomeUnknown, f.runFork(name, "Mount#1", 0))
+		require.True(t, f.hasWorkspace(name))
+	}
+}
+
+func TestOwnerExitDeletesTheWorkspaceOfALostReply(t *testing.T) {
+	t.Parallel()
+	f := startFixture(t)
+	owner := exec.CommandContext(t.Context(), "sleep", "infinity")
+	require.NoError(t, owner.Start())
+	for _, name := range []string{"unused", "taken"} {
+		require.Equal(t, errcode.OutcomeUnknown, f.runFork(name, "ForkReply#1", owner.Process.Pid))
+	}
+	held, err := f.takeOver("taken", true)
+	require.NoError(t, err)
+	held.Release(t.Context())
+	f.waitForReaper()
+	require.True(t, f.hasWorkspace("unused"))
+
+	assert.NoError(t, owner.Process.Kill())
+	assert.Error(t, owner.Wait())
+	f.waitForReaper()
+	require.False(t, f.hasWorkspace("unused"))
+	require.True(t, f.hasWorkspace("taken"))
+}

@@ -1,0 +1,42 @@
+package e2e
+
+import (
+	"os"
+	"path/filepath"
+	"slices"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/nuvola-labs/tine/internal/devcluster"
+)
+
+func TestWritableMountWithALostBaseHasAStatusAndIsRescued(t *testing.T) {
+	t.Parallel()
+	h, _ := startHosts(t, devcluster.Options{ServerCount: 1})
+	h.importScript("main", "mkdir directory; echo base > directory/base")
+	listPacks := func() []string {
+		paths, err := filepath.Glob(h.getStoreDirectory() + "/*/packs/*/*")
+		require.NoError(t, err)
+		return paths
+	}
+	mainPacks := listPacks()
+	path := h.runTine("fork", "main", "--name", "job", "--no-staging").Path
+	h.runScript(path, "echo saved > directory/saved")
+	h.runTine("unmount", "job", "--checkpoint")
+	h.runScript(h.runTine("mount", "job").Path, "echo work > directory/unsaved; sync -f .")
+	for _, pack := range listPacks() {
+		if !slices.Contains(mainPacks, pack) {
+			require.NoError(t, os.Remove(pack))
+		}
+	}
+	require.NoError(t, h.startAfter("rm -r cache"))
+
+	require.Contains(t, h.runScript("", "tine status job --json | jq -c '[.changes_truncated, .warnings]'"),
+		`[true,["the unsaved changes cannot be listed`)
+	h.requireError("corrupt", "tine rescue", "checkpoint", "job")
+	h.runTine("rescue", "job", "--name", "rescued")
+	exported := h.newDirectory()
+	h.runTine("export", "rescued", exported)
+	require.Equal(t, "work\n", h.runScript(exported, "cat directory/unsaved"))
+}
