@@ -21,6 +21,7 @@ Callers share the count's progress, and none waits for another, because a job's 
 A corrupt directory is skipped, and no count is then lowered. Otherwise one lost pack would make every hard link of the snapshot unreadable.
 
 **Cost.** Each host reads the directories that have hard links once for each snapshot that it mounts, also if no job enters them. The first lookup of a hard link waits for that, and gets `EIO` if the store stays down and no cache has them.
+With 80,000 names in 8,000 directories, on a loaded machine, a `stat` right after each of four forks took 225 to 481 ms, against 1 to 5 ms before. The checkpoint of a write to that file took 63 to 82 ms, against 111 to 352 ms.
 A snapshot without hard links pays nothing. An export or a restore makes one more `unlink` for each linked file.
 
 **Tests.** `TestLastNameOfACopiedHardLinkKeepsAWrite` and `TestForkCountsTheNamesOfAnExcludedHardLink` failed before the fix.

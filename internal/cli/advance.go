@@ -26,7 +26,7 @@ It fails, and changes nothing, if a tracked file has local changes or HEAD has m
 				ctx := command.Context()
 				directory, err := a.findGitDirectory(ctx, request.GetMount())
 				if err == nil {
-					request.GitSettings, err = readGitSettings(ctx, directory)
+					request.GitSettings, err = a.readGitSettings(ctx, directory)
 				}
 				if err != nil {
 					return nil, err

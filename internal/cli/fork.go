@@ -50,7 +50,7 @@ func newForkCommand(a *application) *cobra.Command {
 // callFork says on stderr why a fork with --wait takes long, so that a CI log shows the cause.
 func (a *application) callFork(ctx context.Context, request *tinev1.ForkRequest) (*tinev1.ForkResponse, error) {
 	if request.GetAdvanceTo() != "" {
-		settings, err := readGitSettings(ctx, "/")
+		settings, err := a.readGitSettings(ctx, "/")
 		if err != nil {
 			return nil, err
 		}

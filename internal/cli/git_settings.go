@@ -2,6 +2,7 @@ package cli
 
 import (
 	"context"
+	"fmt"
 	"os"
 	"path/filepath"
 
@@ -11,10 +12,12 @@ import (
 )
 
 // readGitSettings returns what the caller's `git checkout` in directory would depend on, or nil.
-func readGitSettings(ctx context.Context, directory string) (*tinev1.GitSettings, error) {
-	settings, err := gitconfig.ReadSettings(ctx, directory)
+func (a *application) readGitSettings(ctx context.Context, directory string) (*tinev1.GitSettings, error) {
+	bounded, cancel := a.withTimeout(ctx)
+	defer cancel()
+	settings, err := gitconfig.ReadSettings(bounded, directory)
 	if err != nil && ctx.Err() == nil {
-		return nil, errcode.FailedPrecondition.Errorf("an advance needs git's settings: %w", err)
+		return nil, fmt.Errorf("an advance needs git's settings: %w", err)
 	} else if err != nil || settings.IsEmpty() {
 		return nil, ctx.Err()
 	}

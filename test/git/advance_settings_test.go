@@ -20,6 +20,8 @@ func TestAdvanceAppliesAGlobalConversionOrIsRejected(t *testing.T) {
 		expect_rejection core.symlinks=false 'git config -f ~/own core.symlinks false
 			git config --global "includeIf.gitdir:job/.path" ~/own' only_in_the_mount
 		expect_rejection 'git config' 'echo "[broken" >~/.gitconfig'
+		(mkdir bin; printf '#!/bin/sh\necho "fatal: Input/output error" >&2; exit 128' >bin/git; chmod +x bin/git
+			PATH=$PWD/bin:$PATH; expect_error unavailable 'git config' advance job main)
 		expect 0 "$(tine log job --json | jq '.checkpoints[0].sequence')"
 
 		export GIT_CONFIG_GLOBAL=$PWD/global.config; echo '* text=auto diff=other' >attributes

@@ -4,21 +4,19 @@ import (
 	"cmp"
 	"context"
 	"errors"
-	"fmt"
 	"io/fs"
 	"os"
 	"os/exec"
 	"path/filepath"
 	"slices"
 	"strings"
-	"time"
+
+	"github.com/nuvola-labs/tine/internal/errcode"
 )
 
 const (
 	systemAttributesPath = "/etc/gitattributes"
 	attributesFileKey    = "core.attributesfile"
-	// commandTimeout bounds a git command, which a FIFO among the included files would block.
-	commandTimeout = time.Minute
 )
 
 var checkoutKeys = []string{"attr.tree", "core.autocrlf", "core.eol", "core.sparsecheckout", "core.symlinks"}
@@ -97,7 +95,7 @@ func readAttributes(ctx context.Context, directory string, hasAttributesFile boo
 		if err != nil || !status.Mode().IsRegular() {
 			continue
 		} else if status.Size() > MaxFileSize {
-			return nil, fmt.Errorf(
+			return nil, errcode.LimitExceeded.Errorf(
 				"git's attribute file %q has %d bytes; the limit is %d", path, status.Size(), MaxFileSize)
 		}
 		content, err := os.ReadFile(path)
@@ -110,19 +108,25 @@ func readAttributes(ctx context.Context, directory string, hasAttributesFile boo
 }
 
 func runConfigCommand(ctx context.Context, directory string, arguments ...string) (string, error) {
-	ctx, cancel := context.WithTimeout(ctx, commandTimeout)
-	defer cancel()
 	command := exec.CommandContext(ctx, "git", append([]string{"-C", directory, "config", "--null"}, arguments...)...)
 	// A hook has variables that select its own repository, and GIT_CONFIG applies only to `git config`.
 	command.Env = slices.DeleteFunc(os.Environ(), func(variable string) bool {
 		name, _, _ := strings.Cut(variable, "=")
 		return slices.Contains([]string{"GIT_DIR", "GIT_COMMON_DIR", "GIT_WORK_TREE", "GIT_CONFIG"}, name)
 	})
+	command.Env = append(command.Env, "LC_ALL=C")
 	var errorOutput strings.Builder
 	command.Stderr = &errorOutput
 	output, err := command.Output()
 	if err != nil {
-		return "", fmt.Errorf("`git config` in %q: %w: %.500q", directory, err, strings.TrimSpace(errorOutput.String()))
+		// A mount fails reads while its store or its daemon is down.
+		code := errcode.FailedPrecondition
+		message := strings.TrimSpace(errorOutput.String())
+		if ctx.Err() != nil || strings.Contains(message, "Input/output error") ||
+			strings.Contains(message, "not connected") {
+			code = errcode.Unavailable
+		}
+		return "", code.Errorf("`git config` in %q: %w: %.500q", directory, err, message)
 	}
 	return string(output), nil
 }
