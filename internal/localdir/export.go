@@ -38,6 +38,8 @@ type export struct {
 	root                      *tree.Entry
 	target                    *os.File
 	partialName, completeName string
+	// partial is the private subdirectory, or nil. Its flock tells other exports that this one has not ended.
+	partial *os.File
 }
 
 // Export writes a snapshot to path, a new or empty directory, with the rights of identity. If it fails, it removes what
@@ -51,17 +53,18 @@ func Export(
 	identity caller.Identity,
 	reportProgress func(fileCount, byteCount int64),
 ) error {
-	target, isCreated, err := OpenOwnedDirectory(path, identity)
+	partialName := fmt.Sprintf(".tine-export-%.8x", sha256.Sum256([]byte(retry.RequestID)))
+	target, isCreated, err := openExportTarget(ctx, path, partialName, identity)
 	if err != nil {
 		return err
 	}
 	defer func() { _ = target.Close() }()
-	e := &export{retry: retry, root: &root, target: target, writer: &writer{
+	e := &export{retry: retry, root: &root, target: target, partialName: partialName, writer: &writer{
 		reader: reader, identity: identity, fileModeMask: exportedFileModeMask,
 		reportProgress: reportProgress, slots: make(chan struct{}, maxConcurrentDirectories),
 	}}
+	defer func() { _ = e.partial.Close() }() // It may be nil, and was opened read-only.
 	digest := tree.HashRoot(root)
-	e.partialName = fmt.Sprintf(".tine-export-%.8x", sha256.Sum256([]byte(retry.RequestID)))
 	e.completeName = fmt.Sprintf("%s-%.8x", e.partialName, digest[:])
 	if retry.WasWritten && !e.hasEntry(e.completeName) && e.hasAllEntries(ctx) {
 		return e.setMetadata(target, &root)
@@ -83,7 +86,6 @@ func Export(
 // writeTree makes the directory completeName, or leaves nothing.
 func (e *export) writeTree(ctx context.Context) (err error) {
 	target := int(e.target.Fd())
-	var partial *os.File
 	err = e.identity.Do(func() (err error) {
 		if e.hasEntry(e.completeName) {
 			return nil
@@ -94,15 +96,19 @@ func (e *export) writeTree(ctx context.Context) (err error) {
 		if err := unix.Mkdirat(target, e.partialName, 0o700); err != nil {
 			return os.NewSyscallError("mkdir", err)
 		}
-		partial, err = openDirectoryAt(e.target, e.partialName)
-		return err
+		e.partial, err = openDirectoryAt(e.target, e.partialName)
+		if err != nil {
+			return errors.Join(err, unix.Unlinkat(target, e.partialName, unix.AT_REMOVEDIR))
+		}
+		_ = tryLock(e.partial) // Without the lock, another export into the same directory can fail this one.
+		return nil
 	})
-	if partial == nil {
+	if e.partial == nil {
 		return err
 	}
-	links := newLinker(e.writer, partial)
-	err = e.exportChildren(ctx, links, partial, snapshot.Difference{New: e.root})
-	err = errors.Join(err, links.close(), partial.Close())
+	links := newLinker(e.writer, e.partial)
+	err = e.exportChildren(ctx, links, e.partial, snapshot.Difference{New: e.root})
+	err = errors.Join(err, links.close())
 	failpoint.Pause("export-before-completion")
 	if err == nil {
 		err = e.reader.DiffChildren(ctx, snapshot.Difference{New: e.root}, func(child snapshot.Difference) error {

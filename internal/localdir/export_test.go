@@ -104,3 +104,52 @@ func TestFailedExportOfAUserRemovesReadOnlyDirectories(t *testing.T) {
 	require.NoError(t, Export(t.Context(), f.reader, root, path+"/export", Retry{}, nobody, ignoreProgress))
 	f.requireContents(path+"/export", root)
 }
+
+func TestExportRemovesThePrivateDirectoryOfAFailedOne(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t)
+	root := f.store(snapshottest.Files{"a": newFile("a")})
+	path := t.TempDir()
+	require.NoError(t, os.MkdirAll(path+"/.tine-export-0123456789abcdef/partial", 0o700))
+	require.NoError(t, os.WriteFile(path+"/notes", nil, 0o600))
+	err := Export(t.Context(), f.reader, root, path, Retry{}, caller.Identity{}, ignoreProgress)
+	require.Equal(t, errcode.AlreadyExists, errcode.Classify(err))
+	requireNames(t, path, ".tine-export-0123456789abcdef", "notes")
+	require.NoError(t, os.Remove(path+"/notes"))
+	require.NoError(t, Export(t.Context(), f.reader, root, path, Retry{}, caller.Identity{}, ignoreProgress))
+	requireNames(t, path, "a")
+}
+
+// doneObserver calls onWait when its user starts to wait for its end.
+type doneObserver struct {
+	context.Context
+	onWait func()
+}
+
+func (o doneObserver) Done() <-chan struct{} {
+	o.onWait()
+	return o.Context.Done()
+}
+
+func TestExportWaitsForTheCleanupOfAFailingOne(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t)
+	root := f.store(snapshottest.Files{"a": newFile("a")})
+	path := t.TempDir() + "/export"
+	secondResult := make(chan error, 1)
+	first := Retry{RequestID: "first", RecordWritten: func() error {
+		waiting := make(chan struct{})
+		reportWait := sync.OnceFunc(func() { close(waiting) })
+		go func() {
+			defer reportWait()
+			ctx := doneObserver{Context: t.Context(), onWait: reportWait}
+			secondResult <- Export(ctx, f.reader, root, path, Retry{}, caller.Identity{}, ignoreProgress)
+		}()
+		<-waiting
+		return context.Canceled
+	}}
+	require.ErrorIs(t, Export(t.Context(), f.reader, root, path, first, caller.Identity{}, ignoreProgress),
+		context.Canceled)
+	require.NoError(t, <-secondResult)
+	requireNames(t, path, "a")
+}
