@@ -66,6 +66,21 @@ func (m *Monitor) Attach(openRoot func() (*os.File, error)) error {
 	return nil
 }
 
+// watchAgain repeats the watch of Attach, unless a has been detached.
+func (a *attachment) watchAgain() error {
+	a.monitor.mutex.Lock()
+	defer a.monitor.mutex.Unlock()
+	if a.monitor.attachment != a {
+		return nil
+	}
+	configFile, err := openBeneath(a.root, configPath, unix.O_RDONLY)
+	if err != nil {
+		return err
+	}
+	defer closeFile(configFile)
+	return a.monitor.config.Interceptor.watch(configFile, a)
+}
+
 // Detach closes everything that the Monitor has open in the mount.
 func (m *Monitor) Detach() {
 	m.mutex.Lock()

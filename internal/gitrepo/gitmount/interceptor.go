@@ -8,9 +8,12 @@ import (
 	"maps"
 	"os"
 	"sync"
+	"time"
 	"unsafe"
 
 	"golang.org/x/sys/unix"
+
+	"github.com/nuvola-labs/tine/internal/fd"
 )
 
 const (
@@ -18,22 +21,27 @@ const (
 	maxPendingOpenCount      = 1024
 	maxMountPendingOpenCount = 64
 	eventSize                = int(unsafe.Sizeof(unix.FanotifyEventMetadata{}))
-	eventBatchSize           = 64
+	eventBatchSize           = 8
+	// spareDescriptorCount is how many descriptors must be free for a read of events. Other goroutines take some too.
+	spareDescriptorCount = 4 * eventBatchSize
+	rewatchInterval      = 100 * time.Millisecond
 )
+
+var errNoSpareDescriptors = errors.New("too few descriptors are free")
 
 // Interceptor holds each open of a mount's .git/tine-config, with a fanotify permission event, while that mount's
 // Monitor acts on the process. git opens the file before it reads the index, and the hook opens it to make a query.
 // Neither needs anything in the mount but regular files, and both work in containers and read-only mounts.
 //
-// The kernel allows every open if the daemon dies. One Interceptor serves all mounts, because a user has few fanotify
-// groups. Lock order: Monitor.mutex, then mutex.
+// The kernel allows every open if the daemon dies, or closes the group for lack of descriptors. One Interceptor serves
+// all mounts, because a user has few fanotify groups. Lock order: Monitor.mutex, then mutex.
 type Interceptor struct {
 	logger *slog.Logger
 	tasks  sync.WaitGroup
 	slots  chan struct{}
 
 	mutex sync.Mutex
-	// group is nil until the first mount needs it, and is then never replaced.
+	// group is nil until a mount needs it, and again after suspendGroup.
 	group       *os.File
 	descriptor  int
 	isClosed    bool
@@ -77,8 +85,9 @@ func (i *Interceptor) watch(configFile *os.File, owner *attachment) error {
 			return fmt.Errorf("create a fanotify group for permission events: %w", err)
 		}
 		i.descriptor = descriptor
-		i.group = os.NewFile(uintptr(descriptor), "fanotify")
-		i.tasks.Go(i.readEvents)
+		group := os.NewFile(uintptr(descriptor), "fanotify")
+		i.group = group
+		i.tasks.Go(func() { i.readEvents(group) })
 	}
 	// The mark is on the overlay's inode, which bind mounts share and other forks do not. It ends with the mount.
 	err := unix.FanotifyMark(i.descriptor, unix.FAN_MARK_ADD, unix.FAN_OPEN_PERM, int(configFile.Fd()), "")
@@ -96,39 +105,116 @@ func (i *Interceptor) forget(owner *attachment) {
 	maps.DeleteFunc(i.attachments, func(_ fileID, candidate *attachment) bool { return candidate == owner })
 }
 
-func (i *Interceptor) readEvents() {
+// readEvents ends when group is closed. The kernel denies an open for which it cannot give this process a descriptor,
+// so events are read only while there are spare ones.
+func (i *Interceptor) readEvents(group *os.File) {
 	var events [eventBatchSize]unix.FanotifyEventMetadata
 	buffer := unsafe.Slice((*byte)(unsafe.Pointer(&events)), eventBatchSize*eventSize)
+	var handlers sync.WaitGroup
+	defer handlers.Wait()
 	for {
-		length, err := i.group.Read(buffer)
-		if errors.Is(err, os.ErrClosed) {
+		length, err := readWithSpareDescriptors(group, buffer)
+		switch {
+		case errors.Is(err, os.ErrClosed):
 			return
-		} else if err != nil { // The kernel could not open the file for this process, and has consumed the event.
+		case errors.Is(err, errNoSpareDescriptors):
+			handlers.Wait() // A hook that went ahead during its reply would add its own to that.
+			i.suspendGroup()
+			return
+		case err != nil: // The kernel could not open the file for this process, and has consumed the event.
 			i.logger.Warn("cannot read a fanotify event", "error", err)
 		}
 		for _, event := range events[:length/eventSize] {
-			if event.Fd >= 0 {
-				i.dispatchEvent(event)
+			if event.Fd < 0 {
+				continue
+			} else if !tryAcquire(i.slots) {
+				respond(group, event, unix.FAN_ALLOW)
+				continue
 			}
+			handlers.Go(func() {
+				defer func() { <-i.slots }()
+				i.dispatchEvent(group, event)
+			})
 		}
 	}
 }
 
-func (i *Interceptor) dispatchEvent(event unix.FanotifyEventMetadata) {
-	if !tryAcquire(i.slots) {
-		i.respond(event, unix.FAN_ALLOW)
+// readWithSpareDescriptors waits for an event, and reads it unless fewer than spareDescriptorCount are free.
+func readWithSpareDescriptors(group *os.File, buffer []byte) (length int, err error) {
+	connection, closedErr := group.SyscallConn()
+	if closedErr == nil {
+		closedErr = connection.Read(func(descriptor uintptr) (isDone bool) {
+			// TIOCINQ is FIONREAD.
+			if queued, err := unix.IoctlGetUint32(int(descriptor), unix.TIOCINQ); err == nil && queued == 0 {
+				return false
+			}
+			err = errNoSpareDescriptors
+			if canDuplicate(descriptor, spareDescriptorCount) {
+				length, err = unix.Read(int(descriptor), buffer)
+			}
+			return !errors.Is(err, unix.EAGAIN)
+		})
+	}
+	if closedErr != nil {
+		return 0, os.ErrClosed
+	}
+	return max(length, 0), err
+}
+
+func canDuplicate(descriptor uintptr, count int) bool {
+	if count == 0 {
+		return true
+	}
+	duplicate, err := unix.FcntlInt(descriptor, unix.F_DUPFD_CLOEXEC, 0)
+	if err != nil {
+		return false
+	}
+	defer fd.Close(duplicate)
+	return canDuplicate(descriptor, count-1)
+}
+
+// suspendGroup closes the group, which lets every open go ahead, and watches each mount again once it can.
+func (i *Interceptor) suspendGroup() {
+	i.mutex.Lock()
+	defer i.mutex.Unlock()
+	if i.isClosed {
 		return
 	}
-	i.tasks.Go(func() {
-		defer func() { <-i.slots }()
-		owner := i.claimAttachment(event)
-		if owner == nil {
-			i.respond(event, unix.FAN_ALLOW)
+	i.logger.Warn("git examines every file until the daemon has free descriptors")
+	closeFile(i.group)
+	i.group = nil
+	for _, owner := range i.attachments {
+		i.tasks.Go(func() { i.resumeWatch(owner) })
+	}
+	clear(i.attachments)
+}
+
+func (i *Interceptor) resumeWatch(owner *attachment) {
+	for {
+		time.Sleep(rewatchInterval)
+		i.mutex.Lock()
+		isClosed := i.isClosed
+		i.mutex.Unlock()
+		if isClosed {
 			return
 		}
-		defer owner.tasks.Done() // The event's descriptor keeps the mount busy until respond closes it.
-		i.respond(event, i.handleEvent(owner, event))
-	})
+		if err := owner.watchAgain(); !fd.IsExhausted(err) {
+			if err != nil {
+				owner.monitor.config.Logger.Warn("git will examine every file of this mount", "error", err)
+			}
+			return
+		}
+	}
+}
+
+func (i *Interceptor) dispatchEvent(group *os.File, event unix.FanotifyEventMetadata) {
+	owner := i.claimAttachment(event)
+	if owner == nil {
+		respond(group, event, unix.FAN_ALLOW)
+		return
+	}
+	defer owner.tasks.Done() // The event's descriptor keeps the mount busy until respond closes it.
+	respond(group, event, i.handleEvent(owner, event))
 }
 
 // handleEvent returns the response. A denial tells the hook that its reply is complete.
@@ -171,8 +257,8 @@ func (i *Interceptor) claimAttachment(event unix.FanotifyEventMetadata) *attachm
 	return owner
 }
 
-func (i *Interceptor) respond(event unix.FanotifyEventMetadata, decision uint32) {
+func respond(group *os.File, event unix.FanotifyEventMetadata, decision uint32) {
 	response := binary.NativeEndian.AppendUint32(binary.NativeEndian.AppendUint32(nil, uint32(event.Fd)), decision)
-	_, _ = i.group.Write(response) // It fails if the opener was killed, or after Close.
+	_, _ = group.Write(response) // It fails if the opener was killed, or after Close.
 	_ = unix.Close(int(event.Fd))
 }
