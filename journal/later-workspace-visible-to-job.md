@@ -12,8 +12,8 @@ The job's namespace is a slave of the host's, and workspaces were hidden only on
 
 After it attaches an overlay, the daemon enters the namespace of each running job, which it finds through the children
 of that job's `run`, and covers the copy with an empty, read-only tmpfs. It skips the namespace that asked for the
-mount, so a job still sees its own `tine fork`. The fork waits up to a second for this. A job can see the mount between
-the two steps; Tine is no sandbox.
+mount, so a job still sees its own `tine fork`. That left [an interval](new-mount-briefly-visible-to-job.md) and
+[nested namespaces](sandboxed-job-sees-later-workspace.md), so the cover now precedes the overlay.
 
 ## Alternatives and wrong guesses
 

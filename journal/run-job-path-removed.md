@@ -17,7 +17,8 @@ the mount. The daemon deferred only its own removals.
   in its runtime directory, and an empty tmpfs on the job's directory in that copy. The kernel's check is by dentry, so
   `rmdir` and `rename` of the real path get `EBUSY`, and nothing at that path changes. A second tmpfs hides the copy, so
   that `rm -r` of the runtime directory cannot reach users' files.
-- An anchor does not stop a rename of a higher ancestor, or a removal from a namespace that has no copy of it. So `run`
+- An anchor does not stop a removal from a namespace that has no copy of it, and higher ancestors got
+  [theirs](renamed-ancestor-bares-job-path.md) only later. So `run`
   keeps descriptors of the job's root, fork and mountinfo, and compares the path with the fork at each mount event,
   every 100 ms, and after the command's exit. On a mismatch it kills the job, saves what the fork has, and exits with
   125. Writes between the event and the kill can still land outside the fork.

@@ -90,3 +90,18 @@ func (p Process) HasExited() bool {
 	// A process whose first thread has ended is shown as a zombie too.
 	return stat.Starttime != p.StartTicks || (stat.State == "Z" && stat.NumThreads <= 1)
 }
+
+// ListAncestors returns the parent of the peer, the parent of that, and so on, as far as it can read them.
+func (p Peer) ListAncestors() (ancestors []Process, err error) {
+	_, stat, err := readStat(p.ProcessID)
+	for err == nil && stat.PPID != 0 {
+		ancestor := getObserver()
+		ancestor.ID = stat.PPID
+		_, stat, err = readStat(ancestor.ID)
+		if err == nil {
+			ancestor.StartTicks = stat.Starttime
+			ancestors = append(ancestors, ancestor)
+		}
+	}
+	return ancestors, err
+}

@@ -14,7 +14,7 @@ import (
 
 // checkStart fails if the command must not start in mount, and then gives the mount up.
 func (r *runCommand) checkStart(ctx context.Context, command job.Job, mount *tinev1.Mount) error {
-	if err := r.claimRequestID(ctx, mount.GetCheckpoint()); err != nil {
+	if err := r.claimRequestID(ctx, command, mount.GetCheckpoint()); err != nil {
 		// The mount may be that of the first run, which stays if it is in use or has unsaved changes.
 		_, unmountErr := r.getClient().Unmount(ctx, &tinev1.UnmountRequest{Mount: getSelector(mount)})
 		if unmountErr != nil {
@@ -38,10 +38,14 @@ func (r *runCommand) checkStart(ctx context.Context, command job.Job, mount *tin
 // claimRequestID succeeds for only one of the processes that repeat --request-id, on any host. A repeated fork mounts
 // its workspace again, and cannot tell whether the command has started. So each process sends an update that changes
 // nothing, under one request id and with arguments of its own, and the catalog accepts only the first.
-func (r *runCommand) claimRequestID(ctx context.Context, head *tinev1.Checkpoint) error {
+// It leaves the id unused if command cannot start.
+func (r *runCommand) claimRequestID(ctx context.Context, command job.Job, head *tinev1.Checkpoint) error {
 	id := r.fork.GetRequestId()
 	if id == "" {
 		return nil
+	}
+	if err := command.CheckStart(); err != nil {
+		return err
 	}
 	_, err := r.getClient().UpdateWorkspace(ctx, &tinev1.UpdateWorkspaceRequest{
 		RequestId: catalog.GetRunClaimID(id), Name: head.GetWorkspace(),

@@ -12,15 +12,29 @@ import (
 
 func TestDrainLeavesJobOutsideThePIDNamespaceOfTheDaemon(t *testing.T) {
 	t.Parallel()
-	if knownbug.ExpectFailure(t, "hidden-run-is-unprotected", "the drain has unmounted a running job") {
+	h, namespacePID := startHostInPIDNamespace(t)
+	h.importScript("main", "echo data > file")
+	mountCount := h.runScript("", fmt.Sprint("nsenter --mount --target ", namespacePID, " unshare --mount-proc ")+
+		`tine run main --name job -- sh -c 'cd /; tine host drain --unmount --json | jq .mount_count'`)
+	require.Equal(t, "1\ntine: saved job@0\n", mountCount, "the drain has unmounted a running job")
+}
+
+func TestLaterWorkspaceIsHiddenFromAJobOutsideThePIDNamespaceOfTheDaemon(t *testing.T) {
+	t.Parallel()
+	if knownbug.ExpectFailure(t, "hidden-run-is-unprotected", "the job saw another workspace") {
 		return
 	}
 	h, namespacePID := startHostInPIDNamespace(t)
 	h.importScript("main", "echo data > file")
-	mountCount := h.runScript("", fmt.Sprint("nsenter --mount --target ", namespacePID, " unshare --mount-proc ")+
-		`tine run main -- sh -c 'cd /; tine host drain --unmount --json | jq .mount_count' || true`)
-	require.NotEmpty(t, mountCount)
-	require.Equal(t, "1\n", mountCount, "the drain has unmounted a running job")
+	listing := h.runScript("", fmt.Sprintf(`shared=%s enter='nsenter --mount --target %d'
+		$enter mount -n --bind $shared $shared; $enter mount -n --make-shared $shared
+		tine="$enter unshare --mount-proc --propagation slave tine"
+		mkfifo $shared/started $shared/mounted
+		$tine run main --at $shared/job -- sh -c "cd $shared; echo >started; cat mounted; ls later >listing" &
+		read _ <$shared/started; $tine fork main $shared/later; : >$shared/mounted; wait $!
+		echo listing: $(cat $shared/listing)`, h.newDirectory(), namespacePID))
+	require.Contains(t, listing, "listing:")
+	require.Contains(t, listing, "listing:\n", "the job saw another workspace")
 }
 
 // verifyHiddenWriterIsSaved takes checkpoints while a process outside the daemon's PID namespace repeats statement,

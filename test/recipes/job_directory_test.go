@@ -56,9 +56,10 @@ func TestRunFailsWhenItsPathStopsLeadingToItsFork(t *testing.T) {
 	f := newSmallFixture(t)
 	// The first job never gets its signal to continue, so only a kill ends it in time.
 	require.Equal(t, "137 failed_precondition\nfailed_precondition", f.runScript(jobFunctions+`
-		start_job renamed 'touch $SCRATCH/continued' main --at a/b/job
-		mv a c; expect_status 125 wait $(cat renamed.pid); test ! -e continued
-		jq -r '"\(.exit_code) \(.error.code)"' renamed.json; grep -q 'stopped leading to the fork' renamed.json
+		start_job covered 'touch $SCRATCH/continued' main --at a/b/job
+		nsenter --mount --target $(cat /proc/$(cat covered.pid)/task/*/children) mount -t tmpfs other $PWD/a
+		expect_status 125 wait $(cat covered.pid); test ! -e continued
+		jq -r '"\(.exit_code) \(.error.code)"' covered.json; grep -q 'stopped leading to the fork' covered.json
 		expect_status 125 tine run main --name unmounted --at d --json -- \
 			sh -c 'echo early >early; umount --lazy $PWD' | jq -r .error.code`))
 	require.Equal(t, "early", f.readSavedFile("unmounted", "early"))

@@ -1,6 +1,7 @@
 package job
 
 import (
+	"cmp"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -9,17 +10,23 @@ import (
 	"os/exec"
 	"path/filepath"
 	"runtime"
+	"slices"
 	"syscall"
 
 	"github.com/moby/sys/mountinfo"
 	"golang.org/x/sys/unix"
 
+	"github.com/nuvola-labs/tine/internal/failpoint"
 	"github.com/nuvola-labs/tine/internal/fd"
 	"github.com/nuvola-labs/tine/internal/host/mount/placeholder"
 	"github.com/nuvola-labs/tine/internal/layer"
+	"github.com/nuvola-labs/tine/internal/mounttable"
 )
 
-const inertMountFlags = unix.MS_NOSUID | unix.MS_NODEV | unix.MS_NOEXEC
+const (
+	inertMountFlags        = unix.MS_NOSUID | unix.MS_NODEV | unix.MS_NOEXEC
+	maxPrepareAttemptCount = 8
+)
 
 var errParentExited = errors.New("tine run has exited")
 
@@ -39,6 +46,9 @@ func ExecIfHelper() {
 	if err != nil {
 		_, _ = unix.Write(plan.Socket, []byte(err.Error())) // Nobody else can be told.
 		os.Exit(1)
+	}
+	if plan.IsDryRun {
+		os.Exit(0)
 	}
 	path, err := exec.LookPath(os.Args[3])
 	if err == nil {
@@ -80,11 +90,8 @@ func (p *helperPlan) showFork() (err error) {
 		}
 	}
 	syscall.CloseOnExec(p.Tree)
-	if err := hideWorkspaces(p.MountPath); err != nil {
+	if err := p.prepareDirectory(); err != nil {
 		return err
-	}
-	if err := ensureDirectory(p.Directory); err != nil {
-		return fmt.Errorf("create the directory: %w", err)
 	}
 	const flags = unix.MOVE_MOUNT_F_EMPTY_PATH | unix.MOVE_MOUNT_T_SYMLINKS
 	if err := unix.MoveMount(p.Tree, "", unix.AT_FDCWD, p.Directory, flags); err != nil {
@@ -93,20 +100,73 @@ func (p *helperPlan) showFork() (err error) {
 	if err := unix.Fchdir(p.Tree); err != nil {
 		return os.NewSyscallError("fchdir", err)
 	}
+	// A namespace that the job creates gets the host's mounts through this one, and so with the daemon's covers.
+	if err := unix.Mount("", "/", "", unix.MS_REC|unix.MS_SHARED, ""); err != nil {
+		return fmt.Errorf("share the mounts within the job: %w", err)
+	}
 	return sendForkWatch(p.Socket, p.Tree)
 }
 
-// hideWorkspaces replaces each workspace but the one at keptPath by an empty, read-only directory. So no path that
-// the fork's files mention leads to an ancestor, and this namespace holds no other layer open.
-func hideWorkspaces(keptPath string) error {
+// prepareDirectory hides the other workspaces, and makes Directory exist. It ends by hiding those that have arrived
+// meanwhile, which the daemon may have missed, and starts again if one of those is above Directory. A workspace that
+// arrives there later goes beneath the result.
+func (p *helperPlan) prepareDirectory() error {
+	isHidden := map[[2]string]bool{}
+	var directoryErr error
+	for attempt := range maxPrepareAttemptCount {
+		mounts, err := listWorkspaces(p.MountPath)
+		if err != nil {
+			return err
+		}
+		mounts = slices.DeleteFunc(mounts, func(mount *mountinfo.Info) bool {
+			// The host's unmount of an overlay removes the cover that has taken the place of its copy.
+			return isHidden[[2]string{mount.Source, mount.Mountpoint}] && !isUncovered(mount)
+		})
+		if err := hideWorkspaces(mounts); err != nil {
+			return err
+		}
+		isReady := attempt > 0 && directoryErr == nil
+		for _, mount := range mounts {
+			isHidden[[2]string{mount.Source, mount.Mountpoint}] = true
+			isReady = isReady && !mounttable.IsWithin(filepath.Dir(p.Directory), mount.Mountpoint)
+		}
+		if isReady {
+			return nil
+		}
+		failpoint.Pause("job-before-directory")
+		directoryErr = ensureDirectory(p.Directory)
+	}
+	return fmt.Errorf("create the directory: %w",
+		cmp.Or(directoryErr, errors.New("workspaces keep being mounted above it")))
+}
+
+// isUncovered reports whether the mount point of mount leads to its filesystem.
+func isUncovered(mount *mountinfo.Info) bool {
+	root, err := unix.Open(mount.Mountpoint, unix.O_PATH|unix.O_NOFOLLOW|unix.O_CLOEXEC, 0)
+	if err != nil {
+		return false
+	}
+	defer fd.Close(root)
+	device, _ := fd.GetIdentity(root)
+	return device == unix.Mkdev(uint32(mount.Major), uint32(mount.Minor))
+}
+
+// listWorkspaces returns the overlays and placeholders of this namespace, except for those at keptPath.
+func listWorkspaces(keptPath string) ([]*mountinfo.Info, error) {
 	mounts, err := mountinfo.GetMounts(func(mount *mountinfo.Info) (skip, stop bool) {
 		_, isWorkspace := layer.ParseSource(mount.FSType, mount.Source)
 		isWorkspace = isWorkspace || mount.FSType == placeholder.FilesystemType
 		return !isWorkspace || mount.Mountpoint == keptPath, false
 	})
 	if err != nil {
-		return fmt.Errorf("list the mounts: %w", err)
+		return nil, fmt.Errorf("list the mounts: %w", err)
 	}
+	return mounts, nil
+}
+
+// hideWorkspaces replaces each of mounts by an empty, read-only directory. So no path that the fork's files mention
+// leads to an ancestor, and this namespace holds no other layer open.
+func hideWorkspaces(mounts []*mountinfo.Info) error {
 	for _, mount := range mounts {
 		// A user namespace cannot unmount what it inherited. That goes when the host removes the directory.
 		_ = unix.Unmount(mount.Mountpoint, unix.MNT_DETACH|unix.UMOUNT_NOFOLLOW)

@@ -81,8 +81,10 @@ func (j Job) Run(signals <-chan os.Signal) (int, error) {
 	}
 	runtime.LockOSThread() // The parent-death signal follows the thread that forked.
 	defer runtime.UnlockOSThread()
+	releaseMount := j.holdMount()
+	defer releaseMount()
 	command := j.newCommand(callerGroup)
-	started, err := j.startCommand(command)
+	started, err := j.startCommand(command, false)
 	defer started.killGroup()
 	if err != nil {
 		return 0, err

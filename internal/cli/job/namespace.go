@@ -7,6 +7,7 @@ import (
 	"strconv"
 	"syscall"
 
+	"github.com/prometheus/procfs"
 	"golang.org/x/sys/unix"
 
 	"github.com/nuvola-labs/tine/internal/caller"
@@ -71,14 +72,49 @@ func findListener(socket string) (processID int, err error) {
 	return caller.GetProcessID(connection)
 }
 
-// copyDaemonMount returns an inheritable descriptor of a detached copy of the daemon's mount at path.
-func copyDaemonMount(socket, path string) (tree int, err error) {
+// holdMount keeps the mount at MountPath busy if the daemon may not see this process, and so cannot tell that its job
+// is running. If the mount cannot be opened, the start of the command fails too.
+func (j Job) holdMount() (release func()) {
+	if isListenerInOwnPIDNamespace(j.HostSocket) {
+		return func() {}
+	}
+	var root int
+	var err error
+	if j.isMountVisible() {
+		root, err = unix.OpenTree(unix.AT_FDCWD, j.MountPath, unix.OPEN_TREE_CLOEXEC)
+	} else {
+		root, err = openDaemonMount(j.HostSocket, j.MountPath, unix.OPEN_TREE_CLOEXEC)
+	}
+	if err != nil {
+		return func() {}
+	}
+	return func() { fd.Close(root) }
+}
+
+// isListenerInOwnPIDNamespace is false if that is unknown. A process that this one sees is in its namespace or in a
+// nested one, where it has one more id.
+func isListenerInOwnPIDNamespace(socket string) bool {
+	countIDs := func(processID int) int {
+		process, _ := procfs.NewProc(processID)
+		if process.PID == 0 {
+			return 0
+		}
+		status, _ := process.NewStatus()
+		return len(status.NSpids)
+	}
+	processID, err := findListener(socket)
+	ownCount := countIDs(os.Getpid())
+	return err == nil && ownCount > 0 && countIDs(processID) == ownCount
+}
+
+// openDaemonMount calls open_tree with flags for path, in the mount namespace of the daemon.
+func openDaemonMount(socket, path string, flags uint) (tree int, err error) {
 	processID, err := findListener(socket)
 	if err != nil {
 		return 0, err
 	}
 	err = fd.RunInMountNamespace(strconv.Itoa(processID), func() (err error) {
-		tree, err = unix.OpenTree(unix.AT_FDCWD, path, unix.OPEN_TREE_CLONE)
+		tree, err = unix.OpenTree(unix.AT_FDCWD, path, flags)
 		return err
 	})
 	if err != nil {

@@ -7,6 +7,7 @@ import (
 	"io"
 	"os"
 	"os/exec"
+	"runtime"
 	"syscall"
 
 	"golang.org/x/sys/unix"
@@ -32,6 +33,8 @@ type helperPlan struct {
 	Socket int
 	// Credential is the user that runs the command, if that is not the helper's.
 	Credential *syscall.Credential
+	// IsDryRun makes the helper exit in place of executing the command.
+	IsDryRun bool
 }
 
 // startedCommand is what supervises a command besides its process id.
@@ -42,20 +45,34 @@ type startedCommand struct {
 	watch *forkWatch
 }
 
+// CheckStart returns the error with which Run would fail before the command. It does not execute the command.
+func (j Job) CheckStart() error {
+	command := j.newCommand(syscall.Getpgrp())
+	runtime.LockOSThread() // The parent-death signal follows the thread that forked.
+	defer runtime.UnlockOSThread()
+	started, err := j.startCommand(command, true)
+	defer started.killGroup()
+	if err != nil {
+		return err
+	}
+	started.watch.close()
+	return command.Wait()
+}
+
 // startCommand starts command through the helper, and returns once that has executed it or has exited with the status
 // of a command that cannot be started.
-func (j Job) startCommand(command *exec.Cmd) (started startedCommand, err error) {
+func (j Job) startCommand(command *exec.Cmd, isDryRun bool) (started startedCommand, err error) {
 	isVisible := j.isMountVisible()
 	plan := helperPlan{
 		MountPath: j.MountPath, Directory: j.Directory, Credential: command.SysProcAttr.Credential,
-		HasNamespace: j.Directory != j.MountPath || !isVisible,
+		HasNamespace: j.Directory != j.MountPath || !isVisible, IsDryRun: isDryRun,
 	}
 	command.SysProcAttr.Credential = nil
 	if !plan.HasNamespace {
 		return j.runHelper(command, plan)
 	}
 	if !isVisible {
-		plan.Tree, err = copyDaemonMount(j.HostSocket, j.MountPath)
+		plan.Tree, err = openDaemonMount(j.HostSocket, j.MountPath, unix.OPEN_TREE_CLONE)
 		if err != nil {
 			return startedCommand{killGroup: func() {}}, errcode.FailedPrecondition.Errorf(
 				"the fork at %q is not visible in this mount namespace, and only root can take it from the daemon's: "+

@@ -85,11 +85,13 @@ func (m *Mount) runAction(action lifecycle.Action) error {
 			return err
 		}
 		defer func() { _ = target.Close() }()
-		err = m.attach(ctx, target, action == lifecycle.AttachWritable, nil)
+		endAttach, err := m.hideFromJobs(target)
+		if err == nil {
+			err = m.attach(ctx, target, action == lifecycle.AttachWritable, nil)
+		}
+		endAttach()
 		if err != nil && !m.getLifecycle().IsAttached {
 			m.coverPath()
-		} else {
-			m.hideFromJobs() // A wait would delay the next switch.
 		}
 		if errors.Is(err, errcode.Busy) {
 			m.startCopyRemoval()
@@ -109,6 +111,7 @@ func (m *Mount) attach(ctx context.Context, target *os.File, isWritable bool, be
 	if err != nil && !m.layer.IsMounted() {
 		return err
 	}
+	failpoint.Pause("overlay-attached")
 	m.apply(lifecycle.Attached)
 	m.watchDatabases(m.lease.GetState().Head)
 	return m.reportSwitch(isWritable, err)

@@ -1,6 +1,7 @@
 package mount
 
 import (
+	"cmp"
 	"context"
 	"os"
 	"path/filepath"
@@ -9,6 +10,7 @@ import (
 
 	"github.com/nuvola-labs/tine/internal/caller"
 	"github.com/nuvola-labs/tine/internal/errcode"
+	"github.com/nuvola-labs/tine/internal/failpoint"
 	"github.com/nuvola-labs/tine/internal/fd"
 	"github.com/nuvola-labs/tine/internal/localdir"
 )
@@ -50,12 +52,14 @@ func (m *Mount) checkNothingBeneath() error {
 	if m.beneath == nil && m.findDirectoryBeneath() != nil {
 		return nil // The parent is unbindable, or denies root. Checkpoints matter more than this check.
 	}
+	failpoint.Pause("check-directory-beneath")
+	// The end of the mount's lifetime closes the directory at any time.
 	if _, err := m.beneath.Seek(0, 0); err != nil {
-		return err
+		return cmp.Or(m.lifetime.Err(), err)
 	}
 	names, _ := m.beneath.Readdirnames(1) // An empty directory gives an error too.
 	if len(names) == 0 {
-		return nil
+		return m.lifetime.Err()
 	}
 	return errcode.FailedPrecondition.Errorf(
 		"the files beneath the mount at %q, such as %q, are outside workspace %q, because their writer's mount "+

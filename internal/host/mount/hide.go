@@ -1,109 +1,107 @@
 package mount
 
 import (
-	"errors"
-	"fmt"
-	"io/fs"
 	"os"
-	"path/filepath"
-	"strings"
-	"sync"
+	"slices"
 	"time"
 
-	"golang.org/x/sys/unix"
+	"golang.org/x/sync/errgroup"
 
 	"github.com/nuvola-labs/tine/internal/caller"
+	"github.com/nuvola-labs/tine/internal/errcode"
+	"github.com/nuvola-labs/tine/internal/failpoint"
 	"github.com/nuvola-labs/tine/internal/fd"
+	"github.com/nuvola-labs/tine/internal/host/mount/cover"
+	"github.com/nuvola-labs/tine/internal/host/mount/placeholder"
 	"github.com/nuvola-labs/tine/internal/mounttable"
 )
 
 // hideTimeout keeps a job's own stalled mounts from blocking the mounts of others.
-const hideTimeout = time.Second
+const hideTimeout = 5 * time.Second
 
-// hideFromJobs covers the copies of a newly attached overlay that have propagated into the mount namespaces of running
-// jobs, as `tine run` covers those that exist at its start. The job that asked for the mount keeps its copy.
-func (m *Mount) hideFromJobs() (wait func()) {
-	var group sync.WaitGroup
-	device := m.layer.GetOverlayDevice()
-	for _, id := range m.manager.mounts.jobDirectories.listHolders() {
-		other := m.manager.mounts.findByID(id)
-		// A job's own fork covers everything at or below its path.
-		if other == nil || other == m || mounttable.IsWithin(m.record.Path, other.record.JobPath) {
+// hideFromJobs precedes each attachment of the overlay on target, and endAttach follows it.
+//
+// While any job has a mount namespace, a placeholder goes on target first, and is covered in each such namespace: here
+// for a running job, and by `tine run` for one that starts later. The kernel puts the overlay on the placeholder, which
+// in those namespaces is beneath the cover. Without a job, the next one starts only after endAttach.
+// It needs accessMutex, unless m is new.
+func (m *Mount) hideFromJobs(target *os.File) (endAttach func(), err error) {
+	failpoint.Pause("mount-before-hiding")
+	directories := &m.manager.mounts.jobDirectories
+	if m.placeholder == 0 {
+		if endAttach, isBegun := directories.beginAttachWithoutJobs(); isBegun {
+			return endAttach, nil
+		}
+		m.placeholder, err = placeholder.Install(m.record.ID, target)
+	}
+	if err == nil {
+		err = m.coverInJobs()
+	}
+	if err != nil {
+		err = errcode.Unavailable.Errorf("hide %q from the running jobs: %w", m.record.Path, err)
+	}
+	return func() {}, err
+}
+
+// coverInJobs fails only if the daemon lacks a resource. No job can fail the mounts of others.
+func (m *Mount) coverInJobs() error {
+	var group errgroup.Group
+	path := m.record.Path
+	for _, job := range m.manager.listJobs() {
+		// A job's own fork covers everything at or below its path, and `tine run` covers a workspace above it.
+		if job == m || slices.Contains(m.record.CreatorJobIDs, job.record.ID) ||
+			mounttable.IsWithin(path, job.record.JobPath) || mounttable.IsWithin(job.record.JobPath, path) {
 			continue
 		}
-		group.Go(func() {
-			for namespace, process := range listJobNamespaces(other.getRunner()) {
-				if namespace == m.record.CreatorNamespace {
-					continue
-				}
-				err := fd.RunInMountNamespace(process, func() error { return coverOverlay(m.record.Path, device) })
-				if err != nil && !errors.Is(err, fs.ErrNotExist) {
-					m.manager.Logger.Warn("cannot hide a workspace from a job",
-						"path", m.record.Path, "job", other.getName(), "error", err)
-				}
+		group.Go(func() error {
+			runner := job.getRunner()
+			if runner == nil || runner.HasExited() {
+				return nil
 			}
+			err := cover.HideFromChildren(runner.ID, m.record.ID)
+			if err != nil && !fd.IsExhausted(err) {
+				m.manager.Logger.Warn("cannot hide a workspace from a job",
+					"path", path, "job", job.getName(), "error", err)
+				return nil
+			}
+			return err
 		})
 	}
-	done := make(chan struct{})
-	go func() {
-		group.Wait()
-		close(done)
-	}()
-	return func() {
-		select {
-		case <-done:
-		case <-time.After(hideTimeout):
-		}
-	}
-}
-
-// readMountNamespace returns "" for a process that has exited. process is the name of a directory in /proc.
-func readMountNamespace(process any) string {
-	namespace, _ := os.Readlink(fmt.Sprintf("/proc/%v/ns/mnt", process))
-	return namespace
-}
-
-// listJobNamespaces returns a process for each mount namespace that only the children of runner have.
-func listJobNamespaces(runner *caller.Process) map[string]string {
-	if runner == nil || runner.HasExited() {
-		return nil
-	}
-	namespaces := map[string]string{}
-	lists, _ := filepath.Glob(fmt.Sprintf("/proc/%d/task/*/children", runner.ID)) // The pattern is valid.
-	for _, list := range lists {
-		children, _ := os.ReadFile(list) // The thread may have exited.
-		for _, child := range strings.Fields(string(children)) {
-			namespaces[readMountNamespace(child)] = child
-		}
-	}
-	for _, shared := range []string{"", readMountNamespace("self"), readMountNamespace(runner.ID)} {
-		delete(namespaces, shared)
-	}
-	return namespaces
-}
-
-// coverOverlay mounts an empty directory on path, if this thread sees the overlay device there.
-func coverOverlay(path string, device uint64) error {
-	root, err := unix.Openat2(unix.AT_FDCWD, path,
-		&unix.OpenHow{Flags: unix.O_PATH | unix.O_CLOEXEC, Resolve: unix.RESOLVE_NO_SYMLINKS})
-	if err != nil {
-		return os.NewSyscallError("openat2", err)
-	}
-	defer fd.Close(root)
-	if found, _ := fd.GetIdentity(root); found != device {
-		return nil
-	}
-	// In a job that is only starting, the copy is still a peer of the original, which would get the cover too.
-	err = unix.MountSetattr(root, "", unix.AT_EMPTY_PATH, &unix.MountAttr{Propagation: unix.MS_SLAVE})
-	if errors.Is(err, unix.EINVAL) {
-		return nil // The starting job has just unmounted the copy itself.
-	} else if err != nil {
-		return os.NewSyscallError("mount_setattr", err)
-	}
-	cover, err := fd.CreateMount("tmpfs", unix.MOUNT_ATTR_RDONLY, "source=tine-hidden", "mode=555")
-	if err != nil {
+	result := make(chan error, 1)
+	go func() { result <- group.Wait() }()
+	select {
+	case err := <-result:
 		return err
+	case <-time.After(hideTimeout):
+		return nil
 	}
-	defer fd.Close(cover)
-	return fd.AttachMount(cover, root)
+}
+
+// listJobs returns the mounts that hold a job path.
+func (g *Manager) listJobs() (jobs []*Mount) {
+	for _, id := range g.mounts.jobDirectories.listHolders() {
+		if job := g.mounts.findByID(id); job != nil {
+			jobs = append(jobs, job)
+		}
+	}
+	return jobs
+}
+
+// listEnclosingJobs returns the mount ids of the jobs that peer belongs to. A runner is a subreaper, so it stays an
+// ancestor of every process of its job.
+func (g *Manager) listEnclosingJobs(peer caller.Peer) (mountIDs []string, err error) {
+	jobs := g.listJobs()
+	if len(jobs) == 0 {
+		return nil, nil
+	}
+	ancestors, err := peer.ListAncestors()
+	if fd.IsExhausted(err) {
+		return nil, errcode.Unavailable.Errorf("list the ancestors of process %d: %w", peer.ProcessID, err)
+	}
+	for _, job := range jobs {
+		if runner := job.getRunner(); runner != nil && slices.Contains(ancestors, *runner) {
+			mountIDs = append(mountIDs, job.record.ID)
+		}
+	}
+	return mountIDs, nil
 }

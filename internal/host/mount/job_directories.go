@@ -8,8 +8,11 @@ import (
 	"path/filepath"
 	"slices"
 	"sync"
+	"time"
 
 	"github.com/nuvola-labs/tine/internal/caller"
+	"github.com/nuvola-labs/tine/internal/errcode"
+	"github.com/nuvola-labs/tine/internal/fd"
 	"github.com/nuvola-labs/tine/internal/host/record"
 	"github.com/nuvola-labs/tine/internal/localdir"
 	"github.com/nuvola-labs/tine/internal/mounttable"
@@ -25,6 +28,8 @@ type jobDirectories struct {
 	mutex sync.Mutex
 	// heldPaths has the job paths that are held, by mount id.
 	heldPaths map[string]string
+	// attaches has a channel for each call of beginAttachWithoutJobs that has not ended.
+	attaches map[chan struct{}]bool
 	// created maps each directory that the daemon made, and removes once it is unused, to the caller.Identity that
 	// made it. A restart forgets them, which leaves empty directories.
 	created sync.Map
@@ -49,6 +54,41 @@ func (j *jobDirectories) listHolders() (mountIDs []string) {
 	j.mutex.Lock()
 	defer j.mutex.Unlock()
 	return slices.Collect(maps.Keys(j.heldPaths))
+}
+
+// beginAttachWithoutJobs does nothing if a job path is held. Otherwise waitForAttaches blocks until endAttach.
+func (j *jobDirectories) beginAttachWithoutJobs() (endAttach func(), isBegun bool) {
+	j.mutex.Lock()
+	defer j.mutex.Unlock()
+	if len(j.heldPaths) > 0 {
+		return nil, false
+	}
+	if j.attaches == nil {
+		j.attaches = map[chan struct{}]bool{}
+	}
+	ended := make(chan struct{})
+	j.attaches[ended] = true
+	return func() {
+		j.mutex.Lock()
+		defer j.mutex.Unlock()
+		delete(j.attaches, ended)
+		close(ended)
+	}, true
+}
+
+// waitForAttaches follows addHolder, so that the job finds those overlays at its start. It ends at hideTimeout.
+func (j *jobDirectories) waitForAttaches() {
+	j.mutex.Lock()
+	attaches := maps.Clone(j.attaches)
+	j.mutex.Unlock()
+	timeout := time.After(hideTimeout)
+	for ended := range attaches {
+		select {
+		case <-ended:
+		case <-timeout:
+			return
+		}
+	}
 }
 
 // isHeld reports whether a held job path is directory, or lies below it.
@@ -81,22 +121,27 @@ func (j *jobDirectories) createDirectory(path string, creator caller.Identity) e
 }
 
 // holdJobPath keeps saved.JobPath until releaseJobPath, and creates it if the mount's creator may.
-func (g *Manager) holdJobPath(saved *record.Mount) {
+// It fails only if the daemon lacks a resource.
+func (g *Manager) holdJobPath(saved *record.Mount) error {
 	directories := &g.mounts.jobDirectories
 	directories.addHolder(saved)
-	for range maxHoldAttemptCount {
-		var createErr error
+	directories.waitForAttaches()
+	err := fs.ErrNotExist
+	for attempt := 0; attempt < maxHoldAttemptCount && errors.Is(err, fs.ErrNotExist); attempt++ {
+		err = nil
 		// A directory inside a mount would be a change of that workspace.
 		if !g.mounts.isInsideMount(saved.JobPath) {
-			createErr = directories.createDirectory(saved.JobPath, saved.Creator)
+			err = directories.createDirectory(saved.JobPath, saved.Creator)
 		}
-		if createErr != nil && !errors.Is(createErr, fs.ErrExist) && !errors.Is(createErr, fs.ErrNotExist) {
-			return // The caller can provide the directory in its own namespace.
-		}
-		if err := g.anchorJobPath(saved); !errors.Is(err, fs.ErrNotExist) {
-			return
+		// After any other error the caller can provide the directory in its own namespace.
+		if err == nil || errors.Is(err, fs.ErrExist) || errors.Is(err, fs.ErrNotExist) {
+			err = g.anchorJobPath(saved)
 		}
 	}
+	if fd.IsExhausted(err) {
+		return errcode.Unavailable.Errorf("hold job path %q: %w", saved.JobPath, err)
+	}
+	return nil
 }
 
 // releaseJobPath undoes holdJobPath, if it was called for saved.

@@ -18,6 +18,9 @@ import (
 	"github.com/nuvola-labs/tine/internal/localdir"
 )
 
+// maxAnchorCount bounds the mounts that one job path costs. Each anchor holds two of its directories.
+const maxAnchorCount = 32
+
 var (
 	// A checkpoint's path is the choice of whoever saved it. On a systemPath its files would replace the programs and
 	// the configuration of another user's command, so such a path is never inherited, unless it is a sourcePath.
@@ -39,7 +42,7 @@ func checkJobPath(options *tinev1.MountOptions) error {
 }
 
 // chooseJobPath sets the job path of a new mount that has its base and its path, and holds that directory if asked to.
-func (g *Manager) chooseJobPath(saved *record.Mount, options *tinev1.MountOptions) {
+func (g *Manager) chooseJobPath(saved *record.Mount, options *tinev1.MountOptions) error {
 	path := ""
 	if options.GetInheritJobPath() {
 		path = resolveJobPath(saved, options,
@@ -49,13 +52,14 @@ func (g *Manager) chooseJobPath(saved *record.Mount, options *tinev1.MountOption
 		path = resolveJobPath(saved, options, options.GetJobPath())
 	}
 	if path == "" || path == saved.Path {
-		return
+		return nil
 	}
 	saved.JobPath = path
 	saved.IsJobPathHeld = options.GetHoldJobPath()
-	if saved.IsJobPathHeld {
-		g.holdJobPath(saved)
+	if !saved.IsJobPathHeld {
+		return nil
 	}
+	return g.holdJobPath(saved)
 }
 
 // resolveJobPath returns the path that the job will get as its working directory: on the host, one without symlinks.
@@ -88,17 +92,20 @@ func (g *Manager) getAnchors() anchor.Directory {
 	return anchor.Directory(filepath.Join(filepath.Dir(g.SealedPath), "anchors"))
 }
 
-// anchorJobPath makes other processes' rmdir and rename of saved.JobPath fail. It logs a failure, unless that is
-// fs.ErrNotExist: `tine run` notices when its fork is detached.
+// anchorJobPath makes other processes' rmdir and rename of saved.JobPath and its ancestors fail. It logs a failure,
+// unless that is fs.ErrNotExist: `tine run` notices when its fork is detached.
 func (g *Manager) anchorJobPath(saved *record.Mount) error {
 	path := saved.JobPath
 	if enclosing := g.mounts.findByPath(path); enclosing != nil {
 		path = enclosing.record.Path // The job has a directory of its own in the place of that workspace.
 	}
 	_, err := localdir.FindDirectoryID(path, saved.Creator)
-	if err == nil {
+	for count := 0; err == nil && path != "/" && count < maxAnchorCount; count++ {
 		err = localdir.UseResolvedPath(path, caller.Identity{},
 			func(pinnedPath string) error { return g.getAnchors().Add(saved.ID, pinnedPath) })
+		if err == nil {
+			path = filepath.Dir(filepath.Dir(path)) // An anchor holds the parent too.
+		}
 	}
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
 		g.Logger.Warn("cannot protect a job path against removal", "path", path, "error", err)

@@ -174,12 +174,13 @@ func (g *Manager) newRecord(c *call.Call, options *tinev1.MountOptions) (*record
 		RequestID: c.RequestID, Creator: c.Identity, Owner: caller.Identity{UID: c.Identity.UID, GID: c.Identity.GID},
 		MaxBytes: int64(options.GetMaxBytes()), Autosave: options.GetAutosave().AsDuration(),
 		NoStaging: options.GetNoStaging(), Runner: findRunner(c, options),
-		CreatorNamespace: readMountNamespace(c.Peer.ProcessID),
 	}
 	if owner := options.GetOwner(); owner != nil {
 		saved.Owner = caller.Identity{UID: owner.GetUid(), GID: owner.GetGid()}
 	}
-	err := cmp.Or(checkJobPath(options), profile.CheckPrefetchPaths(options.GetPrefetch()), g.CheckStore())
+	var err error
+	saved.CreatorJobIDs, err = g.listEnclosingJobs(c.Peer)
+	err = cmp.Or(err, checkJobPath(options), profile.CheckPrefetchPaths(options.GetPrefetch()), g.CheckStore())
 	if err != nil {
 		return nil, err
 	}
@@ -264,7 +265,9 @@ func (g *Manager) runOpening(ctx context.Context, c *call.Call, o *opening, requ
 			return nil, err
 		}
 	}
-	g.chooseJobPath(o.record, request.options)
+	if err := g.chooseJobPath(o.record, request.options); err != nil {
+		return nil, err
+	}
 	o.record.Restore, err = g.planReplays(ctx, c, state)
 	if err != nil {
 		return nil, err

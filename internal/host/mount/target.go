@@ -12,7 +12,6 @@ import (
 
 	"github.com/nuvola-labs/tine/internal/caller"
 	"github.com/nuvola-labs/tine/internal/errcode"
-	"github.com/nuvola-labs/tine/internal/failpoint"
 	"github.com/nuvola-labs/tine/internal/host/call"
 	"github.com/nuvola-labs/tine/internal/host/mount/placeholder"
 	"github.com/nuvola-labs/tine/internal/host/record"
@@ -144,13 +143,15 @@ func (m *Mount) attachNewMount(ctx context.Context, target *os.File, beforeAttac
 		}
 		defer func() { _ = target.Close() }() // It was opened with O_PATH.
 	}
-	if err := m.attach(ctx, target, m.mayWrite(), beforeAttach); err != nil {
+	endAttach := func() {}
+	defer func() { endAttach() }()
+	return m.attach(ctx, target, m.mayWrite(), func() (err error) {
+		if err := beforeAttach(); err != nil {
+			return err
+		}
+		endAttach, err = m.hideFromJobs(target)
 		return err
-	}
-	failpoint.Pause("mount-before-hiding")
-	waitUntilHidden := m.hideFromJobs()
-	waitUntilHidden()
-	return nil
+	})
 }
 
 // coverPath puts a placeholder on the path of a detached mount. It needs accessMutex.

@@ -61,8 +61,8 @@ type Mount struct {
 	OwnerProcess *caller.Process `json:"owner_process,omitempty"`
 	// Runner, if not nil, is the process that runs the mount's job. While it lives, no other may unmount.
 	Runner *caller.Process `json:"runner,omitempty"`
-	// CreatorNamespace names the mount namespace of the process that asked for the mount.
-	CreatorNamespace string `json:"creator_namespace,omitempty"`
+	// CreatorJobIDs has the mount ids of the jobs that the creator belongs to. The mount is not hidden from those.
+	CreatorJobIDs []string `json:"creator_job_ids,omitempty"`
 	// CreatedAt is zero in a record of release 0.1.0.
 	CreatedAt     time.Time     `json:"created_at,omitzero"`
 	IsReadOnly    bool          `json:"read_only"`

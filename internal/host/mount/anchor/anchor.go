@@ -20,7 +20,8 @@ import (
 // Directory is the path of the directory that holds a daemon's anchors, each under its id.
 type Directory string
 
-// Add anchors the directory at path. It follows no symlink in the last name of path.
+// Add anchors the directory at path. It follows no symlink in the last name of path. The anchors of one id are stacked
+// on one mount point. A failure keeps the earlier ones, and perhaps a part of this one, until Remove.
 func (d Directory) Add(id, path string) error {
 	parent, err := unix.OpenTree(unix.AT_FDCWD, filepath.Dir(path), unix.OPEN_TREE_CLONE|unix.OPEN_TREE_CLOEXEC)
 	if err != nil {
@@ -37,13 +38,14 @@ func (d Directory) Add(id, path string) error {
 	if err == nil {
 		err = moveMount(parent, unix.AT_FDCWD, mountPoint)
 	}
-	if err == nil {
-		err = errors.Join(mountEmpty(unix.AT_FDCWD, mountPoint), mountEmpty(parent, filepath.Base(path)))
-	}
 	if err != nil {
-		return errors.Join(err, d.Remove(id))
+		return err
 	}
-	return nil
+	if err := mountEmpty(unix.AT_FDCWD, mountPoint); err != nil {
+		// The copy must not stay visible in the daemon's directory.
+		return errors.Join(err, unix.Unmount(mountPoint, unix.MNT_DETACH|unix.UMOUNT_NOFOLLOW))
+	}
+	return mountEmpty(parent, filepath.Base(path))
 }
 
 func mountEmpty(directory int, name string) error {

@@ -1,0 +1,92 @@
+package recipes_test
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/nuvola-labs/tine/internal/devcluster"
+)
+
+func TestRenameOfAnAncestorOfItsPathSendsNoWriteOfAJobElsewhere(t *testing.T) {
+	t.Parallel()
+	f := newSmallFixture(t)
+	require.Empty(t, f.runScript(jobFunctions+`mkdir -p a/b/c/d
+		start_job job 'echo late >$SCRATCH/a/b/c/d/job/output' main --at a/b/c/d/job
+		for ancestor in a a/b a/b/c a/b/c/d; do expect_status 1 mv $ancestor renamed; done
+		finish_job job; ls -A a/b/c/d; mv a/b/c c; mv a renamed`))
+	require.Equal(t, "late", f.readSavedFile("job", "output"))
+}
+
+// newSharedFixture returns a fixture whose directory "shared" propagates mounts, and the directory of its failpoints.
+// Other tests' namespaces would receive those mounts, so its test does not run in parallel.
+func newSharedFixture(t *testing.T) (f fixture, failpointDirectory string) {
+	failpointDirectory = t.TempDir()
+	t.Setenv("TINE_FAILPOINT_DIR", failpointDirectory)
+	f = newFixture(t, devcluster.Options{
+		ServerCount: 1, HostCount: 1, HostArguments: []string{"--operator-group=4242"},
+	})
+	f.runScript(`install -d -m 777 shared; mount --bind shared shared; mount --make-shared shared`)
+	return f, failpointDirectory
+}
+
+const removeSharedScript = `umount --lazy shared; rm -r shared`
+
+func TestWorkspaceIsHiddenFromARunningJobWhileItIsMounted(t *testing.T) {
+	f, failpointDirectory := newSharedFixture(t)
+	defer f.runScript(removeSharedScript)
+	require.Empty(t, f.runScript(jobFunctions+`step=`+failpointDirectory+`/overlay-attached
+		start_job job 'ls -A $SCRATCH/shared/later' main --at workspace --rm
+		touch $step.pause; tine fork main shared/later >&2 & fork=$!
+		wait_until test -e $step.reached; test -e shared/later/src; finish_job job
+		rm $step.pause; wait $fork; tine unmount shared/later >&2`), "the job saw another workspace")
+}
+
+func TestLaterWorkspaceIsHiddenFromANamespaceThatAJobCreates(t *testing.T) {
+	f, _ := newSharedFixture(t)
+	defer f.runScript(removeSharedScript)
+	for _, uid := range []string{"0", "4242"} {
+		// The shell stays in the job's own namespace. The rejected unmount attaches the overlay a second time.
+		require.Equal(t, "original", f.runScript(`cd shared
+			setpriv --reuid `+uid+` --regid `+uid+` --clear-groups bash -eu <<'END'`+shellFunctions+`
+			mkdir $UID; cd $UID`+jobFunctions+`
+			echo 'cd $SCRATCH; touch nested; until [ -e mounted ] || ((SECONDS > 120)); do sleep 0.05; done
+				ls -A later; tine fork main own >&2; cat own/src/file; tine unmount ./own >&2' >script
+			start_job job$UID 'unshare --map-current-user --mount --propagation slave bash -e $SCRATCH/script; exit' \
+				main --at workspace
+			touch job$UID.continue; wait_until test -e nested
+			tine fork main later --exclude cache >&2; touch later/cache
+			expect_status 6 tine unmount ./later --checkpoint >&2
+			touch mounted; finish_job job$UID; test -e later/src/file; tine discard ./later >&2`+"\nEND"))
+	}
+}
+
+func TestWorkspaceThatIsMountedAboveTheJobPathDuringItsStartIsHidden(t *testing.T) {
+	f, failpointDirectory := newSharedFixture(t)
+	defer f.runScript(removeSharedScript)
+	// The job's user may not create its path, so the parent's directory stays empty.
+	require.Equal(t, "src\noriginal", f.runScript(`mkdir shared/parent; install -d -m 777 steps
+		step=steps/job-before-directory; touch $step.pause
+		TINE_FAILPOINT_DIR=$PWD/steps setpriv --reuid 4242 --regid 4242 --clear-groups \
+			tine run main --rm --at shared/parent/src -- sh -ec 'ls -A ..; cat $PWD/src/file' & job=$!
+		wait_until test -e $step.reached
+		attached=`+failpointDirectory+`/overlay-attached; touch $attached.pause
+		tine fork main shared/parent --exclude cache >&2 & fork=$!
+		wait_until test -e $attached.reached; rm $step.pause; wait $job; rm $attached.pause; wait $fork`))
+
+	// Root's job has unmounted its copy of the overlay, so the host's unmount removes the cover in its place.
+	require.Equal(t, "src\noriginal", f.runScript(`step=steps/job-before-directory; rm $step.reached; touch $step.pause
+		TINE_FAILPOINT_DIR=$PWD/steps \
+			tine run main --rm --at shared/parent/src -- sh -ec 'ls -A ..; cat $PWD/src/file' & job=$!
+		wait_until test -e $step.reached
+		touch shared/parent/cache; expect_status 6 tine unmount shared/parent --checkpoint >&2
+		rm $step.pause; wait $job; tine discard shared/parent >&2`))
+}
+
+func TestRunThatCannotStartLeavesItsRequestIDUnused(t *testing.T) {
+	t.Parallel()
+	f := newSmallFixture(t)
+	require.Equal(t, "ran", f.runScript(`touch path
+		run_job() { tine run main --name job --request-id id --at path -- echo ran; }
+		expect_status 125 run_job; rm path; run_job; expect_status 125 run_job`))
+}
