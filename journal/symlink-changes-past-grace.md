@@ -12,7 +12,7 @@ and then reconfigures the superblock with no change, which evicts the unused ino
 
 The reverse has the same race, and a miss there would leave a symlink that cannot be deleted. So the way back checks every symlink, and repeats the eviction in the background until none is immutable.
 
-**Left.** A symlink that a process holds with `O_PATH` cannot be evicted. Held across the switch, it stays changeable. Held across the way back, it stays immutable until at most 4 s after it is closed.
+**Left.** A symlink that a process holds with `O_PATH`, or watches with inotify and `IN_DONT_FOLLOW` as a model tester showed, cannot be evicted. Held across the switch, it stays changeable. Held across the way back, it stays immutable until at most 4 s after it is released.
 
 **Cost.** One attribute for each symlink of the layer, and a walk of its directories, in a switch by flags.
 

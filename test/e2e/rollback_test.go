@@ -4,6 +4,7 @@ import (
 	"errors"
 	"os"
 	"path/filepath"
+	"syscall"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -59,4 +60,23 @@ func TestRunFailsAfterARollbackThatAnotherCallerWasToldOf(t *testing.T) {
 	h.runScript(signals, "touch exit")
 	require.Equal(t, 125, waitForReply().exitStatus)
 	h.runTine("unmount", path, "--checkpoint")
+}
+
+func TestFirstSaveFailsAfterADiskFailureDuringAStop(t *testing.T) {
+	t.Parallel()
+	h, path := startHostWithJob(t)
+	h.runScript(path, "tine checkpoint; echo unsynced > result")
+	layers := h.openLayerVolume()
+	supervisorPID := h.getWorkerStatus("PPid")
+	step := h.pauseAt("stop-before-sync")
+	require.NoError(t, errors.Join(layers.Sync(), syscall.Kill(supervisorPID, syscall.SIGTERM)))
+	step.waitUntilReached()
+	require.NoError(t, layers.Shutdown())
+	layers.Close()
+	step.resume()
+	h.waitUntil("the daemon's exit", func() bool { return syscall.Kill(supervisorPID, 0) != nil })
+	require.NoError(t, h.startDaemon())
+	h.waitForState("job", "writable")
+	h.requireError("corrupt", rollbackMessage, "checkpoint", "job")
+	h.runTine("checkpoint", "job")
 }

@@ -9,6 +9,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/nuvola-labs/tine/internal/errcode"
+	"github.com/nuvola-labs/tine/internal/failpoint"
 	"github.com/nuvola-labs/tine/internal/host/mount/lifecycle"
 )
 
@@ -40,10 +41,13 @@ func (g *Manager) DetachAll(ctx context.Context) error {
 	err = errors.Join(err, g.detachListed(ctx))
 	g.removeAnchors(func(string) bool { return false })
 	// This comes last, because a sync waits for the data of every layer, and must delay no seal.
+	failpoint.Pause("stop-before-sync")
+	var syncs errgroup.Group
+	syncs.SetLimit(maxConcurrentRecoveries) // Concurrent syncs share a commit.
 	for _, m := range g.mounts.listVisible() {
-		m.recordDurableLayer()
+		syncs.Go(m.syncStoppedLayer)
 	}
-	return err
+	return errors.Join(err, syncs.Wait())
 }
 
 func (g *Manager) detachListed(ctx context.Context) error {
@@ -83,12 +87,17 @@ func (m *Mount) shutDown(ctx context.Context) error {
 	return nil
 }
 
-// recordDurableLayer keeps the next start from replacing a new layer that is missing.
-func (m *Mount) recordDurableLayer() {
+// syncStoppedLayer records a failure as a rollback, because the next start finds no failed overlay, and the job may
+// outlive the daemon. A success keeps that start from replacing a new layer that is missing.
+func (m *Mount) syncStoppedLayer() error {
+	if m.layer.Sync(0) != nil {
+		return m.manager.recordRollback(m.record.ID)
+	}
 	m.recordMutex.Lock()
 	isRecorded := m.record.LayerIntent == nil || m.savedHead.IsLayerDurable
 	m.recordMutex.Unlock()
-	if !isRecorded && m.layer.Sync(0) == nil {
+	if !isRecorded {
 		m.saveHeadWith(true)
 	}
+	return nil
 }
