@@ -191,7 +191,7 @@ func (h host) waitUntil(description string, isReached func() bool) {
 // sumMetric adds the samples of the host's metrics whose line starts with prefix.
 func (h host) sumMetric(prefix string) (sum float64) {
 	h.Helper()
-	for line := range strings.Lines(h.runScript("", "curl -sf http://"+h.node.MetricsAddress+"/metrics")) {
+	for line := range strings.Lines(h.runScript("", "curl -sf -m 60 http://"+h.node.MetricsAddress+"/metrics")) {
 		var value float64
 		if strings.HasPrefix(line, prefix) {
 			_, err := fmt.Sscan(line[strings.LastIndexByte(line, ' '):], &value)

@@ -101,13 +101,15 @@ func TestGraceDeadlineHoldsWhileAReadyWorkerHangs(t *testing.T) {
 			defer func() { require.NoError(t, log.Close()) }()
 			steps := []pausedStep{h.pauseAt("access-switch")}
 			require.NoError(t, h.cluster.Kill(t.Context(), "server0"))
-			// The heartbeat stops too late for the supervisor's hang timeout of 2 s.
+			// The worker may be replaced near the deadline, and the next one serves no metrics while it is paused.
 			var deadline time.Time
-			h.waitUntil("the last 2 s of the grace window", func() bool {
+			h.waitUntil("a deadline that no renewal extends", func() bool {
 				remaining := time.Duration(h.sumMetric("tine_host_grace_remaining_seconds") * float64(time.Second))
 				deadline = time.Now().Add(remaining)
-				return remaining < 2*time.Second
+				return remaining < 10*time.Second
 			})
+			// The heartbeat stops too late for the supervisor's hang timeout of 2 s.
+			time.Sleep(time.Until(deadline) - 2*time.Second)
 			for _, stepName := range stepNames {
 				steps = append(steps, h.pauseAt(stepName))
 			}
