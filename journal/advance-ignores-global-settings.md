@@ -19,3 +19,6 @@ An untracked `.gitattributes` that changes only line ends or `$Id$` counts as a 
 A program that calls the API must send its settings itself. A new fork has no path yet, so neither `includeIf` nor its repository's includes of outside files are read for it.
 
 **Tests.** `TestAdvanceAppliesAGlobalConversionOrIsRejected` failed before the fix. `TestAdvanceReadsIncludedAndUntrackedSettings` covers the checkout's own files.
+
+**Faults of the fix**, found by a model tester. From a subdirectory, git read the settings of a nested repository; it now runs in the mount's root. Global attribute files over 4,096 bytes hit the API's limit for any field; theirs is now 512 KiB.
+`TestAdvanceIgnoresANestedRepositoryAndHarmlessAttributes` covers both.

@@ -6,9 +6,12 @@ import (
 	"os"
 	"path/filepath"
 
+	"github.com/moby/sys/mountinfo"
+
 	"github.com/nuvola-labs/tine/api/tinev1"
 	"github.com/nuvola-labs/tine/internal/errcode"
 	"github.com/nuvola-labs/tine/internal/gitrepo/gitconfig"
+	"github.com/nuvola-labs/tine/internal/gitrepo/gitmount"
 )
 
 // readGitSettings returns what the caller's `git checkout` in directory would depend on, or nil.
@@ -26,7 +29,7 @@ func (a *application) readGitSettings(ctx context.Context, directory string) (*t
 	}, nil
 }
 
-// findGitDirectory returns a directory of the mount that selector names. If this process cannot enter one, it returns
+// findGitDirectory returns the root of the mount that selector names. If this process cannot enter that, it returns
 // the root directory, where git has no repository's settings.
 func (a *application) findGitDirectory(ctx context.Context, selector string) (string, error) {
 	candidates := []string{selector}
@@ -43,8 +46,14 @@ func (a *application) findGitDirectory(ctx context.Context, selector string) (st
 		}
 	}
 	for _, candidate := range candidates {
-		if _, err := os.Stat(candidate + "/."); err == nil {
-			return candidate, nil
+		// A subdirectory can have a repository of its own, and be a mount point too.
+		directory, err := filepath.EvalSymlinks(candidate)
+		for ; err == nil && directory != "/"; directory = filepath.Dir(directory) {
+			isMountPoint, _ := mountinfo.Mounted(directory)
+			_, statErr := os.Stat(filepath.Join(directory, ".git", gitmount.ConfigFileName))
+			if statErr == nil && isMountPoint {
+				return directory, nil
+			}
 		}
 	}
 	return "/", nil

@@ -46,3 +46,13 @@ func TestAdvanceReadsIncludedAndUntrackedSettings(t *testing.T) {
 		expect_error failed_precondition 'untracked .gitattributes' advance job main
 		tine advance job main --force; cmp author/d1/f1 job/d1/f1; git -C job diff --quiet`)
 }
+
+func TestAdvanceIgnoresANestedRepositoryAndHarmlessAttributes(t *testing.T) {
+	t.Parallel()
+	newImportedFixture(t).runCommits(`
+		tine fork main job --name job; push 'echo edit >>d1/f1'
+		git init -q job/nested; git -C job/nested config core.autocrlf true
+		export GIT_CONFIG_GLOBAL=$PWD/global.config; git config --global core.attributesFile $PWD/attributes
+		seq -f '*.%g diff=other' 1000 >attributes
+		(cd job/nested; tine advance main); cmp author/d1/f1 job/d1/f1`)
+}

@@ -38,3 +38,15 @@ func TestLinkedWorktreeCanBeMovedInALaterMount(t *testing.T) {
 		cd job; mkdir trees; mv topic trees; git -C trees/topic branch --show-current || true`)
 	require.Equal(t, "topic", branch, "the moved worktree has no repository")
 }
+
+func TestHardLinkedWorktreeStaysInItsFork(t *testing.T) {
+	t.Parallel()
+	newImportedFixture(t).run(`
+		tine fork main job --name job; git -C job worktree add -q topic -b topic; mkdir job/old
+		for step in 'cp -al job/topic job/old' 'mv job/old/topic job/backup' 'ln job/d1/f1 job/link'; do
+			$step; fork=$(tine fork $(tine checkpoint job --quiet) --json | jq -r .path)
+			expect 3 $(find $fork -name .git | wc -l)
+			for file in $(find $fork -name .git -type f); do
+				expect $fork/.git "$(git -C ${file%/*} rev-parse --path-format=absolute --git-common-dir)"; done
+		done; tine unmount job`)
+}

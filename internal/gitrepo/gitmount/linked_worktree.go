@@ -37,7 +37,7 @@ func (m *Monitor) isolateDirectory(ctx context.Context, prefix string, directory
 			case child.Deleted || child.IsExcluded:
 			case child.Type == tree.Directory:
 				*child = m.isolateDirectory(ctx, prefix+child.Name+"/", *child)
-			case child.Name == gitDirectoryName && child.Type == tree.File && child.Open != nil && child.Link == nil &&
+			case child.Name == gitDirectoryName && child.Type == tree.File && child.Open != nil &&
 				child.Size <= maxGitFileSize:
 				if err := m.rewriteGitFile(ctx, prefix, child); err != nil {
 					return nil, err
@@ -69,6 +69,7 @@ func (m *Monitor) rewriteGitFile(ctx context.Context, prefix string, captured *s
 	}
 	relativePath, err := filepath.Rel("./"+prefix, repository)
 	content = []byte(gitFilePrefix + relativePath + "\n")
+	captured.Link = nil // The other names of the file need another content.
 	captured.Size = int64(len(content))
 	captured.Open = snapshot.OpenBytes(content)
 	return err

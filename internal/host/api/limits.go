@@ -21,6 +21,8 @@ const (
 	// maxPageTokenLength has room for an encoded path, which in a snapshot may be longer than PATH_MAX.
 	maxPageTokenLength = 512 << 10
 	maxElementCount    = 1024
+	// maxAttributesLength bounds GitSettings.attributes, and fits into a request also in base64.
+	maxAttributesLength = 512 << 10
 )
 
 // checkFields bounds every field of a request, so that a field that is added later is bounded too.
@@ -69,6 +71,9 @@ func checkValue(field protoreflect.FieldDescriptor, value protoreflect.Value) er
 	case string:
 		return checkString(field.Name(), typed)
 	case []byte:
+		if field.Name() == "attributes" {
+			return checkLength("the text of git's global attribute files", len(typed), maxAttributesLength)
+		}
 		return checkLength(field.Name(), len(typed), maxStringLength)
 	case protoreflect.Message:
 		duration, isDuration := typed.Interface().(*durationpb.Duration)
