@@ -21,4 +21,4 @@ A program that calls the API must send its settings itself. A new fork has no pa
 **Tests.** `TestAdvanceAppliesAGlobalConversionOrIsRejected` failed before the fix. `TestAdvanceReadsIncludedAndUntrackedSettings` covers the checkout's own files.
 
 **Faults of the fix**, found by a model tester. From a subdirectory, git read the settings of a nested repository; it now runs in the mount's root. Global attribute files over 4,096 bytes hit the API's limit for any field; theirs is now 512 KiB.
-`TestAdvanceIgnoresANestedRepositoryAndHarmlessAttributes` covers both.
+`TestAdvanceIgnoresANestedRepositoryAndHarmlessAttributes` covers both, and a global `core.sparseCheckout` with no patterns, which was rejected although git ignores it.

@@ -31,7 +31,12 @@ func (a *advance) checkConfig() error {
 		own = append(own, variables...)
 	}
 	a.config = slices.Concat(listVariables(a.Settings.Defaults), own, listVariables(a.Settings.Overrides))
-	isOverridden := map[string]bool{}
+	patterns, err := a.checkout.findEntry(a.ctx, "info/sparse-checkout")
+	if err != nil {
+		return err
+	}
+	// Without patterns, git ignores core.sparseCheckout.
+	isOverridden := map[string]bool{"core.sparsecheckout": patterns == nil}
 	for _, variable := range slices.Backward(a.config) {
 		switch {
 		case isOverridden[variable.Key] || isSupportedSetting(variable):

@@ -53,6 +53,6 @@ func TestAdvanceIgnoresANestedRepositoryAndHarmlessAttributes(t *testing.T) {
 		tine fork main job --name job; push 'echo edit >>d1/f1'
 		git init -q job/nested; git -C job/nested config core.autocrlf true
 		export GIT_CONFIG_GLOBAL=$PWD/global.config; git config --global core.attributesFile $PWD/attributes
-		seq -f '*.%g diff=other' 1000 >attributes
+		seq -f '*.%g diff=other' 1000 >attributes; git config --global core.sparseCheckout true
 		(cd job/nested; tine advance main); cmp author/d1/f1 job/d1/f1`)
 }
