@@ -129,7 +129,9 @@ func (f *fixture) startLayers() Layers {
 	directory := f.TempDir()
 	require.NoError(f, unix.Mount("layers", directory, "tmpfs", 0, "size=16g"))
 	f.Cleanup(func() { require.NoError(f, unix.Unmount(directory, unix.MNT_DETACH)) })
-	layers, err := layer.NewManager(f.Context(), layer.Config{Directory: directory, CapacityBytes: 1 << 30})
+	// The default headroom would take 5 GiB of memory for each parallel test.
+	layers, err := layer.NewManager(f.Context(),
+		layer.Config{Directory: directory, CapacityBytes: 1 << 30, MaxHeadroomBytes: 256 << 20})
 	require.NoError(f, err)
 	f.Cleanup(func() { require.NoError(f, layers.Close()) })
 	return NewLayers(layers)
