@@ -1,7 +1,6 @@
 package server_test
 
 import (
-	"cmp"
 	"context"
 	"fmt"
 	"net"
@@ -193,14 +192,15 @@ func TestRestoreIsRejectedBesideALeaderThatTheBackupLacks(t *testing.T) {
 	added := cluster.AddMember()
 	config := cluster.BuildConfig(added)
 	// Only the followers respond, as when the leader joined after the backup.
+	status, err := host.GetClusterStatus(t.Context(), &controlv1.GetClusterStatusRequest{})
+	require.NoError(t, err)
 	config.Dial = func(ctx context.Context, address string) (net.Conn, error) {
-		status, err := host.GetClusterStatus(ctx, &controlv1.GetClusterStatusRequest{})
 		for _, member := range status.GetServers() {
 			if member.GetAddress() == address && member.GetState() != "leader" {
 				return new(net.Dialer).DialContext(ctx, "tcp", address)
 			}
 		}
-		return nil, cmp.Or(err, error(errcode.Unavailable))
+		return nil, errcode.Unavailable
 	}
 	require.ErrorContains(t, server.Restore(t.Context(), config, "", cluster.Members[added:]), "is running")
 }

@@ -48,7 +48,7 @@ func TestRemovedHostStaysRejectedAfterARestore(t *testing.T) {
 }
 
 func TestRemovalByIDKeepsTheNameOfALapsedIDWithMounts(t *testing.T) {
-	cluster, older := startParallel(t, servertest.Options{Grace: 4 * time.Second})
+	cluster, older := startParallel(t, servertest.Options{Grace: 10 * time.Second})
 	mount, err := older.StartImport(t.Context(), "job")
 	require.NoError(t, err)
 	_, err = mount.Publish(t.Context(), mount.StartAttempt())

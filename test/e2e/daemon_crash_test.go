@@ -21,6 +21,13 @@ func (h host) findWatchdogPID() int {
 	return pid
 }
 
+func (h host) signalWatchdog(signal syscall.Signal) {
+	h.Helper()
+	pid := h.findWatchdogPID()
+	require.NotZero(h, pid)
+	require.NoError(h, syscall.Kill(pid, signal))
+}
+
 // killDaemonAndWatchdog ends the FUSE connection too, so the next start must replace every overlay.
 func (h host) killDaemonAndWatchdog() {
 	h.Helper()
@@ -57,8 +64,9 @@ func TestJobKeepsReadingAfterItsDaemonRestarts(t *testing.T) {
 func TestJobOutlastsACrashAfterItsWatchdogWasReplaced(t *testing.T) {
 	t.Parallel()
 	h, path := startHostWithJob(t)
+	h.pauseAt("connection-timeout")
 	run, _ := h.startShell(path)
-	require.NoError(t, syscall.Kill(h.findWatchdogPID(), syscall.SIGKILL))
+	h.signalWatchdog(syscall.SIGKILL)
 	h.waitUntil("the record of a new watchdog", func() bool {
 		pid := h.findWatchdogPID()
 		saved := h.runScript(h.node.Directory, "cat $(find . -xdev -maxdepth 3 -type f -name connection)")
@@ -89,7 +97,7 @@ func TestShutdownAfterACrashSealsTheMounts(t *testing.T) {
 	require.NoError(t, h.cluster.Kill(t.Context(), h.node.Name))
 	step.waitUntilReached()
 	step.resume()
-	require.NoError(t, syscall.Kill(h.findWatchdogPID(), syscall.SIGTERM))
+	h.signalWatchdog(syscall.SIGTERM)
 	h.waitUntil("the end of the watchdog", func() bool { return h.findWatchdogPID() == 0 })
 	_, err = log.WriteString("line\n")
 	require.ErrorIs(t, err, syscall.EPERM)

@@ -17,7 +17,7 @@ import (
 )
 
 const (
-	layerGuestCount = 3
+	layerGuestCount = 4
 	layerCoreCount  = 2
 	// bpfCoreCount is for the guests that attach BPF programs, which patches the kernel's code. With two emulated
 	// processors such a guest sometimes locks up.
@@ -96,6 +96,7 @@ var (
 	pauseTests = []testCase{
 		{"layer", "TestCheckpointIsPointInTimeUnderEveryWriter"},
 		{"layer", "TestWritersResumeAfterWorkerDiesInPause"},
+		{"layer", "TestBusyLayersOfOneVolumeAreSavedConcurrently"},
 	}
 	// placeholderTests replace overlays, which Linux 6.1 must do without mounting beneath them.
 	placeholderTests = []testCase{
@@ -169,7 +170,9 @@ func TestOldKernels(t *testing.T) {
 		"6.1":  slices.Concat(slowLayerTests, xfsTests, abortTests, errorNumberTests, notificationTests),
 		"6.12": slices.Concat(slowLayerTests, xfsTests, abortTests, errorNumberTests),
 	} {
-		startGuest(version, "main-job", bpfCoreCount, mainJobTests)
+		for index, test := range mainJobTests {
+			startGuest(version, fmt.Sprint("main-job", index), bpfCoreCount, []testCase{test})
+		}
 		startGuest(version, "deadline", bpfCoreCount, deadlineTests)
 		startGuest(version, "shared-directory", layerCoreCount, sharedDirectoryTests)
 		for index, test := range pauseTests {
