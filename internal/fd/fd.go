@@ -44,10 +44,14 @@ func open(parent int, name string, flags int) (int, error) {
 
 // OpenBeneath is OpenFile for a path of any length below root.
 func OpenBeneath(root int, path string) (int, error) {
-	how := unix.OpenHow{
-		Flags:   unix.O_RDONLY | unix.O_NONBLOCK | unix.O_NOCTTY | unix.O_CLOEXEC,
-		Resolve: unix.RESOLVE_NO_SYMLINKS | unix.RESOLVE_NO_XDEV,
-	}
+	return openBeneath(root, path, unix.O_RDONLY|unix.O_NONBLOCK|unix.O_NOCTTY)
+}
+
+// OpenPathBeneath is OpenBeneath with O_PATH, which breaks no lease and causes no event.
+func OpenPathBeneath(root int, path string) (int, error) { return openBeneath(root, path, unix.O_PATH) }
+
+func openBeneath(root int, path string, flags uint64) (int, error) {
+	how := unix.OpenHow{Flags: flags | unix.O_CLOEXEC, Resolve: unix.RESOLVE_NO_SYMLINKS | unix.RESOLVE_NO_XDEV}
 	if len(path) < unix.PathMax {
 		return unix.Openat2(root, path, &how)
 	}
@@ -57,7 +61,7 @@ func OpenBeneath(root int, path string) (int, error) {
 		return -1, err
 	}
 	defer Close(directory)
-	return OpenBeneath(directory, path[separator+1:])
+	return openBeneath(directory, path[separator+1:], flags)
 }
 
 // IsReplaced reports whether err says that a name was removed, or now has another type, since it was last seen.

@@ -14,6 +14,9 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/nuvola-labs/tine/internal/capture"
+	"github.com/nuvola-labs/tine/internal/fd"
+	"github.com/nuvola-labs/tine/internal/layer/overlay"
+	"github.com/nuvola-labs/tine/internal/writers/gate"
 )
 
 // lockPaths returns once a pause has the inode locks of paths, which the job must not have.
@@ -165,4 +168,72 @@ func TestInodeLocksEndWithTheirWorker(t *testing.T) {
 	require.NoError(t, <-result)
 	f.reopenLayer()
 	f.verifyCheckpoint()
+}
+
+// A killed worker keeps its descriptors while one of its threads waits for a lock. The job's listing is next in line
+// for that lock, and keeps it for as long as the pause's fanotify group exists.
+func TestInodeLocksEndWithWorkerThatWaitsForOne(t *testing.T) {
+	f := startMemoryFixture(t, map[string]string{"merged/file": "data"})
+	f.writeFile("merged/new", "data")
+	directory := f.openFile("merged", os.O_RDONLY)
+	f.stopManager()
+	startTime := time.Now()
+	worker := startProcess(t, newChildCommand("pause-layer", f.config.Directory, f.id, "merged"))
+	require.Equal(t, "<nil>", worker.readLine())
+	require.Eventually(t, func() bool { return countHeldLockRequests(worker.command.Process.Pid) == 1 },
+		conditionTimeout, time.Millisecond)
+	result := startHeldCall(t, func() error {
+		_, err := directory.Readdirnames(0)
+		return err
+	})
+	require.NoError(t, getError(fmt.Fprintln(worker.input, f.getPath("merged/created"))))
+	statusPath := "/proc/" + worker.readLine() + "/status"
+	require.Eventually(t, func() bool {
+		status, _ := os.ReadFile(statusPath) // It stays empty.
+		return strings.Contains(string(status), "State:\tD")
+	}, conditionTimeout, time.Millisecond)
+	worker.kill()
+	require.NoError(t, <-result)
+	require.Less(t, time.Since(startTime), maxHoldDuration, "the worker's exit waited for the pause's timeout")
+	f.reopenLayer()
+	f.verifyCheckpoint()
+}
+
+// Neither the caller, which does not release the hold, nor the stopped helper runs any code to end it.
+func TestInodeLocksEndAtTimeoutWhileProcessesAreStopped(t *testing.T) {
+	f := startMemoryFixture(t, nil)
+	file := f.openFile("log", os.O_WRONLY|os.O_CREATE)
+	root := f.openFile("", os.O_RDONLY)
+	upper, err := fd.OpenDirectory(f.layer.root, overlay.UpperDirectory)
+	require.NoError(t, err)
+	defer fd.Close(upper)
+	// On a slow machine, the timeout may precede the start of the hold.
+	if release, err := gate.HoldWriters(t.Context(), int(root.Fd()), upper, []string{"log"}, time.Second); err == nil {
+		defer release()
+	}
+	for _, helper := range listChildren(os.Getpid(), "layer-locker") {
+		_ = unix.Kill(helper, unix.SIGSTOP) // The timeout may have passed.
+	}
+	f.waitForLockHelpers()
+	require.NoError(t, getError(file.WriteString("data")))
+	require.Equal(t, "data", f.readFile("log"))
+}
+
+func TestPauseAndAccessSearchKeepWriteLease(t *testing.T) {
+	f := startMemoryFixture(t, nil)
+	file := f.openFile("log", os.O_WRONLY|os.O_CREATE)
+	require.NoError(t, getError(unix.FcntlInt(file.Fd(), unix.F_SETLEASE, unix.F_WRLCK)))
+	checkLease := func() {
+		t.Helper()
+		lease, err := unix.FcntlInt(file.Fd(), unix.F_GETLEASE, 0)
+		require.NoError(t, err)
+		require.Equal(t, unix.F_WRLCK, lease)
+	}
+	resume, err := f.layer.startPause(t.Context(), capture.Pause{LockedPaths: []string{"", "log"}})
+	require.NoError(t, err)
+	resume()
+	f.waitForLockHelpers()
+	checkLease()
+	require.Equal(t, []capture.Access{capture.BufferedAccess}, f.layer.findAccess([]string{"log"}))
+	checkLease()
 }

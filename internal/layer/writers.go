@@ -113,15 +113,17 @@ func (l *Layer) startFreeze(ctx context.Context, target freeze.Target) (thaw fun
 // That lasts until release or endHold is called, and at most for maxHoldDuration.
 func (l *Layer) holdWriters(ctx context.Context, overlayRoot int, lockedPaths []string) (release func()) {
 	var admit func()
-	if overlayRoot < 0 || len(lockedPaths) == 0 {
-		admit = gate.HoldOpens(overlayRoot)
-	} else {
+	if overlayRoot >= 0 && len(lockedPaths) > 0 {
 		upper, _ := fd.OpenDirectory(l.root, overlay.UpperDirectory) // HoldWriters fails with -1.
 		defer fd.Close(upper)
 		var err error
-		if admit, err = gate.HoldWriters(ctx, overlayRoot, upper, lockedPaths); err != nil && ctx.Err() == nil {
+		admit, err = gate.HoldWriters(ctx, overlayRoot, upper, lockedPaths, maxHoldDuration)
+		if err != nil && ctx.Err() == nil {
 			l.manager.config.Logger.Warn("cannot lock the busy files of a layer", "layer", l.id, "error", err)
 		}
+	}
+	if admit == nil {
+		admit = gate.HoldOpens(overlayRoot)
 	}
 	admitOnce := sync.OnceFunc(admit)
 	l.releaseHold.Store(&admitOnce)
@@ -162,7 +164,7 @@ func (l *Layer) findAccess(paths []string) []capture.Access {
 	}
 	defer root.Close() //nolint:errcheck // It is only read.
 	for index, path := range paths {
-		if file, err := fd.OpenBeneath(int(root.Fd()), path); err == nil {
+		if file, err := fd.OpenPathBeneath(int(root.Fd()), path); err == nil {
 			var stat unix.Stat_t
 			_ = unix.Fstat(file, &stat) // No handle has the inode 0.
 			accesses[index] = byInode[stat.Ino]

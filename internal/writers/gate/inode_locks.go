@@ -1,107 +1,90 @@
 package gate
 
 import (
+	"bufio"
 	"context"
+	"encoding/gob"
 	"errors"
 	"fmt"
 	"os"
+	"os/exec"
+	"runtime"
+	"syscall"
 	"time"
 
 	"golang.org/x/sys/unix"
-
-	"github.com/nuvola-labs/tine/internal/fd"
-)
-
-const (
-	// lockTimeout is how long HoldWriters waits for locks that the job has. Those are still taken when they are free.
-	lockTimeout      = 20 * time.Millisecond
-	lockPollInterval = 200 * time.Microsecond
-	anyOpenMask      = unix.FAN_OPEN_PERM | unix.FAN_ONDIR
 )
 
 // HoldWriters holds each open in the overlay of the directory root, of directories too, and takes the overlay's inode
 // lock of each of paths that exists. Every system call that changes such a file or directory then waits, with no
 // signal. Reads, stores through mappings, and all access through the mount of the upper directory upper go on.
 //
-// Nothing is held after release, which waits for nothing, or after the death of this process. The caller calls release
-// after an error too.
+// Nothing is held after an error, after release, which waits for nothing, after timeout, or after the death of this
+// process. That is so even if this process is stopped, or has threads that wait for the locks.
 //
 // An overlay that is asked to set a file's attributes locks its own inode, and then opens the upper file. A helper
-// process makes such a request, and a permission mark on the upper file keeps it in that open.
-func HoldWriters(ctx context.Context, root, upper int, paths []string) (release func(), err error) {
-	group, err := createHoldGroup()
-	if err != nil {
-		return func() {}, os.NewSyscallError("fanotify_init", err)
+// process makes such a request, and a permission mark on the upper file keeps it in that open. No signal ends a wait
+// for an inode lock, and a process with such a thread keeps its descriptors, so this one never has the fanotify group.
+func HoldWriters(ctx context.Context, root, upper int, paths []string, timeout time.Duration) (func(), error) {
+	helper := &exec.Cmd{
+		Path: "/proc/self/exe", Args: []string{lockHelperName},
+		SysProcAttr: &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL},
 	}
-	// A mark would hold these opens, so they all precede the first.
-	files := openForLocking(root, paths)
-	defer func() {
-		for _, file := range files {
-			_ = file.Close() // It is only read.
+	for _, directory := range []int{root, upper} {
+		duplicate, err := unix.FcntlInt(uintptr(directory), unix.F_DUPFD_CLOEXEC, 0)
+		if err != nil {
+			return nil, fmt.Errorf("pass a directory to %s: %w", lockHelperName, err)
+		}
+		file := os.NewFile(uintptr(duplicate), "directory")
+		defer file.Close() //nolint:errcheck // It is only read.
+		helper.ExtraFiles = append(helper.ExtraFiles, file)
+	}
+	input, inputErr := helper.StdinPipe()
+	output, outputErr := helper.StdoutPipe()
+	if err := errors.Join(inputErr, outputErr); err != nil {
+		return nil, fmt.Errorf("create the pipes of %s: %w", lockHelperName, err)
+	}
+	started := make(chan error)
+	replied := make(chan error, 1)
+	go func() {
+		// Pdeathsig follows this thread, which is never in an uninterruptible wait for the overlay.
+		runtime.LockOSThread()
+		defer runtime.UnlockOSThread()
+		err := helper.Start()
+		started <- err
+		if err == nil {
+			// After a failure there is no reply either.
+			_ = gob.NewEncoder(input).Encode(holdRequest{Paths: paths, Timeout: timeout})
+			replied <- readHoldReply(bufio.NewReader(output))
+			_ = helper.Wait() // The locks of a helper that was killed are free, which the caller's scans notice.
 		}
 	}()
-	err = lockFiles(ctx, group, upper, files)
-	markErr := unix.FanotifyMark(group, unix.FAN_MARK_ADD|unix.FAN_MARK_FILESYSTEM, anyOpenMask, root, ".")
-	return func() { closeHoldGroup(group) }, errors.Join(err, os.NewSyscallError("fanotify_mark", markErr))
+	err := <-started
+	if err != nil {
+		return nil, fmt.Errorf("start %s: %w", lockHelperName, err)
+	}
+	// The helper's lookups can wait for a directory's lock, which a job keeps while it waits for the store.
+	ctx, cancel := context.WithTimeout(ctx, timeout)
+	defer cancel()
+	select {
+	case err = <-replied:
+	case <-ctx.Done():
+		err = ctx.Err()
+	}
+	if err != nil {
+		_ = helper.Process.Kill() // It may have exited.
+		return nil, fmt.Errorf("%s: %w", lockHelperName, err)
+	}
+	return func() { _ = input.Close() }, nil
 }
 
-// openForLocking opens the regular files and directories among paths, each inode once. Their names are their paths.
-func openForLocking(root int, paths []string) (files []*os.File) {
-	isOpen := map[uint64]bool{}
-	for _, path := range paths {
-		// A FIFO may have the name by now, and its writer would notice a reader.
-		entry, err := unix.Openat2(root, "./"+path, &unix.OpenHow{
-			Flags: unix.O_PATH | unix.O_CLOEXEC, Resolve: unix.RESOLVE_NO_SYMLINKS | unix.RESOLVE_NO_XDEV,
-		})
-		if err != nil {
-			continue
-		}
-		var stat unix.Stat_t
-		_ = unix.Fstat(entry, &stat) // The type stays 0.
-		fileType := stat.Mode & unix.S_IFMT
-		if !isOpen[stat.Ino] && (fileType == unix.S_IFREG || fileType == unix.S_IFDIR) {
-			if file, err := unix.Open(fd.GetPath(entry), unix.O_RDONLY|unix.O_NONBLOCK|unix.O_CLOEXEC, 0); err == nil {
-				isOpen[stat.Ino] = true
-				files = append(files, os.NewFile(uintptr(file), "./"+path))
-			}
-		}
-		fd.Close(entry)
-	}
-	return files
-}
-
-// lockFiles returns once the helper has the locks of files, or lockTimeout after it has asked for them.
-func lockFiles(ctx context.Context, group, upper int, files []*os.File) error {
-	// The overlay reaches the upper files through a mount of its own, which this mark does not exempt.
-	const exempt = unix.FAN_MARK_ADD | unix.FAN_MARK_MOUNT | unix.FAN_MARK_IGNORED_MASK |
-		unix.FAN_MARK_IGNORED_SURV_MODIFY
-	if err := unix.FanotifyMark(group, exempt, unix.FAN_OPEN_PERM, upper, "."); err != nil {
-		return fmt.Errorf("exempt the upper directory's mount from a hold: %w", err)
-	}
-	var marked []*os.File
-	for _, file := range files {
-		upperFile, err := fd.OpenBeneath(upper, file.Name())
-		if err != nil {
-			continue // The job has renamed or removed it.
-		}
-		err = unix.FanotifyMark(group, unix.FAN_MARK_ADD, anyOpenMask, upperFile, "")
-		fd.Close(upperFile)
-		if err != nil {
-			return fmt.Errorf("mark %q for a hold: %w", file.Name(), err)
-		}
-		marked = append(marked, file)
-	}
-	if len(marked) == 0 {
-		return nil
-	} else if err := startLockHelper(ctx, marked); err != nil {
-		return err
-	}
-	for deadline := time.Now().Add(lockTimeout); time.Now().Before(deadline); time.Sleep(lockPollInterval) {
-		// TIOCINQ is FIONREAD. The job's opens count too, which can only shorten the wait.
-		queuedBytes, err := unix.IoctlGetUint32(group, unix.TIOCINQ)
-		if err != nil || int(queuedBytes) >= len(marked)*unix.FAN_EVENT_METADATA_LEN {
-			return os.NewSyscallError("FIONREAD", err)
-		}
+// readHoldReply reads the helper's error message, which is empty after success, up to a zero byte.
+func readHoldReply(output *bufio.Reader) error {
+	message, err := output.ReadString(0)
+	if err != nil {
+		return fmt.Errorf("exited without a reply: %w", err)
+	} else if len(message) > 1 {
+		return errors.New(message[:len(message)-1])
 	}
 	return nil
 }
