@@ -1,10 +1,13 @@
 package layer
 
 import (
+	"bufio"
+	"context"
 	"errors"
 	"fmt"
 	"io"
 	"os"
+	"path/filepath"
 	"runtime"
 	"strings"
 	"testing"
@@ -170,32 +173,49 @@ func TestInodeLocksEndWithTheirWorker(t *testing.T) {
 	f.verifyCheckpoint()
 }
 
+func init() {
+	// lock-and-create is a worker that locks a directory of an overlay, with a timeout that no test waits for. After a
+	// line of input, it prints its thread's id and creates a file in that directory.
+	childPrograms["lock-and-create"] = func(arguments []string) error {
+		rootPath, upperPath, directory := arguments[0], arguments[1], arguments[2]
+		root, _ := unix.Open(rootPath, unix.O_DIRECTORY|unix.O_CLOEXEC, 0) // HoldWriters fails with -1.
+		upper, _ := unix.Open(upperPath, unix.O_DIRECTORY|unix.O_CLOEXEC, 0)
+		release, err := gate.HoldWriters(context.Background(), root, upper, []string{directory}, 10*conditionTimeout)
+		if err != nil {
+			return err
+		}
+		defer release()
+		bufio.NewScanner(os.Stdin).Scan()
+		runtime.LockOSThread()
+		fmt.Println(unix.Gettid())
+		return os.WriteFile(filepath.Join(rootPath, directory, "created"), nil, 0o644)
+	}
+}
+
 // A killed worker keeps its descriptors while one of its threads waits for a lock. The job's listing is next in line
 // for that lock, and keeps it for as long as the pause's fanotify group exists.
 func TestInodeLocksEndWithWorkerThatWaitsForOne(t *testing.T) {
 	f := startMemoryFixture(t, map[string]string{"merged/file": "data"})
 	f.writeFile("merged/new", "data")
 	directory := f.openFile("merged", os.O_RDONLY)
-	f.stopManager()
-	startTime := time.Now()
-	worker := startProcess(t, newChildCommand("pause-layer", f.config.Directory, f.id, "merged"))
-	require.Equal(t, "<nil>", worker.readLine())
+	upperPath := fmt.Sprintf("/proc/%d/fd/%d/%s", os.Getpid(), f.layer.root, overlay.UpperDirectory)
+	worker := startProcess(t, newChildCommand("lock-and-create", f.getPath(""), upperPath, "merged"))
 	require.Eventually(t, func() bool { return countHeldLockRequests(worker.command.Process.Pid) == 1 },
 		conditionTimeout, time.Millisecond)
 	result := startHeldCall(t, func() error {
 		_, err := directory.Readdirnames(0)
 		return err
 	})
-	require.NoError(t, getError(fmt.Fprintln(worker.input, f.getPath("merged/created"))))
+	require.NoError(t, getError(fmt.Fprintln(worker.input)))
 	statusPath := "/proc/" + worker.readLine() + "/status"
 	require.Eventually(t, func() bool {
 		status, _ := os.ReadFile(statusPath) // It stays empty.
 		return strings.Contains(string(status), "State:\tD")
 	}, conditionTimeout, time.Millisecond)
-	worker.kill()
+	require.NoError(t, worker.command.Process.Kill())
+	require.Eventually(t, func() bool { return len(result) > 0 }, conditionTimeout, time.Millisecond)
 	require.NoError(t, <-result)
-	require.Less(t, time.Since(startTime), maxHoldDuration, "the worker's exit waited for the pause's timeout")
-	f.reopenLayer()
+	worker.kill() // It waits for the exit.
 	f.verifyCheckpoint()
 }
 

@@ -1,7 +1,6 @@
 package layer
 
 import (
-	"bufio"
 	"bytes"
 	"context"
 	"errors"
@@ -9,7 +8,6 @@ import (
 	"io"
 	"os"
 	"os/exec"
-	"runtime"
 	"syscall"
 	"testing"
 	"time"
@@ -90,7 +88,6 @@ func TestWriterUnderDebuggerIsFrozen(t *testing.T) {
 func init() {
 	// pause-layer is a worker that opens a layer, pauses its writers, and waits to be killed.
 	// It locks the paths that follow its two arguments, or else freezes.
-	// For each path in its input, it prints its thread's id and creates that file.
 	childPrograms["pause-layer"] = func(arguments []string) error {
 		manager, err := NewManager(context.Background(), newTestConfig(arguments[0]))
 		if err != nil {
@@ -103,14 +100,8 @@ func init() {
 		pause := capture.Pause{LockedPaths: arguments[2:], IsFreezing: len(arguments) == 2}
 		_, err = layer.startPause(context.Background(), pause)
 		fmt.Println(err)
-		runtime.LockOSThread()
-		for input := bufio.NewScanner(os.Stdin); input.Scan(); {
-			fmt.Println(unix.Gettid())
-			if err := os.WriteFile(input.Text(), nil, 0o644); err != nil {
-				return err
-			}
-		}
-		return nil
+		_, err = io.Copy(io.Discard, os.Stdin)
+		return err
 	}
 }
 

@@ -1,6 +1,7 @@
 package gate
 
 import (
+	"errors"
 	"os"
 	"path/filepath"
 	"testing"
@@ -9,6 +10,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/nuvola-labs/tine/internal/fd"
+	"github.com/nuvola-labs/tine/internal/knownbug"
 )
 
 // Without canUsePaths, this is the behavior before Linux 6.17.
@@ -32,4 +34,19 @@ func TestOpenForLockingKeepsWriteLease(t *testing.T) {
 		require.NoError(t, file.Close())
 		require.NoError(t, root.Close())
 	}
+}
+
+func TestWriteLeaseIsGrantedDuringPauseWithoutFileSetattr(t *testing.T) {
+	if knownbug.ExpectFailure(t, "checkpoint-kills-lease-holder", unix.EAGAIN.Error()) {
+		return
+	}
+	root, err := os.Open(t.TempDir())
+	require.NoError(t, err)
+	file, err := os.Create(filepath.Join(root.Name(), "file"))
+	require.NoError(t, err)
+	targets := openForLocking(int(root.Fd()), []string{"file"}, false)
+	require.Len(t, targets, 1)
+	_, err = unix.FcntlInt(file.Fd(), unix.F_SETLEASE, unix.F_WRLCK)
+	fd.Close(targets[0].descriptor)
+	require.NoError(t, errors.Join(err, file.Close(), root.Close()))
 }
