@@ -25,7 +25,7 @@ Closing the fanotify group admits the open, and the kernel then rejects the requ
 
 - The lock is the overlay's, and a capture reads the upper directory, so it waits for nothing. An ignore mark on its mount lets its opens pass.
 - It needs no process ids, so it holds hidden processes and io_uring too.
-- A wait for an inode lock is uninterruptible, and `pv > log` keeps its file's lock for as long as its pipe is empty. A worker with such a thread could not exit. So a helper process makes the calls, and the worker keeps the group.
+- A wait for an inode lock is uninterruptible, and `pv > log` keeps its file's lock for as long as its pipe is empty. A worker with such a thread could not exit. So a helper process makes the calls. The worker kept the group at first, which [was a mistake](killed-worker-keeps-inode-locks.md).
 - The locked paths are those that changed between the capture's scans, at most 256. The pause also holds opens of directories, which stops `rm -r` and `chmod -R`.
 - If a future kernel no longer opens the upper file there, the call returns at once, and the capture goes on to a freeze. `TestInodeLocksHoldEveryChangeBySystemCall` would fail.
 
@@ -58,5 +58,5 @@ It follows one failed pause with locks if a busy file is mapped, and three other
 
 - A job with a busy mapping has one more failed pause, and a search of `/proc`, before its freeze.
 - A growing log is read twice in the pause, where a freeze needed one read.
-- The pause opens the busy files for reading through the overlay. A job's watcher sees that, and a write lease is broken, as by any reader.
-- A daemon that is stopped in a pause holds that mount's busy files, as it already held its opens, until it continues or is killed.
+- The pause opens the busy directories through the overlay, and before Linux 6.17 the busy files too. A job's watcher sees that, and it [broke write leases](checkpoint-kills-lease-holder.md).
+- A daemon that is stopped in a pause holds that mount's busy files, as it already held its opens, until it continues or is killed, and at most for 10 s.
