@@ -37,6 +37,7 @@ var content = storetest.GenerateData(0, packBytes)
 func TestMain(m *testing.M) {
 	// The garbage collector would spend most of the time on the stacks of waiting jobs.
 	debug.SetGCPercent(400)
+	debug.SetMemoryLimit(12 << 30) // Otherwise that takes over 20 GB.
 	err := errors.Join(os.Setenv("AWS_ACCESS_KEY_ID", "KEY"), os.Setenv("AWS_SECRET_ACCESS_KEY", "SECRET"),
 		os.Unsetenv("AWS_PROFILE"), os.Unsetenv("AWS_CA_BUNDLE"))
 	if err != nil {
