@@ -3,6 +3,7 @@ package server_test
 import (
 	"testing"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/nuvola-labs/tine/api/controlv1"
@@ -61,7 +62,9 @@ func TestOnlyOneOfTwoNewCatalogsUsesTheStore(t *testing.T) {
 
 			// A call can also time out, since the client's timeout is short.
 			require.Eventually(t, func() bool {
-				code := errcode.Classify(use(t, second))
+				useErr := use(t, second)
+				assert.Error(t, useErr, "the second catalog has acknowledged a call")
+				code := errcode.Classify(useErr)
 				_, err := second.GetClusterStatus(t.Context(), &controlv1.GetClusterStatusRequest{})
 				return code == errcode.Unavailable && err != nil
 			}, waitTimeout, pollInterval)
