@@ -146,8 +146,10 @@ func (m *Mount) attachNewMount(ctx context.Context, target *os.File, beforeAttac
 	endAttach := func() {}
 	defer func() { endAttach() }()
 	return m.attach(ctx, target, m.mayWrite(), func() (err error) {
-		if err := beforeAttach(); err != nil {
-			return err
+		if beforeAttach != nil {
+			if err := beforeAttach(); err != nil {
+				return err
+			}
 		}
 		endAttach, err = m.hideFromJobs(target)
 		return err
