@@ -7,11 +7,13 @@ so one that had lost whole changes came back as healthy.
 
 **Fix.** A mount that returns from a failed overlay gets a marker in the runtime directory, which needs no working disk and ends with the boot. Its next `checkpoint` or `unmount` fails with `corrupt`,
 as the next `fsync` does after a failed writeback. A repeat of that request id fails too, since the reply may have been lost; another id goes on. The job's `tine run` has a marker of its own, so it exits with 125 whoever else was told.
-Autosave and a drain acknowledge nothing to the job, and go on.
+Autosave acknowledges nothing to the job, and goes on.
 
 A second model tester then stopped the daemon while the disk was failing. A stop detaches the overlays, so the next start had no evidence. A stopping worker now syncs every layer, and writes the markers if that fails.
 
-**Left.** A stop whose sync outlasts the supervisor's timeout of 10 s, and then fails, records nothing. A `restore` or an `advance` does not report the marker, and leaves it for the next checkpoint; a drain's unmount drops it.
+[A restore, an advance and a drain](restore-hides-rollback.md) report it too.
+
+**Left.** A stop whose sync outlasts the supervisor's timeout of 10 s, and then fails, records nothing.
 
 **Option that lost, by reasoning.** Comparing each layer before and after the remount would spare those that lost nothing. But a lost overwrite changes no metadata, and a volume that has shut down cannot be read.
 

@@ -80,3 +80,34 @@ func TestFirstSaveFailsAfterADiskFailureDuringAStop(t *testing.T) {
 	h.requireError("corrupt", rollbackMessage, "checkpoint", "job")
 	h.runTine("checkpoint", "job")
 }
+
+func TestFirstRestoreAdvanceOrDrainAfterARollbackFails(t *testing.T) {
+	t.Parallel()
+	h, _ := startHosts(t, devcluster.Options{ServerCount: 1})
+	source := t.TempDir()
+	h.runScript(source, "git init -qb trunk; echo snapshot > file; git add file; "+
+		"git -c user.name=test -c user.email=test@example.com commit -qm first")
+	h.runTine("import", "--git", source, "main")
+	var paths []string
+	for _, name := range []string{"restored", "advanced", "idle", "busy"} {
+		paths = append(paths, h.runTine("fork", "main", "--name", name).Path)
+	}
+	h.failLayerVolume(paths[0])
+	for _, path := range paths {
+		h.waitUntil("a writable mount", func() bool { return os.WriteFile(path+"/later", nil, 0o644) == nil })
+	}
+	for _, arguments := range [][]string{{"restore", "restored", "main"}, {"advance", "advanced", "main"}} {
+		h.requireError("corrupt", rollbackMessage, arguments...)
+		h.runTine(arguments...)
+	}
+
+	run, _ := h.startShell(paths[3])
+	require.Equal(t, "0", run("echo $?"))
+	for range 2 { // The first reply may have been lost.
+		h.requireError("unsaved_changes", "could not save 2 of", "host", "drain", "--unmount", "--request-id", "first")
+	}
+	h.runScript(paths[2], "test -e later")
+	h.runTine("host", "drain", "--unmount")
+	h.requireError("not_found", "", "checkpoint", "idle")
+	h.requireError("corrupt", rollbackMessage, "checkpoint", "busy")
+}

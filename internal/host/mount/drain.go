@@ -40,7 +40,7 @@ func (g *Manager) UnmountIdle(ctx context.Context, c *call.Call) error {
 	var reasons, failures []string
 	for _, m := range g.mounts.listVisible() {
 		group.Go(func() error {
-			isSaveFailure, err := m.drain(ctx, c.NewSubcall())
+			isSaveFailure, err := m.drain(ctx, c)
 			c.ReportProgress(1, 0)
 			if err == nil || !m.getLifecycle().IsListed() {
 				return nil
@@ -76,14 +76,18 @@ func limitReasons(reasons []string) []string {
 }
 
 // drain saves and unmounts m, or returns why it stays.
-func (m *Mount) drain(ctx context.Context, c *call.Call) (isSaveFailure bool, err error) {
+func (m *Mount) drain(ctx context.Context, drainCall *call.Call) (isSaveFailure bool, err error) {
+	c := drainCall.NewSubcall()
 	if owner := m.record.OwnerProcess; owner != nil {
 		return false, errcode.Busy.Errorf("it is discarded when process %d exits", owner.ID)
 	}
 	var exemption error
 	err = m.runLocked(ctx, c, func(ctx context.Context) (err error) {
 		exemption, err = m.saveForDrain(ctx, c)
-		return err
+		if err != nil {
+			return err
+		}
+		return m.checkRollbackForDrain(drainCall) // The save comes first, since the host may be about to go.
 	})
 	if err != nil {
 		return m.mayPublish(), err

@@ -86,6 +86,9 @@ func (m *Mount) restore(ctx context.Context, c *call.Call, plan planRestoreFunc)
 		return result, err
 	}
 	c.MayHaveCommitted = false
+	if err := m.checkRollback(c, clientAudience); err != nil {
+		return checkpoint.Outcome{}, err
+	}
 	intent, err := plan(ctx)
 	if err != nil {
 		return checkpoint.Outcome{}, err

@@ -23,9 +23,11 @@ const (
 	// runnerAudience is the `tine run` that made the mount. No other caller's rejection can stand for its own.
 	runnerAudience rollbackAudience = "runner"
 	clientAudience rollbackAudience = "client"
+	// drainAudience is apart, because a drain's rejection tells no job of a mount that stays.
+	drainAudience rollbackAudience = "drain"
 )
 
-var rollbackAudiences = []rollbackAudience{runnerAudience, clientAudience}
+var rollbackAudiences = []rollbackAudience{runnerAudience, clientAudience, drainAudience}
 
 func (g *Manager) getRollbackPath(mountID string, audience rollbackAudience) string {
 	return filepath.Join(filepath.Dir(g.SealedPath), fmt.Sprintf("rollback-%s-%s", mountID, audience))
@@ -76,4 +78,14 @@ func (m *Mount) checkRollbackForUnmount(c *call.Call) error {
 		return cmp.Or(m.checkRollback(c, runnerAudience), err)
 	}
 	return err
+}
+
+// checkRollbackForDrain is checkRollback for a drain, which removes the markers with the mount. It passes if a client
+// has been told.
+func (m *Mount) checkRollbackForDrain(c *call.Call) error {
+	rejected, err := os.ReadFile(m.manager.getRollbackPath(m.record.ID, clientAudience))
+	if errors.Is(err, fs.ErrNotExist) || len(rejected) > 0 {
+		return nil
+	}
+	return m.checkRollback(c, drainAudience)
 }
