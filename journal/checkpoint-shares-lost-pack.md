@@ -13,3 +13,5 @@ After any error, or 10 s in which the store serves nothing, it is built again wi
 **What remains.** A checkpoint does not test its own head, its base, or the target of a restore. It inherits what the store has lost of those, as any fork does.
 
 **Tests.** `TestCheckpointSharesNoLostPackOfAnotherWorkspace` and `TestRescueSharesNoLostPackOfItsHead`.
+
+`TestCheckpointOntoAHeadWithALostPackIsIntact` shows what remains, and is expected to fail.

@@ -27,3 +27,5 @@ Two inodes and 2 MiB.
 ## Tests
 
 `TestDrainAndResumeAreRecordedWithNoFreeInode` and `TestDrainAndUnmountsAreRecordedOnAFullXFS` in `internal/host/record`.
+
+`TestDrainIsRecordedOnADiskThatWasFullAtTheUpgrade` shows what remains, and is expected to fail.

@@ -24,3 +24,5 @@ A repair stores the whole source again, and from git gives every file a new mtim
 **What remains.** Without `--force`, an import from git does not notice changed bytes in a pack of the right length; its source stays in git. `--detached` tests nothing for a commit that is already imported.
 
 **Tests.** `TestImportOntoAHeadWithALostPackIsIntact` and `TestGitImportOntoAHeadWithALostPackIsIntact` delete, truncate and overwrite packs. The first began as the test that was expected to fail.
+
+`TestGitImportOntoAHeadWithAnOverwrittenPackIsIntact` shows what remains, and is expected to fail.

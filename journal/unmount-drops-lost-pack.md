@@ -14,3 +14,5 @@ Only a definite miss rejects the unmount. Every pack was confirmed before, and r
 **What remains.** The check does not see changed bytes in a pack, or a loss while the store does not reply.
 
 **Test.** `TestUnmountKeepsTheLastCopyOfALostPack`.
+
+`TestUnmountKeepsTheLastCopyOfAnOverwrittenPack` shows what remains, and is expected to fail.
