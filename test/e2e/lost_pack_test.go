@@ -108,3 +108,17 @@ func TestUnmountKeepsTheLastCopyOfALostPack(t *testing.T) {
 	first.runTine("discard", "job")
 	second.runScript(second.runTine("fork", "imported").Path, "test $(cat saved later | wc -c) = 150006")
 }
+
+func TestUnmountOfAFencedMountKeepsTheLastCopyOfALostPack(t *testing.T) {
+	t.Parallel()
+	first, second := startHosts(t, devcluster.Options{ServerCount: 1})
+	first.importScript("main", "echo base > base")
+	path := first.runTine("fork", "main", "--name", "job").Path
+	first.runScript(path, "head -c 150000 /dev/urandom > saved")
+	first.runTine("checkpoint", "job")
+	first.deleteLargestPack()
+	second.runTine("mount", "job", "--force")
+	first.waitForState("job", "fenced")
+	first.requireError("unsaved_changes", "may hold its last copy", "unmount", "job")
+	first.runScript(path, "test $(wc -c < saved) = 150000")
+}

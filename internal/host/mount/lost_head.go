@@ -16,17 +16,24 @@ import (
 // statusConfirmationTimeout keeps a status prompt in an outage that the host has not detected yet.
 const statusConfirmationTimeout = time.Second
 
-// confirmHeadIntact returns errcode.UnsavedChanges if the cluster has lost the head of a mount that has no lease, as
-// in a restore of the catalog. A layer that equals that head may be its last copy. A lease proves that the catalog has
-// its head, so the last check of an unmount asks only for that head's packs.
-func (m *Mount) confirmHeadIntact(ctx context.Context, c *call.Call) error {
+// confirmHeadIntact returns errcode.UnsavedChanges if the cluster has lost the mount's head, because a layer that
+// equals that head may be its last copy. A lease proves that the catalog has the head. Only the last check of an
+// unmount asks for the head's packs.
+func (m *Mount) confirmHeadIntact(ctx context.Context, c *call.Call) (err error) {
 	state := m.lease.GetState()
-	if state.Phase == lease.Held && m.getLifecycle().Phase == lifecycle.Unmounting {
-		return m.checkNoPackLost(ctx, c, state.Head)
-	} else if state.Phase != lease.Lost {
+	if state.Phase == lease.Lost {
+		err = m.confirmHeadInCatalog(ctx, c, state.Head)
+	} else if state.Phase != lease.Held {
 		return nil
 	}
-	head := state.Head
+	if err != nil || m.getLifecycle().Phase != lifecycle.Unmounting {
+		return err
+	}
+	return m.checkNoPackLost(ctx, c, state.Head)
+}
+
+// confirmHeadInCatalog detects a head that a restore of the catalog has lost.
+func (m *Mount) confirmHeadInCatalog(ctx context.Context, c *call.Call, head *controlv1.Checkpoint) error {
 	request := &controlv1.ConfirmCheckpointRequest{Id: &controlv1.CheckpointID{
 		WorkspaceId: head.GetWorkspaceId(), Sequence: head.GetSequence(), Epoch: head.GetEpoch(),
 	}}
