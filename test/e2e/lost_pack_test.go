@@ -7,6 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/nuvola-labs/tine/internal/devcluster"
+	"github.com/nuvola-labs/tine/internal/knownbug"
 )
 
 // These scripts run in the embedded store.
@@ -121,4 +122,31 @@ func TestUnmountOfAFencedMountKeepsTheLastCopyOfALostPack(t *testing.T) {
 	first.waitForState("job", "fenced")
 	first.requireError("unsaved_changes", "may hold its last copy", "unmount", "job")
 	first.runScript(path, "test $(wc -c < saved) = 150000")
+}
+
+func TestAncestorOfARepairedTrunkIsIntact(t *testing.T) {
+	t.Parallel()
+	const commit = " && git add -A && git -c user.name=test -c user.email=test@example.com commit -qm commit"
+	h, _ := startHosts(t, devcluster.Options{ServerCount: 1})
+	source := t.TempDir()
+	h.runScript(source, "git init -qb trunk && "+smallFilesScript+commit)
+	h.runTine("import", "--git", source, "main")
+	ancestor := h.runScript(source, "echo second > added"+commit+" && printf %s $(git rev-parse HEAD)")
+	h.runScript(source, "echo third > added"+commit)
+	h.runScript(h.getStoreDirectory(), deleteAllPacks)
+	h.runTine("import", "--git", source, "main", "--force")
+	h.runTine("verify", h.runTine("fork", "main@git:"+ancestor).Workspace)
+}
+
+func TestDigestOfARepairedImportSelectsTheIntactCheckpoint(t *testing.T) {
+	t.Parallel()
+	if knownbug.ExpectFailure(t, "digest-selects-corrupt-copy", "the digest selects the corrupt checkpoint") {
+		return
+	}
+	h, _ := startHosts(t, devcluster.Options{ServerCount: 1})
+	source := h.importScript("main", smallFilesScript)
+	h.runScript(h.getStoreDirectory(), deleteAllPacks)
+	digest := h.runTine("import", source, "main").Digest
+	h.runTine("verify", "main@2")
+	require.Empty(t, h.tryTine("verify", digest).Error.Code, "the digest selects the corrupt checkpoint")
 }

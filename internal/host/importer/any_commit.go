@@ -133,8 +133,7 @@ func (i *Importer) importAncestor(
 	} else if err != nil {
 		return nil, err
 	}
-	// The source is in the store itself, so no check of the reused packs could save a copy that is outside it.
-	outcome, err := i.ensureDetached(ctx, c, request, commit, history, i.publishCommit)
+	outcome, err := i.ensureDetached(ctx, c, request, commit, history)
 	return outcome.Checkpoint, err
 }
 
@@ -170,7 +169,7 @@ func (i *Importer) importDetached(
 	w := newDetachedWorkspace(request.GetName(), commit)
 	w.ttl = getDetachedTTL(request)
 	for deadline := time.Now().Add(c.IdleTimeout); ; {
-		outcome, err := i.ensureDetached(ctx, c, request, commit, history, i.importCommit)
+		outcome, err := i.ensureDetached(ctx, c, request, commit, history)
 		if err != nil {
 			return checkpoint.Outcome{}, err
 		}
@@ -227,7 +226,6 @@ func (i *Importer) resolveRevision(
 // ensureDetached imports commit on top of the trunk's newest import of one of its ancestors, or else of its head.
 func (i *Importer) ensureDetached(
 	ctx context.Context, c *call.Call, request *tinev1.ImportRequest, commit string, history gitrepo.History,
-	publishCommit func(context.Context, *checkpoint.Publication, *tinev1.ImportRequest) (checkpoint.Outcome, error),
 ) (checkpoint.Outcome, error) {
 	trunk := request.GetName()
 	found, err := i.Catalog.Resolve(ctx, c, trunk+"@git:"+commit)
@@ -256,7 +254,7 @@ func (i *Importer) ensureDetached(
 		p.Message = request.GetMessage()
 		// The revision may have moved since it was resolved.
 		exact := &tinev1.ImportRequest{Path: request.GetPath(), Revision: commit, Detached: true}
-		return publishCommit(ctx, p, exact)
+		return i.importCommit(ctx, p, exact)
 	}
 	return i.ensureShared(ctx, c, w)
 }
