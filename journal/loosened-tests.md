@@ -55,7 +55,7 @@ after a repeated unmount that reports its checkpoint as lost. Two bounds on cost
 
 ## Tests that changed after fe583cb
 
-A third model, which wrote none of these changes, read each of them. It found none that hides a loss or a wrong result.
+A third model, which wrote none of these changes, read each of them up to 93644c3. It found none that hides a loss or a wrong result.
 
 | Weaker check | Verdict |
 |---|---|
@@ -74,4 +74,4 @@ the [wait for a second copy](read-source-test-precedes-second-copy.md); the [ear
 Two new tests of `internal/layer` run in no guest. The list of tests without the race detector is unchanged.
 
 These are stricter: no read may fail while a daemon is killed or paused, so the 5 s above now follow only a reboot or a wrong store; killing a node no longer aborts its FUSE connection after 0.5 s;
-and `TestBusyWritersOfAMappedFileAreStopped` runs on Linux 6.1. The retries of `TestOnlyOneOfTwoNewCatalogsUsesTheStore` accepted a call that the second catalog had acknowledged. They no longer do, and it passed 5 of 5 runs.
+and `TestBusyWritersOfAMappedFileAreStopped`, one of the two tests of mapped files above, now runs on Linux 6.1. The retries of `TestOnlyOneOfTwoNewCatalogsUsesTheStore` accepted a call that the second catalog had acknowledged. They no longer do, and it passed 5 of 5 runs.
