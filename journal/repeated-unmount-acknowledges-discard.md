@@ -36,3 +36,5 @@ One listing of the mount records at each start.
 
 `TestRepeatedUnmountIsNotFoundAfterAnotherCallRemovedItsMount` in `internal/host/mount`, and
 `TestUnmountThatCrashedBeforeItsCommitIsNotFoundAfterADiscard` in `test/e2e`.
+
+`TestInterruptedRemovalInASealedSegmentIsCanceled` in `internal/requestlog` shows what remains, and is expected to fail.
