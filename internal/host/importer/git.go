@@ -24,7 +24,9 @@ func (i *Importer) importCommit(
 	if request.GetForce() {
 		check = i.ReuseChecker.CheckObjects
 	}
-	return publishIntact(p, check, func() (checkpoint.Outcome, error) { return i.publishCommit(ctx, p, request) })
+	return publishIntact(p, check, i.ReuseChecker.GetProgressCount, func() (checkpoint.Outcome, error) {
+		return i.publishCommit(ctx, p, request)
+	})
 }
 
 func (i *Importer) publishCommit(

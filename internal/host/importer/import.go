@@ -147,7 +147,8 @@ func (i *Importer) importWithLease(
 		if request.GetGit() {
 			return i.importCommit(ctx, p, request)
 		}
-		return publishIntact(p, i.ReuseChecker.CheckObjects, func() (checkpoint.Outcome, error) {
+		checker := i.ReuseChecker
+		return publishIntact(p, checker.CheckObjects, checker.GetProgressCount, func() (checkpoint.Outcome, error) {
 			return i.importDirectory(ctx, p, request.GetPath(), c.Identity, callerPaths)
 		})
 	})

@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"time"
 
 	"github.com/nuvola-labs/tine/internal/errcode"
 	"github.com/nuvola-labs/tine/internal/host/checkpoint"
@@ -16,16 +15,17 @@ import (
 type reuseCheck func(ctx context.Context, result *snapshot.BuildResult) error
 
 // publishIntact calls publish, which imports a source as p. If check or the build finds that the head or a reference
-// has lost an object, it calls publish again to store the whole source.
+// has lost an object, it calls publish again to store the whole source. check ends once getProgressCount has not
+// changed for the call's IdleTimeout.
 func publishIntact(
-	p *checkpoint.Publication, check reuseCheck, publish func() (checkpoint.Outcome, error),
+	p *checkpoint.Publication, check reuseCheck, getProgressCount func() uint64,
+	publish func() (checkpoint.Outcome, error),
 ) (checkpoint.Outcome, error) {
 	if p.Attempt.Head == nil && len(p.References) == 0 {
 		return publish()
 	}
 	p.CheckResult = func(ctx context.Context, result *snapshot.BuildResult) error {
-		// Each read has a bound of its own, so the client may wait for as long as they continue.
-		ctx, cancel := p.Call.WithSharedProgress(ctx, func() uint64 { return uint64(time.Now().UnixNano()) })
+		ctx, cancel := p.Call.WithSharedProgress(ctx, getProgressCount)
 		defer cancel()
 		ctx = store.WithMount(store.WithClass(ctx, store.ClassLargeUpload), "import "+p.RequestID)
 		if err := check(ctx, result); err != nil {

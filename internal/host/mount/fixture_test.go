@@ -60,9 +60,11 @@ func runUntilCleanup(t *testing.T, run func(ctx context.Context)) {
 	})
 }
 
-func startFixture(t *testing.T) *fixture {
+func startFixture(t *testing.T) *fixture { return startFixtureWithServers(t, servertest.Options{}) }
+
+func startFixtureWithServers(t *testing.T, options servertest.Options) *fixture {
 	f := &fixture{T: t, faults: &injector{}, directory: t.TempDir(), packs: &snapshottest.Packs{}}
-	cluster := servertest.Start(t, servertest.Options{})
+	cluster := servertest.Start(t, options)
 	client := cluster.NewClient(t, "host")
 	keeper := lease.NewKeeper(lease.Config{Service: faultyService{client, f.faults}, HostID: "host"})
 	f.otherHost = lease.NewKeeper(lease.Config{Service: cluster.NewClient(t, "other"), HostID: "other"})

@@ -3,6 +3,7 @@ package mount
 import (
 	"context"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -18,26 +19,32 @@ import (
 )
 
 const (
-	// packCheckTimeout is what a store outage adds to an unmount.
+	// packCheckTimeout ends a check that gets no reply, so it is what a store outage adds to an unmount.
 	packCheckTimeout     = 5 * time.Second
 	packCheckConcurrency = 16
 )
 
 // checkNoPackLost returns errcode.UnsavedChanges if the leader misses a pack that head has beyond the base.
 // The layer may then be the last copy. Each pack was confirmed before, so only a definite miss is an error.
-func (m *Mount) checkNoPackLost(ctx context.Context, c *call.Call, head *controlv1.Checkpoint) error {
+func (m *Mount) checkNoPackLost(parent context.Context, c *call.Call, head *controlv1.Checkpoint) error {
 	root, err := checkpoint.DecodeRoot(head)
 	if root == nil || m.record.IsReadOnly {
 		return err
 	}
-	ctx, cancel := context.WithTimeout(ctx, min(packCheckTimeout, c.IdleTimeout/2))
+	var replyCount atomic.Uint64
+	subcall := c.NewSubcall()
+	subcall.IdleTimeout = min(packCheckTimeout, c.IdleTimeout/2)
+	ctx, cancel := subcall.WithSharedProgress(parent, replyCount.Load)
 	defer cancel()
 	group, ctx := errgroup.WithContext(ctx)
 	group.SetLimit(packCheckConcurrency)
 	m.visitPacksBeyondBase(ctx, *root, func(id pack.ID) {
 		group.Go(func() error {
 			request := &controlv1.ConfirmPackRequest{Id: catalog.EncodePackID(id), IsReadMiss: true}
-			response, _ := m.manager.Catalog.Control.ConfirmPack(ctx, request) // An error is no miss.
+			response, err := m.manager.Catalog.Control.ConfirmPack(ctx, request)
+			if err == nil { // An error is neither a miss nor progress.
+				replyCount.Add(1)
+			}
 			if response.GetState() != controlv1.PackState_PACK_STATE_MISSING {
 				return nil
 			}
@@ -46,7 +53,10 @@ func (m *Mount) checkNoPackLost(ctx context.Context, c *call.Call, head *control
 				"and remove the mount with `tine discard`", id, checkpoint.FormatRef(head))
 		})
 	})
-	return group.Wait()
+	if err := group.Wait(); err != nil {
+		return err
+	}
+	return parent.Err() // A canceled call has not finished its check.
 }
 
 // visitPacksBeyondBase calls visit once for each pack of the entries of head that the base lacks, as far as it can

@@ -3,6 +3,7 @@ package verify
 import (
 	"context"
 	"log/slog"
+	"sync/atomic"
 
 	"golang.org/x/sync/errgroup"
 	"golang.org/x/sync/semaphore"
@@ -31,6 +32,9 @@ type ReuseChecker struct {
 	logger           *slog.Logger
 	packLister       *snapshot.PackLister
 	objectCheckSlots *semaphore.Weighted
+	// localProgressCount measures the work that may need no read from the store.
+	localProgressCount atomic.Uint64
+	activeListingCount atomic.Int64
 }
 
 // NewReuseChecker returns the ReuseChecker of the host that has data.
@@ -39,6 +43,14 @@ func NewReuseChecker(data *datapath.Path, logger *slog.Logger) *ReuseChecker {
 		data: data, logger: logger, packLister: snapshot.NewPackLister(data.Reader),
 		objectCheckSlots: semaphore.NewWeighted(maxObjectCheckCount),
 	}
+}
+
+// GetProgressCount returns a number that grows while the store serves this host, or a check advances without it.
+func (r *ReuseChecker) GetProgressCount() uint64 {
+	if r.activeListingCount.Load() > 0 {
+		r.localProgressCount.Add(1) // ListPacks reports no progress, and fails at the first read that times out.
+	}
+	return r.data.GetStoreProgress() + r.localProgressCount.Load()
 }
 
 func listNewPacks(result *snapshot.BuildResult) map[pack.ID]bool {
@@ -51,7 +63,9 @@ func listNewPacks(result *snapshot.BuildResult) map[pack.ID]bool {
 
 // CheckPacks reads the last referenced byte of each reused pack.
 func (r *ReuseChecker) CheckPacks(ctx context.Context, result *snapshot.BuildResult) error {
+	r.activeListingCount.Add(1)
 	extents, err := r.packLister.ListPacks(ctx, result.Root)
+	r.activeListingCount.Add(-1)
 	if err != nil {
 		return err
 	}
@@ -98,6 +112,7 @@ func (r *ReuseChecker) checkObjectsOutside(
 	isNew := listNewPacks(result)
 	v := newVerifier(call.New(caller.Identity{}), splitSource{stored, r.data.Blocks, isNew}, false)
 	v.isSkipped = func(ctx context.Context, object snapshot.Object) bool {
+		r.localProgressCount.Add(1)
 		if isNew[object.Ref.Locator.Pack] {
 			return !object.Ref.IsNode(object.Type)
 		}

@@ -1,0 +1,79 @@
+package mount
+
+import (
+	"context"
+	"crypto/rand"
+	"fmt"
+	"os"
+	"path/filepath"
+	"strings"
+	"sync/atomic"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/nuvola-labs/tine/api/tinev1"
+	"github.com/nuvola-labs/tine/internal/errcode"
+	"github.com/nuvola-labs/tine/internal/host/call"
+	"github.com/nuvola-labs/tine/internal/server/servertest"
+	"github.com/nuvola-labs/tine/internal/store"
+	"github.com/nuvola-labs/tine/internal/store/memory"
+	"github.com/nuvola-labs/tine/internal/store/storetest"
+)
+
+// packReadInterceptor is a store whose reads of packs first call beforeRead, once that is set.
+type packReadInterceptor struct {
+	store.Store
+	beforeRead atomic.Pointer[func(ctx context.Context) error]
+}
+
+func (s *packReadInterceptor) Get(ctx context.Context, key string, offset, length int64) ([]byte, error) {
+	if beforeRead := s.beforeRead.Load(); beforeRead != nil && strings.Contains(key, "/packs/") {
+		if err := (*beforeRead)(ctx); err != nil {
+			return nil, err
+		}
+	}
+	return s.Store.Get(ctx, key, offset, length)
+}
+
+// unmountWithPacks saves packCount packs in a mount, and unmounts it with beforeRead in the servers' store.
+func unmountWithPacks(t *testing.T, packCount int, beforeRead func(ctx context.Context) error) error {
+	objects := &packReadInterceptor{Store: memory.New()}
+	f := startFixtureWithServers(t, servertest.Options{Store: objects})
+	f.forkWithWork("job")
+	for index := range packCount {
+		path := filepath.Join(f.getPath("job"), fmt.Sprint("file", index))
+		require.NoError(t, os.WriteFile(path, storetest.GenerateData(uint64(index), 100_000), 0o644))
+		require.NoError(t, f.saveMount("job"))
+	}
+	objects.beforeRead.Store(&beforeRead)
+	c := f.newCall(rand.Text())
+	_, err := f.Unmount(t.Context(), c, &tinev1.UnmountRequest{RequestId: c.RequestID, Mount: "job"})
+	return err
+}
+
+func TestUnmountChecksAllPacksInASlowStore(t *testing.T) {
+	t.Parallel()
+	// The replies come one at a time, and together take longer than packCheckTimeout. The last is a miss.
+	const packCount, latency = 12, packCheckTimeout / 10
+	var readCount atomic.Int64
+	slot := make(chan struct{}, 1)
+	err := unmountWithPacks(t, packCount, func(ctx context.Context) error {
+		slot <- struct{}{}
+		defer func() { <-slot }()
+		call.Sleep(ctx, latency)
+		if readCount.Add(1) >= packCount {
+			return errcode.NotFound.Errorf("injected loss of a pack")
+		}
+		return ctx.Err()
+	})
+	require.ErrorIs(t, err, errcode.UnsavedChanges, "after %d reads", readCount.Load())
+}
+
+func TestUnmountSucceedsWhileTheStoreHangs(t *testing.T) {
+	t.Parallel()
+	require.NoError(t, unmountWithPacks(t, packCheckConcurrency+1, func(ctx context.Context) error {
+		<-ctx.Done()
+		return ctx.Err()
+	}))
+}
