@@ -8,4 +8,4 @@ By computation, a try runs for 55 s of every 115 s under the defaults, so a repe
 
 **Not fixed.** There was no time for an attempt. A backup could wait for the flush before it begins, or a collection could release the packs that died before the running backup began.
 
-**Test.** None yet.
+**Test.** `TestFullStoreIsFreedWhileABackupWaitsForIt` is expected to fail. Its backup waits in a PUT instead of a flush.
