@@ -2,7 +2,7 @@
 SHELL := bash
 .SHELLFLAGS := -euo pipefail -c
 .NOTPARALLEL:
-.PHONY: build demo test tools lint check-generated run-tests run-race-tests generate release clean
+.PHONY: build demo test tools lint check-generated run-tests run-kernel-tests run-race-tests generate release clean
 
 TOOLS_PATH := PATH="$(CURDIR)/.tools/bin:$$PATH"
 # The linter's cache holds absolute paths, so one shared between checkouts reports findings in files that are gone.
@@ -14,7 +14,7 @@ build:
 demo: build
 	@scripts/demo.sh bin/tine
 
-test: tools lint check-generated run-tests run-race-tests
+test: tools lint check-generated run-tests run-kernel-tests run-race-tests
 
 tools:
 	@scripts/install-tools.sh
@@ -31,6 +31,10 @@ check-generated: tools
 # ARGS replaces the default arguments of `go test`: make run-tests ARGS='-run Rescue ./test/e2e'
 run-tests: tools
 	@$(TOOLS_PATH) scripts/run-tests.sh $(ARGS)
+
+# The guests' clocks run while they wait for a processor, so no other test runs beside them.
+run-kernel-tests: tools
+	@$(TOOLS_PATH) scripts/run-tests.sh ./test/kernels
 
 run-race-tests: tools
 	@$(TOOLS_PATH) scripts/run-race-tests.sh

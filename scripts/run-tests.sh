@@ -8,7 +8,11 @@ if ((EUID != 0)); then
   echo "The tests mount filesystems, so they need root: sudo env PATH=\"\$PATH\" make test" >&2
   exit 1
 fi
-(($# > 0)) || set -- ./...
+if (($# == 0)); then
+  package_list=$(go list -tags failpoint ./... | grep -v '/test/kernels$') # `make run-kernel-tests` runs that one.
+  mapfile -t packages <<<"$package_list"
+  set -- "${packages[@]}"
+fi
 # A make that a test runs is not a child of this one.
 unset MAKELEVEL MAKEFLAGS MFLAGS
 # Only the tests in virtual machines load BPF programs.
