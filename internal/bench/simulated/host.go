@@ -7,6 +7,7 @@ package simulated
 import (
 	"context"
 	"crypto/tls"
+	"errors"
 	"sync"
 	"time"
 
@@ -109,7 +110,8 @@ type observedService struct {
 func (s observedService) Renew(ctx context.Context, request *controlv1.RenewRequest) (*controlv1.RenewResponse, error) {
 	start := time.Now()
 	response, err := s.Service.Renew(ctx, request)
-	if s.onRenewal != nil {
+	// Stop cancels a renewal, which says nothing about the service.
+	if s.onRenewal != nil && !errors.Is(ctx.Err(), context.Canceled) {
 		s.onRenewal(start, err)
 	}
 	return response, err
