@@ -10,8 +10,8 @@ import (
 	"github.com/nuvola-labs/tine/internal/knownbug"
 )
 
+// A new mount namespace has a copy of every test's mounts, so the tests of this file do not run in parallel.
 func TestDrainLeavesJobOutsideThePIDNamespaceOfTheDaemon(t *testing.T) {
-	t.Parallel()
 	h, namespacePID := startHostInPIDNamespace(t)
 	h.importScript("main", "echo data > file")
 	mountCount := h.runScript("", fmt.Sprint("nsenter --mount --target ", namespacePID, " unshare --mount-proc ")+
@@ -20,7 +20,6 @@ func TestDrainLeavesJobOutsideThePIDNamespaceOfTheDaemon(t *testing.T) {
 }
 
 func TestLaterWorkspaceIsHiddenFromAJobOutsideThePIDNamespaceOfTheDaemon(t *testing.T) {
-	t.Parallel()
 	if knownbug.ExpectFailure(t, "hidden-run-is-unprotected", "the job saw another workspace") {
 		return
 	}
@@ -59,12 +58,10 @@ while True: `+statement)
 }
 
 func TestBusyWriterOutsideThePIDNamespaceOfTheDaemonIsSaved(t *testing.T) {
-	t.Parallel()
 	verifyHiddenWriterIsSaved(t, "os.pwrite(table, os.urandom(8), 0)", 10)
 }
 
 func TestBusyMappingOutsideThePIDNamespaceOfTheDaemonIsSaved(t *testing.T) {
-	t.Parallel()
 	if knownbug.ExpectFailure(t, "hidden-writer-fails-busy-checkpoints", "outside the daemon's PID namespace") {
 		return
 	}

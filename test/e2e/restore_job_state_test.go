@@ -29,8 +29,8 @@ func TestRestoreKeepsWritesBesideARemovedWorkingDirectory(t *testing.T) {
 	}
 }
 
+// A new mount namespace has a copy of every test's mounts, so this does not run in parallel.
 func TestRestoreDetachesNoVolumeOfAnotherNamespace(t *testing.T) {
-	t.Parallel()
 	h, _ := startHosts(t, devcluster.Options{ServerCount: 1})
 	h.importScript("main", "echo base > secret")
 	path := h.runTine("fork", "main", "--name", "job").Path
