@@ -21,6 +21,9 @@ const (
 	// guestDiskSize is that of a sparse file, which shrinks again when the guest deletes data.
 	guestDiskSize = "10G"
 	guestTimeout  = 10 * time.Minute
+	// bootMessage is what testdata/init.sh prints before it runs the script.
+	bootMessage  = "the guest has booted"
+	maxBootCount = 3
 )
 
 func runCommand(t *testing.T, directory string, arguments ...string) {
@@ -34,7 +37,22 @@ func runCommand(t *testing.T, directory string, arguments ...string) {
 
 // runGuest boots the kernel that scripts/install-tools.sh unpacked for version, and runs a bash script that must
 // succeed. The guest has a copy of the directory programs as /guest/programs, and no network. It returns the console.
+//
+// A guest that ends before bootMessage has run none of Tine's code, so it boots again.
 func runGuest(t *testing.T, version, programs string, coreCount int, script string) string {
+	t.Helper()
+	console, err := bootGuest(t, version, programs, coreCount, script)
+	for count := 1; count < maxBootCount && err == nil && !strings.Contains(console, bootMessage); count++ {
+		t.Logf("the guest ended during boot %d:\n%s", count, console)
+		console, err = bootGuest(t, version, programs, coreCount, script)
+	}
+	if err != nil || !strings.Contains(console, "\nexit status 0\n") {
+		t.Fatalf("the guest failed (qemu: %v):\n%s", err, console)
+	}
+	return console
+}
+
+func bootGuest(t *testing.T, version, programs string, coreCount int, script string) (console string, err error) {
 	t.Helper()
 	kernel, err := filepath.Abs(filepath.Join(repositoryRoot, ".tools/kernels", version))
 	require.NoError(t, err)
@@ -70,9 +88,5 @@ func runGuest(t *testing.T, version, programs string, coreCount int, script stri
 	// A guest's clock runs while it waits for a processor. In a session of its own it has a whole share of CPU time.
 	qemu.SysProcAttr = &syscall.SysProcAttr{Setsid: true, Pdeathsig: syscall.SIGKILL}
 	output, err := qemu.CombinedOutput()
-	console := strings.ReplaceAll(string(output), "\r", "")
-	if err != nil || !strings.Contains(console, "\nexit status 0\n") {
-		t.Fatalf("the guest failed (qemu: %v):\n%s", err, console)
-	}
-	return console
+	return strings.ReplaceAll(string(output), "\r", ""), err
 }

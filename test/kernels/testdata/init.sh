@@ -28,4 +28,5 @@ done
 /busybox mount -t tmpfs tmpfs run
 /busybox ip link set lo up
 export PATH=/usr/sbin:/usr/bin HOME=/tmp TINE_BPF_DEADLINE=true
+echo 'the guest has booted'
 exec /busybox switch_root . /bin/bash -c 'bash /guest/command.sh; echo "exit status $?"; busybox poweroff -nf'
