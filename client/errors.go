@@ -31,7 +31,8 @@ const (
 
 // Codes that a program usually handles.
 const (
-	// Unavailable means that the call changed nothing, and may be retried.
+	// Unavailable means that the call changed nothing, and may be retried. If Restore, Advance or Unmount has first
+	// saved unsaved changes, that checkpoint stays.
 	Unavailable = errcode.Unavailable
 	// OutcomeUnknown means that the call may have been committed. Repeat it with Error.RequestID to find out.
 	OutcomeUnknown = errcode.OutcomeUnknown

@@ -3627,7 +3627,7 @@ func (x *GetProgressRequest) GetRequestId() string {
 
 type GetProgressResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// Files or objects, and their bytes, that the call has handled. Neither ever decreases.
+	// Files or objects, and their bytes, that the call has handled. They start again with a new worker.
 	ItemCount uint64 `protobuf:"varint,1,opt,name=item_count,json=itemCount,proto3" json:"item_count,omitempty"`
 	ByteCount uint64 `protobuf:"varint,2,opt,name=byte_count,json=byteCount,proto3" json:"byte_count,omitempty"`
 	// 0 if unknown.

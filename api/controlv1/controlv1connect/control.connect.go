@@ -136,7 +136,7 @@ type ControlServiceClient interface {
 	// attempt, is failed_precondition.
 	Publish(context.Context, *connect.Request[controlv1.PublishRequest]) (*connect.Response[controlv1.PublishResponse], error)
 	// RetainHead exempts the head from keep_last, before a restore overwrites it. A workspace keeps its newest 16
-	// exemptions, until SetOptions sets keep_last. It is idempotent.
+	// exemptions, until SetOptions sets keep_last without raising it. It is idempotent.
 	RetainHead(context.Context, *connect.Request[controlv1.RetainHeadRequest]) (*connect.Response[controlv1.RetainHeadResponse], error)
 	ConfirmLease(context.Context, *connect.Request[controlv1.ConfirmLeaseRequest]) (*connect.Response[controlv1.ConfirmLeaseResponse], error)
 	// ConfirmCheckpoint precedes the deletion of a layer that has no lease. It is unavailable until an audit has decided.
@@ -165,7 +165,7 @@ type ControlServiceClient interface {
 	ConfirmPack(context.Context, *connect.Request[controlv1.ConfirmPackRequest]) (*connect.Response[controlv1.ConfirmPackResponse], error)
 	GetLeader(context.Context, *connect.Request[controlv1.GetLeaderRequest]) (*connect.Response[controlv1.GetLeaderResponse], error)
 	GetClusterStatus(context.Context, *connect.Request[controlv1.GetClusterStatusRequest]) (*connect.Response[controlv1.GetClusterStatusResponse], error)
-	// RemoveHost drops a host's leases and pins. Its id is rejected from then on, and so is its certificate name
+	// RemoveHost drops a host's leases and pins. Its id is rejected for 30 days, and its certificate name permanently
 	// unless another host id is bound to that.
 	RemoveHost(context.Context, *connect.Request[controlv1.RemoveHostRequest]) (*connect.Response[controlv1.RemoveHostResponse], error)
 	AddServer(context.Context, *connect.Request[controlv1.AddServerRequest]) (*connect.Response[controlv1.AddServerResponse], error)
@@ -581,7 +581,7 @@ type ControlServiceHandler interface {
 	// attempt, is failed_precondition.
 	Publish(context.Context, *connect.Request[controlv1.PublishRequest]) (*connect.Response[controlv1.PublishResponse], error)
 	// RetainHead exempts the head from keep_last, before a restore overwrites it. A workspace keeps its newest 16
-	// exemptions, until SetOptions sets keep_last. It is idempotent.
+	// exemptions, until SetOptions sets keep_last without raising it. It is idempotent.
 	RetainHead(context.Context, *connect.Request[controlv1.RetainHeadRequest]) (*connect.Response[controlv1.RetainHeadResponse], error)
 	ConfirmLease(context.Context, *connect.Request[controlv1.ConfirmLeaseRequest]) (*connect.Response[controlv1.ConfirmLeaseResponse], error)
 	// ConfirmCheckpoint precedes the deletion of a layer that has no lease. It is unavailable until an audit has decided.
@@ -610,7 +610,7 @@ type ControlServiceHandler interface {
 	ConfirmPack(context.Context, *connect.Request[controlv1.ConfirmPackRequest]) (*connect.Response[controlv1.ConfirmPackResponse], error)
 	GetLeader(context.Context, *connect.Request[controlv1.GetLeaderRequest]) (*connect.Response[controlv1.GetLeaderResponse], error)
 	GetClusterStatus(context.Context, *connect.Request[controlv1.GetClusterStatusRequest]) (*connect.Response[controlv1.GetClusterStatusResponse], error)
-	// RemoveHost drops a host's leases and pins. Its id is rejected from then on, and so is its certificate name
+	// RemoveHost drops a host's leases and pins. Its id is rejected for 30 days, and its certificate name permanently
 	// unless another host id is bound to that.
 	RemoveHost(context.Context, *connect.Request[controlv1.RemoveHostRequest]) (*connect.Response[controlv1.RemoveHostResponse], error)
 	AddServer(context.Context, *connect.Request[controlv1.AddServerRequest]) (*connect.Response[controlv1.AddServerResponse], error)
