@@ -1,5 +1,10 @@
 package requestlog
 
+import (
+	"errors"
+	"slices"
+)
+
 // CancelRemoval undoes RecordRemoval for a removal that has not committed. Otherwise its result would become valid
 // once another call removes the target.
 func (r *Request) CancelRemoval() error {
@@ -8,26 +13,40 @@ func (r *Request) CancelRemoval() error {
 	}
 	r.entry.state = statePending
 	r.entry.result = nil
-	return r.log.put(r.entry, true)
+	cancellation := r.entry
+	cancellation.isCancellation = true
+	return r.log.put(cancellation, true)
 }
 
 // CancelRemovals is CancelRemoval for each removal that a crash has interrupted before its commit. isMounted reports
 // whether the mount with an id is neither unmounted nor removed. Call it before the first Begin.
 func (l *Log) CancelRemovals(isMounted func(mountID string) bool) error {
-	l.mutex.Lock()
-	removals := l.active.removals
-	l.mutex.Unlock()
-	for k, mountID := range removals {
-		if !isMounted(mountID) {
+	removals, err := l.listRemovals()
+	for _, removal := range removals {
+		if !isMounted(removal.target.MountID) {
 			continue
 		}
-		found, err := l.find(k)
-		if found != nil {
-			err = (&Request{log: l, entry: *found}).CancelRemoval()
+		latest, findErr := l.find(removal.key)
+		if latest != nil && latest.state == stateRemoving && isMounted(latest.target.MountID) {
+			err = errors.Join(err, (&Request{log: l, entry: *latest}).CancelRemoval())
 		}
-		if err != nil {
-			return err
+		err = errors.Join(err, findErr)
+	}
+	return err
+}
+
+// listRemovals returns the readable entries of segment.removals, of all segments.
+func (l *Log) listRemovals() (removals []*entry, err error) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	for _, listed := range append(slices.Clip(l.sealed), &l.active.segment) {
+		for offset := range listed.removals {
+			removal, readErr := listed.readEntry(offset)
+			if readErr == nil {
+				removals = append(removals, removal)
+			}
+			err = errors.Join(err, readErr)
 		}
 	}
-	return nil
+	return removals, err
 }

@@ -1,30 +1,58 @@
 package requestlog
 
 import (
+	"encoding/binary"
+	"hash/crc32"
+	"os"
 	"testing"
 
 	"github.com/stretchr/testify/require"
-
-	"github.com/nuvola-labs/tine/internal/knownbug"
 )
+
+// cancelAfterRestart reopens l, and reports whether the removal with id still has a result after CancelRemovals.
+func cancelAfterRestart(t *testing.T, l *Log, id string, isMounted bool) (reopened *Log, hasResult bool) {
+	t.Helper()
+	l = reopenLog(t, l)
+	require.NoError(t, l.CancelRemovals(func(string) bool { return isMounted }))
+	removal, err := beginRequest(t, l, id).FindRemoval(Target{}, func(string) bool { return false })
+	require.NoError(t, err)
+	return l, removal.HasResult
+}
 
 func TestInterruptedRemovalInASealedSegmentIsCanceled(t *testing.T) {
 	t.Parallel()
-	if knownbug.ExpectFailure(t, "repeated-unmount-acknowledges-discard", "the removal was not canceled") {
-		return
-	}
 	l := openLog(t, Config{Directory: t.TempDir()})
-	requireCancellation := func(id, message string) {
-		l = reopenLog(t, l)
-		require.NoError(t, l.CancelRemovals(func(string) bool { return true }))
-		removal, err := beginRequest(t, l, id).FindRemoval(Target{}, func(string) bool { return false })
-		require.NoError(t, err)
-		require.False(t, removal.HasResult, message)
-	}
 	require.NoError(t, beginRequest(t, l, "active").RecordRemoval([]byte("head")))
-	requireCancellation("active", "the removal of the active segment has a result")
+	l, hasResult := cancelAfterRestart(t, l, "active", true)
+	require.False(t, hasResult, "the removal of the active segment has a result")
 
+	finished := beginRequest(t, l, "finished")
+	require.NoError(t, finished.RecordRemoval([]byte("head")))
 	require.NoError(t, beginRequest(t, l, "sealed").RecordRemoval([]byte("head")))
-	finishRequests(t, l, "later", 2*minSegmentBytes/4096, 4096)
-	requireCancellation("sealed", "the removal was not canceled")
+	finishRequests(t, l, "later", 3*minSegmentBytes/4096, 4096)
+	require.NoError(t, finished.Finish([]byte("finished")))
+	require.NotNil(t, loadIndex(l.sealed[0].path))
+	l, hasResult = cancelAfterRestart(t, l, "sealed", false)
+	require.True(t, hasResult, "a removal that has committed was canceled")
+	l, hasResult = cancelAfterRestart(t, l, "sealed", true)
+	require.False(t, hasResult, "the removal was not canceled")
+	requireResponse(t, l, "finished")
+}
+
+func TestIndexWithoutRemovalFlagsIsRebuilt(t *testing.T) {
+	t.Parallel()
+	l := openLog(t, Config{Directory: t.TempDir()})
+	require.NoError(t, beginRequest(t, l, "sealed").RecordRemoval([]byte("head")))
+	finishRequests(t, l, "later", 3*minSegmentBytes/4096, 4096)
+	// This is the index that release 0.2.0 writes.
+	path := l.sealed[0].path + indexSuffix
+	data, err := os.ReadFile(path)
+	require.NoError(t, err)
+	for offset := indexHeaderBytes + 7; offset < len(data); offset += 8 {
+		data[offset] &^= removalFlag
+	}
+	binary.BigEndian.PutUint32(data, crc32.Checksum(data[4:], crcTable))
+	require.NoError(t, os.WriteFile(path, data, 0o600))
+	_, hasResult := cancelAfterRestart(t, l, "sealed", true)
+	require.False(t, hasResult)
 }

@@ -44,6 +44,8 @@ type entry struct {
 	binding Binding
 	target  Target
 	result  []byte
+	// isCancellation lets the entry use the reserve, as the removal that it cancels did. It is not stored.
+	isCancellation bool
 }
 
 const (

@@ -246,7 +246,7 @@ func (l *Log) appendRecord(added *entry, record []byte) (written *openSegment, e
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	freeBytes := l.active.size - l.active.end - int64(len(record))
-	isReserved := freeBytes < l.active.size/reserveDivisor && added.state != stateRemoving
+	isReserved := freeBytes < l.active.size/reserveDivisor && added.state != stateRemoving && !added.isCancellation
 	if l.spare == nil && (freeBytes < 0 || isReserved) {
 		return nil, 0, errNoSpare
 	}

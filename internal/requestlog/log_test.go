@@ -170,6 +170,7 @@ func TestFullDiskLeavesRoomForRemovals(t *testing.T) {
 	for index := range 1000 {
 		require.NoError(t, beginRequest(t, l, fmt.Sprint("discard", index)).RecordRemoval(nil))
 	}
+	require.NoError(t, beginRequest(t, l, "discard0").CancelRemoval())
 	require.NoError(t, unix.Mount("", directory, "", unix.MS_REMOUNT, "size=4m"))
 	require.NoError(t, beginRequest(t, l, "later").RecordIntent())
 }

@@ -21,8 +21,6 @@ type openSegment struct {
 	segment
 	file    *os.File
 	offsets map[key]int64
-	// removals has the mount id of each request that scanSegment has found in stateRemoving.
-	removals map[key]string
 	// writtenEnd is segment.end for a flush, which does not hold Log.mutex.
 	writtenEnd atomic.Int64
 
@@ -62,7 +60,9 @@ func createSegment(path string, size int64) (*openSegment, error) {
 
 func newOpenSegment(path string, size int64, file *os.File) *openSegment {
 	return &openSegment{
-		segment: segment{path: path, size: size, end: segmentHeaderBytes}, file: file, offsets: map[key]int64{},
+		segment: segment{path: path, size: size, end: segmentHeaderBytes, removals: map[int64]struct{}{}},
+		file:    file,
+		offsets: map[key]int64{},
 	}
 }
 
@@ -84,15 +84,10 @@ func scanSegment(path string) (*openSegment, error) {
 		return nil, err
 	}
 	s := newOpenSegment(path, int64(len(data)), file)
-	s.removals = map[key]string{}
 	for offset := segmentHeaderBytes; offset < len(data); {
 		found, length := decodeEntry(data[offset:])
 		if length > 0 {
 			s.addRecord(&found, int64(offset), length)
-			delete(s.removals, found.key)
-			if found.state == stateRemoving {
-				s.removals[found.key] = found.target.MountID
-			}
 		}
 		offset += max(length, recordAlignment)
 	}
@@ -100,6 +95,10 @@ func scanSegment(path string) (*openSegment, error) {
 }
 
 func (s *openSegment) addRecord(added *entry, offset int64, length int) {
+	delete(s.removals, s.offsets[added.key])
+	if added.state == stateRemoving {
+		s.removals[offset] = struct{}{}
+	}
 	s.offsets[added.key] = offset
 	s.lastTime = max(s.lastTime, added.time)
 	s.end = offset + int64(length)

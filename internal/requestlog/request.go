@@ -210,7 +210,11 @@ func (r *Request) RecordRemoval(result []byte) error {
 	r.entry.state = stateRemoving
 	r.entry.result = result
 	r.isResolvable = true
-	return r.log.put(r.entry, true)
+	if err := r.log.put(r.entry, true); err != nil {
+		_ = r.CancelRemoval() // The log has the record if only its flush has failed.
+		return err
+	}
+	return nil
 }
 
 // MarkResolvable says that the catalog has the outcome under the request id, so Finish needs no flush.

@@ -26,6 +26,10 @@ const (
 	indexSuffix      = ".index"
 	temporarySuffix  = ".tmp"
 	indexHeaderBytes = 16
+	// removalFlag marks the entries of an index file that are in segment.removals. No aligned offset has this bit.
+	removalFlag = 1
+	// indexChecksumSeed makes the releases with and without removalFlag reject each other's index files.
+	indexChecksumSeed = 1
 )
 
 // segment is a file of records that no longer grows. In memory it takes 8 bytes for each request.
@@ -38,6 +42,8 @@ type segment struct {
 	lastTime time.Duration
 	// index is sorted.
 	index []uint64
+	// removals has the offset of each record in stateRemoving that is the last of its key in this segment.
+	removals map[int64]struct{}
 }
 
 func getKeyPrefix(k key) uint64 { return binary.BigEndian.Uint64(k[:]) &^ offsetMask }
@@ -86,9 +92,12 @@ func (s *segment) saveIndex() error {
 	data = binary.BigEndian.AppendUint32(data, uint32(s.end))
 	data = binary.BigEndian.AppendUint64(data, uint64(s.lastTime))
 	for _, value := range s.index {
+		if _, isRemoval := s.removals[int64(value&offsetMask)]; isRemoval {
+			value |= removalFlag
+		}
 		data = binary.BigEndian.AppendUint64(data, value)
 	}
-	binary.BigEndian.PutUint32(data, crc32.Checksum(data[4:], crcTable))
+	binary.BigEndian.PutUint32(data, crc32.Update(indexChecksumSeed, crcTable, data[4:]))
 	return os.WriteFile(s.path+indexSuffix, data, 0o600)
 }
 
@@ -96,7 +105,7 @@ func (s *segment) saveIndex() error {
 func loadIndex(path string) *segment {
 	data, err := os.ReadFile(path + indexSuffix)
 	if err != nil || len(data) < indexHeaderBytes ||
-		binary.BigEndian.Uint32(data) != crc32.Checksum(data[4:], crcTable) {
+		binary.BigEndian.Uint32(data) != crc32.Update(indexChecksumSeed, crcTable, data[4:]) {
 		return nil
 	}
 	info, err := os.Stat(path)
@@ -107,6 +116,7 @@ func loadIndex(path string) *segment {
 		path: path, size: info.Size(), end: int64(binary.BigEndian.Uint32(data[4:])),
 		lastTime: time.Duration(binary.BigEndian.Uint64(data[8:])),
 		index:    make([]uint64, len(data[indexHeaderBytes:])/8),
+		removals: map[int64]struct{}{},
 	}
 	if s.end > s.size {
 		return nil
@@ -116,7 +126,11 @@ func loadIndex(path string) *segment {
 		return nil
 	}
 	for position := range s.index {
-		s.index[position] = binary.BigEndian.Uint64(data[indexHeaderBytes+8*position:])
+		value := binary.BigEndian.Uint64(data[indexHeaderBytes+8*position:])
+		s.index[position] = value &^ removalFlag
+		if value&removalFlag != 0 {
+			s.removals[int64(s.index[position]&offsetMask)] = struct{}{}
+		}
 	}
 	return s
 }
