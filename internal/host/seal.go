@@ -37,11 +37,16 @@ func (w *graceWatchdog) ClaimDeadline(unattended time.Duration) bool {
 // Prepare opens the layers' filesystem, which can take as long as a sync of it.
 func (w *graceWatchdog) Prepare(ctx context.Context) error { return w.sealer.Prepare(ctx) }
 
-// Seal makes every mount read-only.
+// Seal makes every mount read-only. It also finishes the sync of a worker that was killed during a stop.
 func (w *graceWatchdog) Seal(ctx context.Context) error {
 	err := w.sealer.Seal(ctx)
 	if errors.Is(err, fs.ErrNotExist) {
 		return nil // No worker has created the directory yet.
+	}
+	markers := mount.StopMarkers(w.config.RuntimeDirectory)
+	ids, _ := markers.List() // A marker that stays counts as a rollback.
+	for _, id := range w.sealer.SyncSharedLayers(ids) {
+		err = errors.Join(err, markers.Remove(id))
 	}
 	return err
 }

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"io/fs"
 	"path/filepath"
+	"slices"
 	"sync"
 
 	"golang.org/x/sync/errgroup"
@@ -30,13 +31,47 @@ type Sealer struct {
 	images map[string]*image
 	// overlays are those that TrackOverlays has found alive. It needs mutex too.
 	overlays overlay.Liveness
+	// isPrepared is true once Prepare has finished before the end of its context. preparedImage is then the shared
+	// image that it held, or nil for a device. Both need mutex.
+	isPrepared    bool
+	preparedImage *image
 }
 
 // Prepare opens the shared images ahead of Seal. Call it after each start of a Manager, which may have replaced them.
 func (s *Sealer) Prepare(ctx context.Context) error {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	return s.openImages(ctx)
+	err := s.openImages(ctx)
+	if err == nil && ctx.Err() == nil {
+		s.isPrepared = true
+		s.preparedImage = s.images[SharedImageName]
+	}
+	return err
+}
+
+// SyncSharedLayers syncs the shared volume, and returns those of ids whose writes are therefore all stored. That needs
+// a volume that has stayed mounted since Prepare, because a new mount reports no earlier failure.
+func (s *Sealer) SyncSharedLayers(ids []string) (syncedIDs []string) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if len(ids) == 0 || !s.isPrepared || s.preparedImage != s.images[SharedImageName] {
+		return nil
+	}
+	shared := s.preparedImage
+	if shared == nil {
+		device, err := volume.OpenDevice(s.Directory)
+		if err != nil {
+			return nil
+		}
+		defer device.Close()
+		shared = &image{Volume: device}
+	}
+	if errors.Join(shared.Sync(), shared.Check()) != nil {
+		return nil
+	}
+	return slices.DeleteFunc(slices.Clone(ids), func(id string) bool {
+		return !exists(shared.GetPath(LayersDirectory, id))
+	})
 }
 
 // openImages needs mutex.

@@ -40,6 +40,11 @@ func (h host) stopDaemon() {
 	h.Helper()
 	supervisorPID := h.getWorkerStatus("PPid")
 	require.NoError(h, syscall.Kill(supervisorPID, syscall.SIGTERM))
+	h.waitForDaemonExit(supervisorPID)
+}
+
+func (h host) waitForDaemonExit(supervisorPID int) {
+	h.Helper()
 	h.waitUntil("the daemon's exit", func() bool {
 		_, err := os.Readlink(fmt.Sprintf("/proc/%d/exe", supervisorPID))
 		return err != nil

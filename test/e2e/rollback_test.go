@@ -74,11 +74,39 @@ func TestFirstSaveFailsAfterADiskFailureDuringAStop(t *testing.T) {
 	require.NoError(t, layers.Shutdown())
 	layers.Close()
 	step.resume()
-	h.waitUntil("the daemon's exit", func() bool { return syscall.Kill(supervisorPID, 0) != nil })
+	h.waitForDaemonExit(supervisorPID)
 	require.NoError(t, h.startDaemon())
 	h.waitForState("job", "writable")
 	h.requireError("corrupt", rollbackMessage, "checkpoint", "job")
 	h.runTine("checkpoint", "job")
+}
+
+// A supervisor kills a worker whose stop outlasts its timeout.
+func TestKilledStopReportsARollbackOnlyIfTheDiskHasFailed(t *testing.T) {
+	t.Parallel()
+	h, path := startHostWithJob(t)
+	for _, hasFailed := range []bool{false, true} {
+		h.runScript(path, "echo unsynced >> result")
+		layers := h.openLayerVolume()
+		workerPID := h.getWorkerPID()
+		supervisorPID := h.getWorkerStatus("PPid")
+		step := h.pauseAt("stop-before-sync")
+		require.NoError(t, syscall.Kill(supervisorPID, syscall.SIGTERM))
+		step.waitUntilReached()
+		if hasFailed {
+			require.NoError(t, layers.Shutdown())
+		}
+		layers.Close()
+		require.NoError(t, syscall.Kill(workerPID, syscall.SIGKILL))
+		h.waitForDaemonExit(supervisorPID)
+		step.resume()
+		require.NoError(t, h.startDaemon())
+		h.waitForState("job", "writable")
+		if hasFailed {
+			h.requireError("corrupt", rollbackMessage, "checkpoint", "job")
+		}
+		h.runTine("checkpoint", "job")
+	}
 }
 
 func TestFirstRestoreAdvanceOrDrainAfterARollbackFails(t *testing.T) {

@@ -43,7 +43,7 @@ func (g *Manager) Recover(ctx context.Context) error {
 	g.Layers.Prune(func(id string) bool { return stages[id] != "" })
 	layerIDs, layerErr := g.Layers.List()
 	placeholders, placeholderErr := placeholder.List()
-	if err := errors.Join(layerErr, placeholderErr); err != nil {
+	if err := errors.Join(layerErr, placeholderErr, g.recoverStopMarkers()); err != nil {
 		return err
 	}
 	for _, id := range layerIDs {

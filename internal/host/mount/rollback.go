@@ -66,7 +66,8 @@ func (m *Mount) checkRollback(c *call.Call, audience rollbackAudience) error {
 		return os.Remove(path)
 	}
 	return errors.Join(errcode.Corrupt.Errorf(
-		"the host's disk failed, and workspace %q has lost any change that was neither checkpointed nor synced: "+
+		"the host's disk failed, or its daemon was killed during a stop; "+
+			"assume that workspace %q has lost any change that was neither checkpointed nor synced: "+
 			"check its files, and repeat the command with a new request id to keep them as they are", m.getName(),
 	), os.WriteFile(path, []byte(c.RequestID+"\n"), 0o600))
 }

@@ -78,13 +78,13 @@ func (m *Mount) shutDown(ctx context.Context) error {
 		m.unlock()
 	default:
 	}
+	markerErr := m.manager.getStopMarkers().create(m.record.ID)
 	var err error
 	m.placeholder, err = m.manager.replaceWithPlaceholder(m.record, m.layer, m.placeholder)
-	if err != nil {
-		return err
+	if err == nil {
+		m.apply(lifecycle.Detached)
 	}
-	m.apply(lifecycle.Detached)
-	return nil
+	return errors.Join(err, markerErr)
 }
 
 // syncStoppedLayer records a failure as a rollback, because the next start finds no failed overlay, and the job may
@@ -99,5 +99,5 @@ func (m *Mount) syncStoppedLayer() error {
 	if !isRecorded {
 		m.saveHeadWith(true)
 	}
-	return nil
+	return m.manager.getStopMarkers().Remove(m.record.ID)
 }
