@@ -9,6 +9,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sys/unix"
+
+	"github.com/nuvola-labs/tine/internal/knownbug"
 )
 
 // tryStore increments the first byte of a mapping, and is false if that gets SIGBUS.
@@ -38,12 +40,35 @@ func TestReadOnlySwitchStopsStoresThroughMappings(t *testing.T) {
 	require.Equal(t, "22", f.runShell("cat copied-up created"))
 }
 
-func TestRejectedExclusiveCreationLeavesNothing(t *testing.T) {
-	f := startMemoryFixture(t, nil)
+// rejectWrites makes the gate fail each open for writing with EPERM, until admitWrites is called.
+func (f *fixture) rejectWrites() (admitWrites func()) {
 	admitWrites, isActive := f.manager.gate.RejectWrites(f.layer.mount.GetDescriptor(),
 		func(bool) unix.Errno { return unix.EPERM })
-	defer admitWrites()
-	require.True(t, isActive)
+	require.True(f, isActive)
+	return admitWrites
+}
+
+func TestRejectedCreationLeavesNothing(t *testing.T) {
+	if knownbug.ExpectFailure(t, "rejected-create-leaves-file", "the rejected open left its file") {
+		return
+	}
+	f := startMemoryFixture(t, nil)
+	defer f.rejectWrites()()
+	require.ErrorIs(t, os.WriteFile(f.getPath("new"), nil, 0o644), unix.EPERM)
+	require.NoFileExists(t, f.getPath("new"), "the rejected open left its file")
+}
+
+func TestRejectedOpenKeepsAnEmptyFileThatItDidNotCreate(t *testing.T) {
+	f := startMemoryFixture(t, nil)
+	defer f.rejectWrites()()
+	require.NoError(t, unix.Mknod(f.getPath("empty"), unix.S_IFREG|0o644, 0))
+	require.ErrorIs(t, os.WriteFile(f.getPath("empty"), nil, 0o644), unix.EPERM)
+	require.FileExists(t, f.getPath("empty"))
+}
+
+func TestRejectedExclusiveCreationLeavesNothing(t *testing.T) {
+	f := startMemoryFixture(t, nil)
+	defer f.rejectWrites()()
 	_, err := os.OpenFile(f.getPath("index.lock"), os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o644)
 	require.ErrorIs(t, err, unix.EPERM)
 	require.NoFileExists(t, f.getPath("index.lock"))

@@ -48,6 +48,41 @@ func TestFailureOfAnImageOutlastsItsMount(t *testing.T) {
 	}
 }
 
+// ext4 counts an error only at the next transaction, and the first failure has left its error flag set.
+func TestRepeatedFailureOfAnIdleImageOutlastsItsMount(t *testing.T) {
+	disk := createHostDisk(t, "64M")
+	path := filepath.Join(disk.path, "image")
+	runCommand(t, "mkfs.ext4", "-q", "-b", "4096", path, "256M")
+	runCommand(t, "debugfs", "-w", "-R", "set_super_value state 3", path)
+	reopen := func(opened *volume.Volume) *volume.Volume {
+		reopened, err := opened.Remount(t.Context())
+		require.NoError(t, err)
+		return reopened
+	}
+	opened, err := volume.Open(t.Context(), path)
+	require.NoError(t, err)
+	defer func() { opened.Close() }()
+	require.NoError(t, opened.AcknowledgeErrors())
+	opened = reopen(opened)
+	hasNewErrors, _ := opened.FindNewErrors()
+	require.False(t, hasNewErrors)
+
+	file, err := os.Create(opened.GetPath("lost"))
+	require.NoError(t, err)
+	require.NoError(t, errors.Join(unix.Fallocate(int(file.Fd()), 0, 0, 1<<20), opened.Sync()))
+	require.NoError(t, errors.Join(opened.Check(), opened.Commit(), disk.takeFreeSpace()))
+	_, _ = file.Write(make([]byte, 1<<20)) // The writeback may fail before it ends.
+	require.Error(t, unix.SyncFileRange(int(file.Fd()), 0, 0, unix.SYNC_FILE_RANGE_WRITE_AND_WAIT))
+	require.NoError(t, errors.Join(file.Close(), os.Remove(filepath.Join(disk.path, "filler"))))
+	runCommand(t, "sync", "-f", disk.path)
+	if !volume.CanAbortOnDataError() {
+		opened.RecordWarnings() // The watchdog process does that.
+	}
+	opened = reopen(opened)
+	hasNewErrors, _ = opened.FindNewErrors()
+	require.True(t, hasNewErrors)
+}
+
 func TestFailureOfADeviceOutlastsItsMountAndFsck(t *testing.T) {
 	t.Setenv("E2FSPROGS_FAKE_TIME", "1600000000") // mkfs and e2fsck must not run in the same second.
 	f, outer, device := startThinDeviceFixture(t)
@@ -64,18 +99,29 @@ func TestFailureOfADeviceOutlastsItsMountAndFsck(t *testing.T) {
 	require.ErrorIs(t, f.layer.CheckVolume(), errcode.Corrupt)
 }
 
-func TestSealRecordsAFailedWriteThatAbortsNoJournal(t *testing.T) {
+func TestSealRecordsAFailedWriteThatAbortsNoJournal(t *testing.T) { requireFailedAfterReboot(t, true) }
+
+func TestFailedWriteThatNothingRecordsOutlastsAReboot(t *testing.T) {
+	if knownbug.ExpectFailure(t, "reboot-after-disk-failure-saves-zeros", "the layer that lost a write is healthy") {
+		return
+	}
+	requireFailedAfterReboot(t, false)
+}
+
+func requireFailedAfterReboot(t *testing.T, isSealed bool) {
 	f, outer, device := startThinDeviceFixture(t)
 	require.NoError(t, fd.Reconfigure(f.manager.shared.Root(), "data_err=ignore"))
 	f.loseWrite(outer)
 	f.stopManager()
-	require.NoError(t, (&Sealer{Directory: device.path}).Seal(t.Context()))
+	if isSealed {
+		require.NoError(t, (&Sealer{Directory: device.path}).Seal(t.Context()))
+	}
 	for _, path := range []string{f.root, device.path} {
 		require.Eventually(t, func() bool { return unix.Unmount(path, 0) == nil }, conditionTimeout, time.Millisecond)
 	}
 	device.mount()
 	f.reopenLayer()
-	require.ErrorIs(t, f.layer.CheckVolume(), errcode.Corrupt)
+	require.ErrorIs(t, f.layer.CheckVolume(), errcode.Corrupt, "the layer that lost a write is healthy")
 }
 
 func TestFsckAfterASealFailsNoLayer(t *testing.T) { requireHealthyAfterFsck(t, true) }

@@ -103,9 +103,15 @@ func (v *Volume) RecordWarnings() (isRecorded bool) {
 	warnings, _ := os.Open(v.getSettingPath("warning_count")) // A nil file reads as 0.
 	defer warnings.Close()                                    //nolint:errcheck // It is only read.
 	harmlessCount, err := v.readHarmlessCount()
-	// If the fsync fails, the journal aborts.
-	return err == nil && readCount(warnings) > harmlessCount &&
-		v.writeErrorAttribute(make([]byte, crc32.Size)) == nil && unix.Fsync(v.root) == nil
+	return err == nil && readCount(warnings) > harmlessCount && v.invalidateErrorChecksum() == nil
+}
+
+// invalidateErrorChecksum makes FindNewErrors report an error, durably. If its fsync fails, the journal aborts.
+func (v *Volume) invalidateErrorChecksum() error {
+	if err := v.writeErrorAttribute(make([]byte, crc32.Size)); err != nil {
+		return err
+	}
+	return os.NewSyscallError("fsync", unix.Fsync(v.root))
 }
 
 // CanAbortOnDataError reports whether data_err=abort covers every failed write of data, as it does from Linux 6.15 on.

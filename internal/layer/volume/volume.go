@@ -53,10 +53,12 @@ func Open(ctx context.Context, path string) (*Volume, error) {
 	}
 	v := &Volume{identity: formatIdentity(int(image.Fd())), image: image, mount: -1, root: -1}
 	device, isNew, err := openLoop(ctx, image)
+	var hasAborted bool
 	if err == nil {
 		defer device.Close() //nolint:errcheck // The filesystem holds the device from here on.
 		v.deviceName = filepath.Base(device.Name())
 		v.WasMounted = !isNew
+		hasAborted = isNew && hasHiddenAbort(device)
 		v.mount, err = v.CreateMount()
 		if errors.Is(err, unix.EBUSY) { // Before Linux 6.15, an error makes the superblock read-only.
 			v.mount, err = v.CreateMount("ro")
@@ -67,6 +69,9 @@ func Open(ctx context.Context, path string) (*Volume, error) {
 	}
 	if err == nil && v.WasMounted {
 		err = freeze.Thaw(v.root)
+	}
+	if err == nil && hasAborted {
+		err = v.invalidateErrorChecksum()
 	}
 	if err != nil {
 		v.Close()
