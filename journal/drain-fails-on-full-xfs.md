@@ -18,7 +18,9 @@ That made the tester's script pass, but its drain had unmounted nothing: a full 
 directory must grow, and a rename commits each unmount. Whether it must depends on the number of mounts. So the daemon
 also allocates a file, `reserve`. A rename that gives `ENOSPC` truncates it, tries again, and allocates it again.
 
-If the disk has been full ever since the first start of this release, neither file exists, and the drain still fails.
+If the disk has been full ever since the first start of this release, neither file exists. The last resort is then the
+sticky bit of a record, because a change of mode needs no block and no inode. On the host's record it negates `draining`,
+and on a mount's it stands for the rename that commits the unmount.
 
 ## Cost
 
@@ -28,4 +30,5 @@ Two inodes and 2 MiB.
 
 `TestDrainAndResumeAreRecordedWithNoFreeInode` and `TestDrainAndUnmountsAreRecordedOnAFullXFS` in `internal/host/record`.
 
-`TestDrainIsRecordedOnADiskThatWasFullAtTheUpgrade` shows what remains, and is expected to fail.
+`TestDrainIsRecordedOnADiskThatWasFullAtTheUpgrade` and `TestDrainAndUnmountsAreRecordedOnAnXFSThatWasFullAtTheUpgrade`
+cover the last resort.

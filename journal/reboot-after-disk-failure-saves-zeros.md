@@ -21,9 +21,16 @@ and only if no `fsync` has consumed their error, so no mount option closes the g
 opens the volumes, reads their counts of warnings every 0.1 s, and syncs them before it lets go. Holding them matters: the last unmount writes data too, and takes the count with it.
 A shutdown makes the watchdog seal at once. The cost is that the layers' disk stays busy for a moment after the last overlay of a crashed daemon has gone.
 
-**Left.** On those kernels nothing records a failure while the daemon and the watchdog are both dead, or in the last moment before a power loss.
-A disk that also fails the write of the error looks like a power loss. So does a second failure after which nothing starts a transaction, because the flag is still set and the count stays.
+A second failure after which nothing started a transaction changed no checksum: the flag was still set, and ext4 counts an error only at the next transaction. The journal's own superblock has the
+error until the next mount. So it is now read before an image with the flag is mounted, and an error there invalidates the checksum. A boot's `e2fsck` covers a device.
+
+**Open.** Before Linux 6.15 nothing records a failure while the daemon and the watchdog are both dead, or in the last moment before a power loss. On any kernel, a disk that also fails the write of the error
+looks like a power loss, and so does the second failure of a device that is mounted again without `e2fsck`. In each case no `fsync` of the lost data has succeeded, and its job has ended with the boot.
+An attempt examined the layers at every mount that no recorded sync preceded. The marked test then passed, but a plain power loss made a healthy layer with a preallocated file read-only
+(`TestFailureOfAnImageOutlastsItsMount`). The disk holds the same in both cases, so it was undone.
+
 `e2fsck -f` on a healthy volume counts as a failure, [unless the daemon had stopped cleanly](clean-fsck-fails-healthy-layer.md). A device now stops at a failed write, as an image does.
 
 Tests: `TestFailureOfAnImageOutlastsItsMount`, `TestFailureOfADeviceOutlastsItsMountAndFsck`, `TestSealRecordsAFailedWriteThatAbortsNoJournal`,
-`TestWriteThatFailsAfterACrashOutlastsAReboot`. The tester's reproduction passes, with an image and with a device.
+`TestWriteThatFailsAfterACrashOutlastsAReboot`, `TestRepeatedFailureOfAnIdleImageOutlastsItsMount`.
+The tester's reproduction passes, with an image and with a device. `TestFailedWriteThatNothingRecordsOutlastsAReboot` is expected to fail.

@@ -9,8 +9,12 @@ a creation that just precedes its directory's flag still meets the gate, or the 
 A thread that is stalled for longer inside its open can still leave a file.
 
 **The same mistake** is in a layer that is over its limit, where the directories cannot be flagged. There the gate now removes the file of a rejected open with `O_EXCL`, such as a lock file.
-Without `O_EXCL` it cannot tell a new file from an empty one that the job owns, so the file stays, as it does on a full ext4.
+
+**Open.** Without `O_EXCL` the file stays, as it does after `echo > file` on a full ext4. The event does not say whether the open has created it. An attempt removed every empty file that was born
+within the last second and never modified. The new file was then gone, but so was one that a successful `mknod` had made before the rejected open: both have the same `statx`, and `mknod` does not reach the gate.
+That trades a stray empty file for a lost one, so it was undone.
 
 **Cost.** Up to 0.15 s more for the switch of a busy mount.
 
 Tests: `TestCreationDuringTheSwitchSucceedsOrLeavesNothing`, `TestRejectedExclusiveCreationLeavesNothing`. The tester's reproduction passes.
+`TestRejectedCreationLeavesNothing` is expected to fail, and `TestRejectedOpenKeepsAnEmptyFileThatItDidNotCreate` is the one that the attempt failed.

@@ -13,10 +13,14 @@ A second model tester then stopped the daemon while the disk was failing. A stop
 
 [A restore, an advance and a drain](restore-hides-rollback.md) report it too.
 
-**Left.** A stop whose sync outlasts the supervisor's timeout of 10 s, and then fails, records nothing.
+That left a stop whose sync outlasts the supervisor's timeout of 10 s and then fails: the worker is killed, and records nothing. So the evidence is now inverted. A marker precedes each detach,
+a successful sync removes it, and the next start takes one that remains for a rollback. That alone would report a failure after every slow stop. So the supervisor, which holds the shared volume mounted
+and syncs it in its last seal, removes the markers of that volume's layers too. A volume that it has mounted anew proves nothing.
 
 **Option that lost, by reasoning.** Comparing each layer before and after the remount would spare those that lost nothing. But a lost overwrite changes no metadata, and a volume that has shut down cannot be read.
 
 **Cost.** After a disk failure one call fails for each mount of that volume, also if it lost nothing. `TestMountsReturnAfterTheirJournalAborts` and `TestMountReturnsOnceItsImageCanBeOpened` now expect that.
+It also fails with a healthy disk if the whole daemon is killed during a stop, or if only the worker is and the mount has `--max-bytes`, whose image the supervisor does not hold.
 
-Tests: `TestFirstSaveAfterARollbackFails`, `TestRunFailsAfterARollbackThatAnotherCallerWasToldOf`, `TestFirstSaveFailsAfterADiskFailureDuringAStop`.
+Tests: `TestFirstSaveAfterARollbackFails`, `TestRunFailsAfterARollbackThatAnotherCallerWasToldOf`, `TestFirstSaveFailsAfterADiskFailureDuringAStop`,
+`TestKilledStopReportsARollbackOnlyIfTheDiskHasFailed`.

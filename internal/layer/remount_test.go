@@ -75,9 +75,6 @@ func TestRepeatedFailureOfAnIdleImageOutlastsItsMount(t *testing.T) {
 	require.Error(t, unix.SyncFileRange(int(file.Fd()), 0, 0, unix.SYNC_FILE_RANGE_WRITE_AND_WAIT))
 	require.NoError(t, errors.Join(file.Close(), os.Remove(filepath.Join(disk.path, "filler"))))
 	runCommand(t, "sync", "-f", disk.path)
-	if !volume.CanAbortOnDataError() {
-		opened.RecordWarnings() // The watchdog process does that.
-	}
 	opened = reopen(opened)
 	hasNewErrors, _ = opened.FindNewErrors()
 	require.True(t, hasNewErrors)

@@ -71,7 +71,10 @@ var errorNumberTests = []string{
 }
 
 // abortTests need a failed write of data to abort the journal, which it does from Linux 6.15 on.
-var abortTests = []string{"TestFailureOfADeviceOutlastsItsMountAndFsck"}
+var abortTests = []string{
+	"TestFailureOfADeviceOutlastsItsMountAndFsck",
+	"TestRepeatedFailureOfAnIdleImageOutlastsItsMount",
+}
 
 // xfsTests need a module that the guests lack.
 var xfsTests = []string{"TestHeadroomSurvivesRestartOnXFS"}

@@ -21,7 +21,9 @@ func (s StopMarkers) getPath(mountID string) string {
 	return filepath.Join(string(s), stopMarkerPrefix+mountID)
 }
 
-func (s StopMarkers) create(mountID string) error { return os.WriteFile(s.getPath(mountID), nil, 0o600) }
+func (s StopMarkers) create(mountID string) error {
+	return os.WriteFile(s.getPath(mountID), nil, 0o600)
+}
 
 // Remove deletes the marker of mountID, if that exists.
 func (s StopMarkers) Remove(mountID string) error { return os.RemoveAll(s.getPath(mountID)) }

@@ -6,6 +6,7 @@ import (
 	"os"
 	"path/filepath"
 
+	"github.com/nuvola-labs/tine/internal/errcode"
 	"github.com/nuvola-labs/tine/internal/fd"
 )
 
@@ -17,20 +18,47 @@ const (
 	resumingMarker = "resuming"
 )
 
-// applyDrainMarker overrides host.IsDraining as the marker says, and creates the marker if it is missing.
+func (s Store) hasMarker(name string) bool {
+	_, err := os.Lstat(filepath.Join(s.directory, name))
+	return err == nil
+}
+
+// applyDrainMarker overrides host.IsDraining as the marker or else overrideMode says, and creates a missing marker.
 func (s Store) applyDrainMarker(host *Host) {
-	hasMarker := func(name string) bool {
-		_, err := os.Lstat(filepath.Join(s.directory, name))
-		return err == nil
-	}
+	host.IsDraining = host.IsDraining != hasOverride(s.getHostPath())
 	switch {
-	case hasMarker(drainingMarker):
+	case s.hasMarker(drainingMarker):
 		host.IsDraining = true
-	case hasMarker(resumingMarker):
+	case s.hasMarker(resumingMarker):
 		host.IsDraining = false
-	case !hasMarker(inactiveMarker):
+	case !s.hasMarker(inactiveMarker):
 		_ = s.setDrainMarker(inactiveMarker) // A host must start on a full disk, and SetDraining tries again.
 	}
+}
+
+// overrideDraining records isDraining durably on a disk that is too full to replace the host's record.
+func (s Store) overrideDraining(isDraining bool) error {
+	name := resumingMarker
+	if isDraining {
+		name = drainingMarker
+	}
+	err := s.setDrainMarker(name)
+	if errcode.Classify(err) != errcode.NoSpace {
+		return err
+	}
+	var saved Host
+	if err := readFile(s.getHostPath(), &saved); err != nil {
+		return err
+	}
+	if err := setOverride(s.getHostPath(), saved.IsDraining != isDraining); err != nil {
+		return err
+	}
+	for _, name := range []string{drainingMarker, resumingMarker} { // Either would take precedence.
+		if err := os.RemoveAll(filepath.Join(s.directory, name)); err != nil {
+			return err
+		}
+	}
+	return fd.SyncDirectory(s.directory)
 }
 
 // setDrainMarker gives the marker that name durably.

@@ -7,15 +7,10 @@ import (
 
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sys/unix"
-
-	"github.com/nuvola-labs/tine/internal/knownbug"
 )
 
 func TestDrainIsRecordedOnADiskThatWasFullAtTheUpgrade(t *testing.T) {
 	t.Parallel()
-	if knownbug.ExpectFailure(t, "drain-fails-on-full-xfs", "the drain failed") {
-		return
-	}
 	directory := t.TempDir()
 	require.NoError(t, unix.Mount("small", directory, "tmpfs", 0, "size=256k,nr_inodes=16"))
 	defer func() { require.NoError(t, unix.Unmount(directory, unix.MNT_DETACH)) }()
@@ -29,7 +24,18 @@ func TestDrainIsRecordedOnADiskThatWasFullAtTheUpgrade(t *testing.T) {
 		_, err = os.MkdirTemp(filler, "")
 	}
 	require.ErrorIs(t, err, unix.ENOSPC)
-	store, host, err := Open(directory, "cluster")
-	require.NoError(t, err)
-	require.NoError(t, NewHostState(store, host).SetDraining(true), "the drain failed")
+	setDraining := func(isDraining bool) {
+		store, host, err := Open(directory, "cluster")
+		require.NoError(t, err)
+		require.NoError(t, NewHostState(store, host).SetDraining(isDraining), "the drain failed")
+		_, host, err = Open(directory, "cluster")
+		require.NoError(t, err)
+		require.Equal(t, isDraining, host.IsDraining)
+	}
+	for _, isDraining := range []bool{true, true, false, false, true} {
+		setDraining(isDraining)
+	}
+	require.NoError(t, os.RemoveAll(filler))
+	setDraining(true)
+	setDraining(false)
 }

@@ -13,6 +13,15 @@ import (
 
 func TestDrainAndUnmountsAreRecordedOnAFullXFS(t *testing.T) {
 	t.Parallel()
+	requireDrainOnFullXFS(t, true)
+}
+
+func TestDrainAndUnmountsAreRecordedOnAnXFSThatWasFullAtTheUpgrade(t *testing.T) {
+	t.Parallel()
+	requireDrainOnFullXFS(t, false)
+}
+
+func requireDrainOnFullXFS(t *testing.T, hasReserve bool) {
 	image := filepath.Join(t.TempDir(), "image")
 	directory := t.TempDir()
 	const script = `truncate -s 320M "$0" && mkfs.xfs -q "$0" && mount -o loop "$0" "$1"`
@@ -21,6 +30,10 @@ func TestDrainAndUnmountsAreRecordedOnAFullXFS(t *testing.T) {
 	defer func() { require.NoError(t, unix.Unmount(directory, unix.MNT_DETACH)) }()
 	store, host, err := Open(directory, "cluster")
 	require.NoError(t, err)
+	if !hasReserve {
+		require.NoError(t, os.Remove(filepath.Join(directory, inactiveMarker)))
+		require.NoError(t, os.Remove(store.getReservePath()))
+	}
 	// Eight such names fill the directory's inode, so that one more needs a block.
 	var ids []string
 	for range 8 {
@@ -48,4 +61,12 @@ func TestDrainAndUnmountsAreRecordedOnAFullXFS(t *testing.T) {
 	_, host, err = Open(directory, "cluster")
 	require.NoError(t, err)
 	require.True(t, host.IsDraining)
+	actual, err := store.ListMounts()
+	require.NoError(t, err)
+	for _, id := range ids {
+		require.Equal(t, Unmounted, actual[id])
+		fillDisk()
+		require.NoError(t, store.SetStage(id, Removed))
+		require.NoFileExists(t, store.getStagePath(id, Mounted))
+	}
 }

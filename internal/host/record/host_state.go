@@ -31,13 +31,10 @@ func (s *HostState) SetDraining(isDraining bool) error {
 	updated := s.host
 	updated.IsDraining = isDraining
 	err := s.store.SaveHost(updated)
-	switch isFull := errcode.Classify(err) == errcode.NoSpace; {
-	case isFull && isDraining:
-		err = s.store.setDrainMarker(drainingMarker)
-	case isFull:
-		err = s.store.setDrainMarker(resumingMarker)
-	case err == nil:
+	if err == nil {
 		err = s.store.setDrainMarker(inactiveMarker)
+	} else if errcode.Classify(err) == errcode.NoSpace {
+		err = s.store.overrideDraining(isDraining)
 	}
 	if err != nil {
 		return err

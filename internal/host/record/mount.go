@@ -190,6 +190,8 @@ func (s Store) SetStage(id string, stage Stage) error {
 		case errors.Is(err, syscall.ENOSPC) && stage == Removed:
 			// A crash before the layer is deleted then leaves it listed as unknown.
 			return errors.Join(os.Remove(earlierPath), fd.SyncDirectory(s.getMountDirectory()))
+		case errors.Is(err, syscall.ENOSPC):
+			return setOverride(earlierPath, true)
 		case err != nil:
 			return err
 		}
@@ -235,6 +237,8 @@ func (s Store) ListMounts() (map[string]Stage, error) {
 		id := strings.TrimSuffix(entry.Name(), suffix)
 		if Stage(suffix) == Mounted && !s.recoverCreation(id) {
 			continue
+		} else if Stage(suffix) == Mounted && hasOverride(s.getStagePath(id, Mounted)) {
+			suffix = string(Unmounted)
 		}
 		if slices.Index(stages, Stage(suffix)) > slices.Index(stages, mounts[id]) {
 			mounts[id] = Stage(suffix)
