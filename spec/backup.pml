@@ -13,7 +13,7 @@
 #define UNBOUNDED 255
 
 /* The catalog. Each of these holds a command index, or 0. */
-byte last_index, registered_index, task_index, dead_index, covered_index, released_index;
+byte last_index, registered_index, task_index, dead_index, begin_index, covered_index, released_index;
 bool is_live;
 
 bool is_stored, is_in_newest_backup;
@@ -26,7 +26,7 @@ active proctype user() {
 }
 
 active proctype backups() {
-	byte count, begin_index;
+	byte count;
 	bool is_in_copy, is_complete;
 end:	do
 	:: count < BACKUP_COUNT ->
@@ -106,6 +106,23 @@ end:	d_step { covered_index != 0 && covered_index != UNBOUNDED -> seen_index = c
 #endif
 		if
 		:: seen_index == covered_index -> last_index++; covered_index = 0; released_index = last_index
+		:: else
+		fi
+	}
+}
+
+/* The same while a backup runs. The leader then releases the packs that died before that backup began. */
+active proctype release_earlier_backups() {
+	byte seen_index;
+end:	d_step { covered_index == UNBOUNDED -> seen_index = begin_index; is_in_newest_backup = false }
+	d_step {
+		last_index++;
+		if
+#ifdef RELEASE_DURING_A_BACKUP
+		:: seen_index == begin_index -> released_index = last_index
+#else
+		:: seen_index == begin_index && seen_index > released_index -> released_index = seen_index
+#endif
 		:: else
 		fi
 	}

@@ -169,6 +169,8 @@ func (t *transaction) execute() (any, error) {
 		t.endBackup(operation.EndBackup)
 	case *catalogv1.Command_ReleaseBackup:
 		t.releaseBackup(operation.ReleaseBackup)
+	case *catalogv1.Command_ReleaseEarlierBackups:
+		t.releaseEarlierBackups(operation.ReleaseEarlierBackups)
 	case *catalogv1.Command_Collect:
 		err := t.recordCollection(operation.Collect)
 		return t.queuedIDs, err

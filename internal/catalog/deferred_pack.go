@@ -40,6 +40,13 @@ func (t *transaction) releaseBackup(command *catalogv1.ReleaseBackup) {
 	}
 }
 
+func (t *transaction) releaseEarlierBackups(command *catalogv1.ReleaseEarlierBackups) {
+	if command.GetBeginIndex() == t.cluster.GetBackupBeginIndex() {
+		t.hasWrites = true
+		t.cluster.BackupReleasedIndex = max(t.cluster.GetBackupReleasedIndex(), command.GetBeginIndex())
+	}
+}
+
 func (t *transaction) deferPack(workspace *catalogv1.Workspace, id pack.ID) {
 	if row := getRow[catalogv1.Pack](t.Reader, newPackKey(id)); row != nil {
 		t.deletePack(workspace, newPackKey(id), row)

@@ -160,12 +160,19 @@ func TestCollectionRemovesTheStagedPacksOfADeletedWorkspace(t *testing.T) {
 func TestBackupWithAStagedPackRestoresWhole(t *testing.T) {
 	t.Parallel()
 	f := newStagingFixture(t, 1)
-	f.saveStaged(0)
 	var hasBackupStarted, isFlushed atomic.Bool
+	// A backup lists the manifests between its first wait for staged packs and its copy of the catalog.
+	isListing, isStaged := make(chan struct{}), make(chan struct{})
+	reportListing := sync.OnceFunc(func() { close(isListing) })
 	rejectPacks := *f.interceptor.Load()
 	f.setInterceptor(func(ctx context.Context, operation store.Operation, key string, proceed func() error) error {
 		switch {
-		case operation == store.OperationList && strings.Contains(key, "/backups/"):
+		case operation == store.OperationList && strings.Contains(key, "/backups/manifests/"):
+			reportListing()
+			select {
+			case <-isStaged:
+			case <-ctx.Done():
+			}
 			hasBackupStarted.Store(true)
 		case operation != store.OperationPut:
 		case strings.Contains(key, "/backups/manifests/"):
@@ -177,8 +184,15 @@ func TestBackupWithAStagedPackRestoresWhole(t *testing.T) {
 		}
 		return proceed()
 	})
-	_, err := f.host.Backup(t.Context(), &controlv1.BackupRequest{})
-	require.NoError(t, err)
+	result := make(chan error, 1)
+	go func() {
+		_, err := f.host.Backup(t.Context(), &controlv1.BackupRequest{})
+		result <- err
+	}()
+	<-isListing
+	f.saveStaged(0)
+	close(isStaged)
+	require.NoError(t, <-result)
 	names, err := backup.Repository{Store: f.store, ClusterID: f.cluster.ClusterID}.ListNames(t.Context())
 	require.NoError(t, err)
 	f.cluster.Stop(0)

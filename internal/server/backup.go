@@ -63,6 +63,10 @@ func (s *server) createBackup(ctx context.Context) (*backup.Manifest, error) {
 	if err := s.ensureStoreClaimed(ctx); err != nil {
 		return nil, err
 	}
+	// No pack is deleted from the beginning on, so a backup that waited only then would keep a full store full.
+	if err := s.waitForStagedPacks(ctx); err != nil {
+		return nil, err
+	}
 	beginIndex, err := s.beginBackup(ctx)
 	if err != nil {
 		return nil, err
@@ -95,6 +99,14 @@ func (s *server) writeBackup(ctx context.Context, writer io.Writer) error {
 	if err := s.node.Backup(ctx, writer); err != nil {
 		return err
 	}
+	if err := s.waitForStagedPacks(ctx); err != nil {
+		return err
+	}
+	return s.checkRestores(ctx) // The newest backup is the default of the next restore.
+}
+
+// waitForStagedPacks returns nil once the store has every pack that is staged now.
+func (s *server) waitForStagedPacks(ctx context.Context) error {
 	view, err := s.node.OpenView()
 	if err != nil {
 		return err
@@ -107,7 +119,7 @@ func (s *server) writeBackup(ctx context.Context, writer io.Writer) error {
 	if err := s.staging.WaitForFlush(ctx, view.Index); err != nil {
 		return fmt.Errorf("%w: %w", errStoreFailure, err)
 	}
-	return s.checkRestores(ctx) // The newest backup is the default of the next restore.
+	return nil
 }
 
 // runRestoreRecording makes the last restore or recovery known to the next one, and to every earlier catalog.

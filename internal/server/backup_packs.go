@@ -79,10 +79,12 @@ func (s *server) coverAllPacks(ctx context.Context) error {
 // releaseDeletedBackup frees the packs of the newest backup if the store has neither that nor a later one. Deleting it
 // is the way out of a store that is too full for another backup.
 func (s *server) releaseDeletedBackup(ctx context.Context, cluster *catalogv1.Cluster) error {
-	if covered := cluster.GetBackupCoveredIndex(); covered == 0 || covered == math.MaxUint64 {
+	beginIndex := cluster.GetBackupBeginIndex()
+	isRunning := cluster.GetBackupCoveredIndex() == math.MaxUint64
+	name := cluster.GetBackupName()
+	if cluster.GetBackupCoveredIndex() == 0 || (isRunning && cluster.GetBackupReleasedIndex() >= beginIndex) {
 		return nil
 	}
-	name := cluster.GetBackupName()
 	if name != "" {
 		// A listing may omit a manifest. After any other error the packs stay.
 		if _, err := s.getBackups().ReadManifest(ctx, name); errcode.Classify(err) != errcode.NotFound {
@@ -94,8 +96,14 @@ func (s *server) releaseDeletedBackup(ctx context.Context, cluster *catalogv1.Cl
 		return err
 	}
 	s.config.Logger.Warn("the store lacks the newest backup, so no pack is kept for it", "backup", name)
-	release := &catalogv1.ReleaseBackup{BeginIndex: cluster.GetBackupBeginIndex()}
-	operation := &catalogv1.Command_ReleaseBackup{ReleaseBackup: release}
-	_, err = s.proposeCommand(ctx, 0, &catalogv1.Command{Operation: operation})
+	command := &catalogv1.Command{}
+	if isRunning {
+		release := &catalogv1.ReleaseEarlierBackups{BeginIndex: beginIndex}
+		command.Operation = &catalogv1.Command_ReleaseEarlierBackups{ReleaseEarlierBackups: release}
+	} else {
+		release := &catalogv1.ReleaseBackup{BeginIndex: beginIndex}
+		command.Operation = &catalogv1.Command_ReleaseBackup{ReleaseBackup: release}
+	}
+	_, err = s.proposeCommand(ctx, 0, command)
 	return err
 }

@@ -71,6 +71,7 @@ type Command struct {
 	//	*Command_EndBackup
 	//	*Command_RepeatRemoval
 	//	*Command_ReleaseBackup
+	//	*Command_ReleaseEarlierBackups
 	//	*Command_RegisterStaging
 	//	*Command_RetireStaging
 	//	*Command_BeginFlush
@@ -407,6 +408,15 @@ func (x *Command) GetReleaseBackup() *ReleaseBackup {
 	return nil
 }
 
+func (x *Command) GetReleaseEarlierBackups() *ReleaseEarlierBackups {
+	if x != nil {
+		if x, ok := x.Operation.(*Command_ReleaseEarlierBackups); ok {
+			return x.ReleaseEarlierBackups
+		}
+	}
+	return nil
+}
+
 func (x *Command) GetRegisterStaging() *RegisterStaging {
 	if x != nil {
 		if x, ok := x.Operation.(*Command_RegisterStaging); ok {
@@ -579,6 +589,10 @@ type Command_ReleaseBackup struct {
 	ReleaseBackup *ReleaseBackup `protobuf:"bytes,41,opt,name=release_backup,json=releaseBackup,proto3,oneof"`
 }
 
+type Command_ReleaseEarlierBackups struct {
+	ReleaseEarlierBackups *ReleaseEarlierBackups `protobuf:"bytes,42,opt,name=release_earlier_backups,json=releaseEarlierBackups,proto3,oneof"`
+}
+
 type Command_RegisterStaging struct {
 	RegisterStaging *RegisterStaging `protobuf:"bytes,50,opt,name=register_staging,json=registerStaging,proto3,oneof"`
 }
@@ -658,6 +672,8 @@ func (*Command_EndBackup) isCommand_Operation() {}
 func (*Command_RepeatRemoval) isCommand_Operation() {}
 
 func (*Command_ReleaseBackup) isCommand_Operation() {}
+
+func (*Command_ReleaseEarlierBackups) isCommand_Operation() {}
 
 func (*Command_RegisterStaging) isCommand_Operation() {}
 
@@ -1251,6 +1267,52 @@ func (x *ReleaseBackup) GetBeginIndex() uint64 {
 	return 0
 }
 
+// ReleaseEarlierBackups is ReleaseBackup while a backup is in progress. The packs that this one may need stay.
+type ReleaseEarlierBackups struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The command has no effect unless this is still the last BeginBackup.
+	BeginIndex    uint64 `protobuf:"varint,1,opt,name=begin_index,json=beginIndex,proto3" json:"begin_index,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ReleaseEarlierBackups) Reset() {
+	*x = ReleaseEarlierBackups{}
+	mi := &file_tine_catalog_v1_command_proto_msgTypes[12]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ReleaseEarlierBackups) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ReleaseEarlierBackups) ProtoMessage() {}
+
+func (x *ReleaseEarlierBackups) ProtoReflect() protoreflect.Message {
+	mi := &file_tine_catalog_v1_command_proto_msgTypes[12]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ReleaseEarlierBackups.ProtoReflect.Descriptor instead.
+func (*ReleaseEarlierBackups) Descriptor() ([]byte, []int) {
+	return file_tine_catalog_v1_command_proto_rawDescGZIP(), []int{12}
+}
+
+func (x *ReleaseEarlierBackups) GetBeginIndex() uint64 {
+	if x != nil {
+		return x.BeginIndex
+	}
+	return 0
+}
+
 // Collect records what the collector did with the view at view_index.
 type Collect struct {
 	state        protoimpl.MessageState `protogen:"open.v1"`
@@ -1265,7 +1327,7 @@ type Collect struct {
 
 func (x *Collect) Reset() {
 	*x = Collect{}
-	mi := &file_tine_catalog_v1_command_proto_msgTypes[12]
+	mi := &file_tine_catalog_v1_command_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1277,7 +1339,7 @@ func (x *Collect) String() string {
 func (*Collect) ProtoMessage() {}
 
 func (x *Collect) ProtoReflect() protoreflect.Message {
-	mi := &file_tine_catalog_v1_command_proto_msgTypes[12]
+	mi := &file_tine_catalog_v1_command_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1290,7 +1352,7 @@ func (x *Collect) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Collect.ProtoReflect.Descriptor instead.
 func (*Collect) Descriptor() ([]byte, []int) {
-	return file_tine_catalog_v1_command_proto_rawDescGZIP(), []int{12}
+	return file_tine_catalog_v1_command_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Collect) GetViewIndex() uint64 {
@@ -1348,7 +1410,7 @@ type WorkspaceCollection struct {
 
 func (x *WorkspaceCollection) Reset() {
 	*x = WorkspaceCollection{}
-	mi := &file_tine_catalog_v1_command_proto_msgTypes[13]
+	mi := &file_tine_catalog_v1_command_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1360,7 +1422,7 @@ func (x *WorkspaceCollection) String() string {
 func (*WorkspaceCollection) ProtoMessage() {}
 
 func (x *WorkspaceCollection) ProtoReflect() protoreflect.Message {
-	mi := &file_tine_catalog_v1_command_proto_msgTypes[13]
+	mi := &file_tine_catalog_v1_command_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1373,7 +1435,7 @@ func (x *WorkspaceCollection) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WorkspaceCollection.ProtoReflect.Descriptor instead.
 func (*WorkspaceCollection) Descriptor() ([]byte, []int) {
-	return file_tine_catalog_v1_command_proto_rawDescGZIP(), []int{13}
+	return file_tine_catalog_v1_command_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *WorkspaceCollection) GetWorkspaceId() uint64 {
@@ -1472,7 +1534,7 @@ type RegisterStaging struct {
 
 func (x *RegisterStaging) Reset() {
 	*x = RegisterStaging{}
-	mi := &file_tine_catalog_v1_command_proto_msgTypes[14]
+	mi := &file_tine_catalog_v1_command_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1484,7 +1546,7 @@ func (x *RegisterStaging) String() string {
 func (*RegisterStaging) ProtoMessage() {}
 
 func (x *RegisterStaging) ProtoReflect() protoreflect.Message {
-	mi := &file_tine_catalog_v1_command_proto_msgTypes[14]
+	mi := &file_tine_catalog_v1_command_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1497,7 +1559,7 @@ func (x *RegisterStaging) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RegisterStaging.ProtoReflect.Descriptor instead.
 func (*RegisterStaging) Descriptor() ([]byte, []int) {
-	return file_tine_catalog_v1_command_proto_rawDescGZIP(), []int{14}
+	return file_tine_catalog_v1_command_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *RegisterStaging) GetServerName() string {
@@ -1524,7 +1586,7 @@ type RetireStaging struct {
 
 func (x *RetireStaging) Reset() {
 	*x = RetireStaging{}
-	mi := &file_tine_catalog_v1_command_proto_msgTypes[15]
+	mi := &file_tine_catalog_v1_command_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1536,7 +1598,7 @@ func (x *RetireStaging) String() string {
 func (*RetireStaging) ProtoMessage() {}
 
 func (x *RetireStaging) ProtoReflect() protoreflect.Message {
-	mi := &file_tine_catalog_v1_command_proto_msgTypes[15]
+	mi := &file_tine_catalog_v1_command_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1549,7 +1611,7 @@ func (x *RetireStaging) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RetireStaging.ProtoReflect.Descriptor instead.
 func (*RetireStaging) Descriptor() ([]byte, []int) {
-	return file_tine_catalog_v1_command_proto_rawDescGZIP(), []int{15}
+	return file_tine_catalog_v1_command_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *RetireStaging) GetServerName() string {
@@ -1569,7 +1631,7 @@ type BeginFlush struct {
 
 func (x *BeginFlush) Reset() {
 	*x = BeginFlush{}
-	mi := &file_tine_catalog_v1_command_proto_msgTypes[16]
+	mi := &file_tine_catalog_v1_command_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1581,7 +1643,7 @@ func (x *BeginFlush) String() string {
 func (*BeginFlush) ProtoMessage() {}
 
 func (x *BeginFlush) ProtoReflect() protoreflect.Message {
-	mi := &file_tine_catalog_v1_command_proto_msgTypes[16]
+	mi := &file_tine_catalog_v1_command_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1594,7 +1656,7 @@ func (x *BeginFlush) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BeginFlush.ProtoReflect.Descriptor instead.
 func (*BeginFlush) Descriptor() ([]byte, []int) {
-	return file_tine_catalog_v1_command_proto_rawDescGZIP(), []int{16}
+	return file_tine_catalog_v1_command_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *BeginFlush) GetPacks() []*controlv1.PackID {
@@ -1614,7 +1676,7 @@ type RecordStored struct {
 
 func (x *RecordStored) Reset() {
 	*x = RecordStored{}
-	mi := &file_tine_catalog_v1_command_proto_msgTypes[17]
+	mi := &file_tine_catalog_v1_command_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1626,7 +1688,7 @@ func (x *RecordStored) String() string {
 func (*RecordStored) ProtoMessage() {}
 
 func (x *RecordStored) ProtoReflect() protoreflect.Message {
-	mi := &file_tine_catalog_v1_command_proto_msgTypes[17]
+	mi := &file_tine_catalog_v1_command_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1639,7 +1701,7 @@ func (x *RecordStored) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecordStored.ProtoReflect.Descriptor instead.
 func (*RecordStored) Descriptor() ([]byte, []int) {
-	return file_tine_catalog_v1_command_proto_rawDescGZIP(), []int{17}
+	return file_tine_catalog_v1_command_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *RecordStored) GetPacks() []*StoredPack {
@@ -1659,7 +1721,7 @@ type StoredPack struct {
 
 func (x *StoredPack) Reset() {
 	*x = StoredPack{}
-	mi := &file_tine_catalog_v1_command_proto_msgTypes[18]
+	mi := &file_tine_catalog_v1_command_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1671,7 +1733,7 @@ func (x *StoredPack) String() string {
 func (*StoredPack) ProtoMessage() {}
 
 func (x *StoredPack) ProtoReflect() protoreflect.Message {
-	mi := &file_tine_catalog_v1_command_proto_msgTypes[18]
+	mi := &file_tine_catalog_v1_command_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1684,7 +1746,7 @@ func (x *StoredPack) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StoredPack.ProtoReflect.Descriptor instead.
 func (*StoredPack) Descriptor() ([]byte, []int) {
-	return file_tine_catalog_v1_command_proto_rawDescGZIP(), []int{18}
+	return file_tine_catalog_v1_command_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *StoredPack) GetId() *controlv1.PackID {
@@ -1711,7 +1773,7 @@ type BeginCopy struct {
 
 func (x *BeginCopy) Reset() {
 	*x = BeginCopy{}
-	mi := &file_tine_catalog_v1_command_proto_msgTypes[19]
+	mi := &file_tine_catalog_v1_command_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1723,7 +1785,7 @@ func (x *BeginCopy) String() string {
 func (*BeginCopy) ProtoMessage() {}
 
 func (x *BeginCopy) ProtoReflect() protoreflect.Message {
-	mi := &file_tine_catalog_v1_command_proto_msgTypes[19]
+	mi := &file_tine_catalog_v1_command_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1736,7 +1798,7 @@ func (x *BeginCopy) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BeginCopy.ProtoReflect.Descriptor instead.
 func (*BeginCopy) Descriptor() ([]byte, []int) {
-	return file_tine_catalog_v1_command_proto_rawDescGZIP(), []int{19}
+	return file_tine_catalog_v1_command_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *BeginCopy) GetId() *controlv1.PackID {
@@ -1756,7 +1818,7 @@ type RecordCopy struct {
 
 func (x *RecordCopy) Reset() {
 	*x = RecordCopy{}
-	mi := &file_tine_catalog_v1_command_proto_msgTypes[20]
+	mi := &file_tine_catalog_v1_command_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1768,7 +1830,7 @@ func (x *RecordCopy) String() string {
 func (*RecordCopy) ProtoMessage() {}
 
 func (x *RecordCopy) ProtoReflect() protoreflect.Message {
-	mi := &file_tine_catalog_v1_command_proto_msgTypes[20]
+	mi := &file_tine_catalog_v1_command_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1781,7 +1843,7 @@ func (x *RecordCopy) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecordCopy.ProtoReflect.Descriptor instead.
 func (*RecordCopy) Descriptor() ([]byte, []int) {
-	return file_tine_catalog_v1_command_proto_rawDescGZIP(), []int{20}
+	return file_tine_catalog_v1_command_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *RecordCopy) GetPack() *StoredPack {
@@ -1804,7 +1866,7 @@ type RecordLost struct {
 
 func (x *RecordLost) Reset() {
 	*x = RecordLost{}
-	mi := &file_tine_catalog_v1_command_proto_msgTypes[21]
+	mi := &file_tine_catalog_v1_command_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1816,7 +1878,7 @@ func (x *RecordLost) String() string {
 func (*RecordLost) ProtoMessage() {}
 
 func (x *RecordLost) ProtoReflect() protoreflect.Message {
-	mi := &file_tine_catalog_v1_command_proto_msgTypes[21]
+	mi := &file_tine_catalog_v1_command_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1829,7 +1891,7 @@ func (x *RecordLost) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecordLost.ProtoReflect.Descriptor instead.
 func (*RecordLost) Descriptor() ([]byte, []int) {
-	return file_tine_catalog_v1_command_proto_rawDescGZIP(), []int{21}
+	return file_tine_catalog_v1_command_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *RecordLost) GetRegistryIndex() uint64 {
@@ -1858,7 +1920,7 @@ type RollBack struct {
 
 func (x *RollBack) Reset() {
 	*x = RollBack{}
-	mi := &file_tine_catalog_v1_command_proto_msgTypes[22]
+	mi := &file_tine_catalog_v1_command_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1870,7 +1932,7 @@ func (x *RollBack) String() string {
 func (*RollBack) ProtoMessage() {}
 
 func (x *RollBack) ProtoReflect() protoreflect.Message {
-	mi := &file_tine_catalog_v1_command_proto_msgTypes[22]
+	mi := &file_tine_catalog_v1_command_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1883,7 +1945,7 @@ func (x *RollBack) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RollBack.ProtoReflect.Descriptor instead.
 func (*RollBack) Descriptor() ([]byte, []int) {
-	return file_tine_catalog_v1_command_proto_rawDescGZIP(), []int{22}
+	return file_tine_catalog_v1_command_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *RollBack) GetWorkspaceId() uint64 {
@@ -1904,7 +1966,7 @@ var File_tine_catalog_v1_command_proto protoreflect.FileDescriptor
 
 const file_tine_catalog_v1_command_proto_rawDesc = "" +
 	"\n" +
-	"\x1dtine/catalog/v1/command.proto\x12\x0ftine.catalog.v1\x1a\x1atine/catalog/v1/rows.proto\x1a\x1dtine/control/v1/cluster.proto\x1a\x1btine/control/v1/lease.proto\x1a\x1btine/control/v1/types.proto\x1a\x1ftine/control/v1/workspace.proto\"\xa2\x13\n" +
+	"\x1dtine/catalog/v1/command.proto\x12\x0ftine.catalog.v1\x1a\x1atine/catalog/v1/rows.proto\x1a\x1dtine/control/v1/cluster.proto\x1a\x1btine/control/v1/lease.proto\x1a\x1btine/control/v1/types.proto\x1a\x1ftine/control/v1/workspace.proto\"\x84\x14\n" +
 	"\aCommand\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12\x12\n" +
 	"\x04time\x18\x02 \x01(\x03R\x04time\x12\x16\n" +
@@ -1945,7 +2007,8 @@ const file_tine_catalog_v1_command_proto_rawDesc = "" +
 	"\n" +
 	"end_backup\x18' \x01(\v2\x1a.tine.catalog.v1.EndBackupH\x00R\tendBackup\x12G\n" +
 	"\x0erepeat_removal\x18( \x01(\v2\x1e.tine.catalog.v1.RepeatRemovalH\x00R\rrepeatRemoval\x12G\n" +
-	"\x0erelease_backup\x18) \x01(\v2\x1e.tine.catalog.v1.ReleaseBackupH\x00R\rreleaseBackup\x12M\n" +
+	"\x0erelease_backup\x18) \x01(\v2\x1e.tine.catalog.v1.ReleaseBackupH\x00R\rreleaseBackup\x12`\n" +
+	"\x17release_earlier_backups\x18* \x01(\v2&.tine.catalog.v1.ReleaseEarlierBackupsH\x00R\x15releaseEarlierBackups\x12M\n" +
 	"\x10register_staging\x182 \x01(\v2 .tine.catalog.v1.RegisterStagingH\x00R\x0fregisterStaging\x12G\n" +
 	"\x0eretire_staging\x183 \x01(\v2\x1e.tine.catalog.v1.RetireStagingH\x00R\rretireStaging\x12>\n" +
 	"\vbegin_flush\x184 \x01(\v2\x1b.tine.catalog.v1.BeginFlushH\x00R\n" +
@@ -1994,6 +2057,9 @@ const file_tine_catalog_v1_command_proto_rawDesc = "" +
 	"isComplete\x12\x12\n" +
 	"\x04name\x18\x03 \x01(\tR\x04name\"0\n" +
 	"\rReleaseBackup\x12\x1f\n" +
+	"\vbegin_index\x18\x01 \x01(\x04R\n" +
+	"beginIndex\"8\n" +
+	"\x15ReleaseEarlierBackups\x12\x1f\n" +
 	"\vbegin_index\x18\x01 \x01(\x04R\n" +
 	"beginIndex\"\xea\x01\n" +
 	"\aCollect\x12\x1d\n" +
@@ -2066,7 +2132,7 @@ func file_tine_catalog_v1_command_proto_rawDescGZIP() []byte {
 	return file_tine_catalog_v1_command_proto_rawDescData
 }
 
-var file_tine_catalog_v1_command_proto_msgTypes = make([]protoimpl.MessageInfo, 23)
+var file_tine_catalog_v1_command_proto_msgTypes = make([]protoimpl.MessageInfo, 24)
 var file_tine_catalog_v1_command_proto_goTypes = []any{
 	(*Command)(nil),                          // 0: tine.catalog.v1.Command
 	(*Lapse)(nil),                            // 1: tine.catalog.v1.Lapse
@@ -2080,52 +2146,53 @@ var file_tine_catalog_v1_command_proto_goTypes = []any{
 	(*BeginBackup)(nil),                      // 9: tine.catalog.v1.BeginBackup
 	(*EndBackup)(nil),                        // 10: tine.catalog.v1.EndBackup
 	(*ReleaseBackup)(nil),                    // 11: tine.catalog.v1.ReleaseBackup
-	(*Collect)(nil),                          // 12: tine.catalog.v1.Collect
-	(*WorkspaceCollection)(nil),              // 13: tine.catalog.v1.WorkspaceCollection
-	(*RegisterStaging)(nil),                  // 14: tine.catalog.v1.RegisterStaging
-	(*RetireStaging)(nil),                    // 15: tine.catalog.v1.RetireStaging
-	(*BeginFlush)(nil),                       // 16: tine.catalog.v1.BeginFlush
-	(*RecordStored)(nil),                     // 17: tine.catalog.v1.RecordStored
-	(*StoredPack)(nil),                       // 18: tine.catalog.v1.StoredPack
-	(*BeginCopy)(nil),                        // 19: tine.catalog.v1.BeginCopy
-	(*RecordCopy)(nil),                       // 20: tine.catalog.v1.RecordCopy
-	(*RecordLost)(nil),                       // 21: tine.catalog.v1.RecordLost
-	(*RollBack)(nil),                         // 22: tine.catalog.v1.RollBack
-	(*controlv1.ReconcileRequest)(nil),       // 23: tine.control.v1.ReconcileRequest
-	(*controlv1.ForkRequest)(nil),            // 24: tine.control.v1.ForkRequest
-	(*controlv1.AcquireRequest)(nil),         // 25: tine.control.v1.AcquireRequest
-	(*controlv1.PinRequest)(nil),             // 26: tine.control.v1.PinRequest
-	(*controlv1.ReleaseRequest)(nil),         // 27: tine.control.v1.ReleaseRequest
-	(*controlv1.PublishRequest)(nil),         // 28: tine.control.v1.PublishRequest
-	(*controlv1.DeleteWorkspaceRequest)(nil), // 29: tine.control.v1.DeleteWorkspaceRequest
-	(*controlv1.DeleteMatchingRequest)(nil),  // 30: tine.control.v1.DeleteMatchingRequest
-	(*controlv1.SetOptionsRequest)(nil),      // 31: tine.control.v1.SetOptionsRequest
-	(*controlv1.SetCollectionRequest)(nil),   // 32: tine.control.v1.SetCollectionRequest
-	(*controlv1.RemoveHostRequest)(nil),      // 33: tine.control.v1.RemoveHostRequest
-	(*controlv1.RetainHeadRequest)(nil),      // 34: tine.control.v1.RetainHeadRequest
-	(*controlv1.CheckpointID)(nil),           // 35: tine.control.v1.CheckpointID
-	(*controlv1.PackID)(nil),                 // 36: tine.control.v1.PackID
-	(*Frontier)(nil),                         // 37: tine.catalog.v1.Frontier
-	(*controlv1.RewriteHint)(nil),            // 38: tine.control.v1.RewriteHint
+	(*ReleaseEarlierBackups)(nil),            // 12: tine.catalog.v1.ReleaseEarlierBackups
+	(*Collect)(nil),                          // 13: tine.catalog.v1.Collect
+	(*WorkspaceCollection)(nil),              // 14: tine.catalog.v1.WorkspaceCollection
+	(*RegisterStaging)(nil),                  // 15: tine.catalog.v1.RegisterStaging
+	(*RetireStaging)(nil),                    // 16: tine.catalog.v1.RetireStaging
+	(*BeginFlush)(nil),                       // 17: tine.catalog.v1.BeginFlush
+	(*RecordStored)(nil),                     // 18: tine.catalog.v1.RecordStored
+	(*StoredPack)(nil),                       // 19: tine.catalog.v1.StoredPack
+	(*BeginCopy)(nil),                        // 20: tine.catalog.v1.BeginCopy
+	(*RecordCopy)(nil),                       // 21: tine.catalog.v1.RecordCopy
+	(*RecordLost)(nil),                       // 22: tine.catalog.v1.RecordLost
+	(*RollBack)(nil),                         // 23: tine.catalog.v1.RollBack
+	(*controlv1.ReconcileRequest)(nil),       // 24: tine.control.v1.ReconcileRequest
+	(*controlv1.ForkRequest)(nil),            // 25: tine.control.v1.ForkRequest
+	(*controlv1.AcquireRequest)(nil),         // 26: tine.control.v1.AcquireRequest
+	(*controlv1.PinRequest)(nil),             // 27: tine.control.v1.PinRequest
+	(*controlv1.ReleaseRequest)(nil),         // 28: tine.control.v1.ReleaseRequest
+	(*controlv1.PublishRequest)(nil),         // 29: tine.control.v1.PublishRequest
+	(*controlv1.DeleteWorkspaceRequest)(nil), // 30: tine.control.v1.DeleteWorkspaceRequest
+	(*controlv1.DeleteMatchingRequest)(nil),  // 31: tine.control.v1.DeleteMatchingRequest
+	(*controlv1.SetOptionsRequest)(nil),      // 32: tine.control.v1.SetOptionsRequest
+	(*controlv1.SetCollectionRequest)(nil),   // 33: tine.control.v1.SetCollectionRequest
+	(*controlv1.RemoveHostRequest)(nil),      // 34: tine.control.v1.RemoveHostRequest
+	(*controlv1.RetainHeadRequest)(nil),      // 35: tine.control.v1.RetainHeadRequest
+	(*controlv1.CheckpointID)(nil),           // 36: tine.control.v1.CheckpointID
+	(*controlv1.PackID)(nil),                 // 37: tine.control.v1.PackID
+	(*Frontier)(nil),                         // 38: tine.catalog.v1.Frontier
+	(*controlv1.RewriteHint)(nil),            // 39: tine.control.v1.RewriteHint
 }
 var file_tine_catalog_v1_command_proto_depIdxs = []int32{
-	23, // 0: tine.catalog.v1.Command.reconcile:type_name -> tine.control.v1.ReconcileRequest
-	24, // 1: tine.catalog.v1.Command.fork:type_name -> tine.control.v1.ForkRequest
-	25, // 2: tine.catalog.v1.Command.acquire:type_name -> tine.control.v1.AcquireRequest
-	26, // 3: tine.catalog.v1.Command.pin:type_name -> tine.control.v1.PinRequest
-	27, // 4: tine.catalog.v1.Command.release:type_name -> tine.control.v1.ReleaseRequest
-	28, // 5: tine.catalog.v1.Command.publish:type_name -> tine.control.v1.PublishRequest
-	29, // 6: tine.catalog.v1.Command.delete_workspace:type_name -> tine.control.v1.DeleteWorkspaceRequest
-	30, // 7: tine.catalog.v1.Command.delete_matching:type_name -> tine.control.v1.DeleteMatchingRequest
-	31, // 8: tine.catalog.v1.Command.set_options:type_name -> tine.control.v1.SetOptionsRequest
-	32, // 9: tine.catalog.v1.Command.set_collection:type_name -> tine.control.v1.SetCollectionRequest
-	33, // 10: tine.catalog.v1.Command.remove_host:type_name -> tine.control.v1.RemoveHostRequest
-	34, // 11: tine.catalog.v1.Command.retain_head:type_name -> tine.control.v1.RetainHeadRequest
+	24, // 0: tine.catalog.v1.Command.reconcile:type_name -> tine.control.v1.ReconcileRequest
+	25, // 1: tine.catalog.v1.Command.fork:type_name -> tine.control.v1.ForkRequest
+	26, // 2: tine.catalog.v1.Command.acquire:type_name -> tine.control.v1.AcquireRequest
+	27, // 3: tine.catalog.v1.Command.pin:type_name -> tine.control.v1.PinRequest
+	28, // 4: tine.catalog.v1.Command.release:type_name -> tine.control.v1.ReleaseRequest
+	29, // 5: tine.catalog.v1.Command.publish:type_name -> tine.control.v1.PublishRequest
+	30, // 6: tine.catalog.v1.Command.delete_workspace:type_name -> tine.control.v1.DeleteWorkspaceRequest
+	31, // 7: tine.catalog.v1.Command.delete_matching:type_name -> tine.control.v1.DeleteMatchingRequest
+	32, // 8: tine.catalog.v1.Command.set_options:type_name -> tine.control.v1.SetOptionsRequest
+	33, // 9: tine.catalog.v1.Command.set_collection:type_name -> tine.control.v1.SetCollectionRequest
+	34, // 10: tine.catalog.v1.Command.remove_host:type_name -> tine.control.v1.RemoveHostRequest
+	35, // 11: tine.catalog.v1.Command.retain_head:type_name -> tine.control.v1.RetainHeadRequest
 	1,  // 12: tine.catalog.v1.Command.lapse:type_name -> tine.catalog.v1.Lapse
 	2,  // 13: tine.catalog.v1.Command.fence:type_name -> tine.catalog.v1.Fence
 	7,  // 14: tine.catalog.v1.Command.expire_requests:type_name -> tine.catalog.v1.ExpireRequests
 	8,  // 15: tine.catalog.v1.Command.expire_workspaces:type_name -> tine.catalog.v1.ExpireWorkspaces
-	12, // 16: tine.catalog.v1.Command.collect:type_name -> tine.catalog.v1.Collect
+	13, // 16: tine.catalog.v1.Command.collect:type_name -> tine.catalog.v1.Collect
 	3,  // 17: tine.catalog.v1.Command.bind_store:type_name -> tine.catalog.v1.BindStore
 	4,  // 18: tine.catalog.v1.Command.record_audit:type_name -> tine.catalog.v1.RecordAudit
 	5,  // 19: tine.catalog.v1.Command.expire_hosts:type_name -> tine.catalog.v1.ExpireHosts
@@ -2133,35 +2200,36 @@ var file_tine_catalog_v1_command_proto_depIdxs = []int32{
 	10, // 21: tine.catalog.v1.Command.end_backup:type_name -> tine.catalog.v1.EndBackup
 	6,  // 22: tine.catalog.v1.Command.repeat_removal:type_name -> tine.catalog.v1.RepeatRemoval
 	11, // 23: tine.catalog.v1.Command.release_backup:type_name -> tine.catalog.v1.ReleaseBackup
-	14, // 24: tine.catalog.v1.Command.register_staging:type_name -> tine.catalog.v1.RegisterStaging
-	15, // 25: tine.catalog.v1.Command.retire_staging:type_name -> tine.catalog.v1.RetireStaging
-	16, // 26: tine.catalog.v1.Command.begin_flush:type_name -> tine.catalog.v1.BeginFlush
-	17, // 27: tine.catalog.v1.Command.record_stored:type_name -> tine.catalog.v1.RecordStored
-	21, // 28: tine.catalog.v1.Command.record_lost:type_name -> tine.catalog.v1.RecordLost
-	22, // 29: tine.catalog.v1.Command.roll_back:type_name -> tine.catalog.v1.RollBack
-	19, // 30: tine.catalog.v1.Command.begin_copy:type_name -> tine.catalog.v1.BeginCopy
-	20, // 31: tine.catalog.v1.Command.record_copy:type_name -> tine.catalog.v1.RecordCopy
-	35, // 32: tine.catalog.v1.RecordAudit.intact:type_name -> tine.control.v1.CheckpointID
-	35, // 33: tine.catalog.v1.RecordAudit.corrupt:type_name -> tine.control.v1.CheckpointID
-	35, // 34: tine.catalog.v1.RecordAudit.cursor:type_name -> tine.control.v1.CheckpointID
-	13, // 35: tine.catalog.v1.Collect.workspaces:type_name -> tine.catalog.v1.WorkspaceCollection
-	36, // 36: tine.catalog.v1.Collect.released_packs:type_name -> tine.control.v1.PackID
-	36, // 37: tine.catalog.v1.WorkspaceCollection.dead_packs:type_name -> tine.control.v1.PackID
-	36, // 38: tine.catalog.v1.WorkspaceCollection.deferred_packs:type_name -> tine.control.v1.PackID
-	37, // 39: tine.catalog.v1.WorkspaceCollection.frontiers:type_name -> tine.catalog.v1.Frontier
-	36, // 40: tine.catalog.v1.WorkspaceCollection.sparse_packs:type_name -> tine.control.v1.PackID
-	38, // 41: tine.catalog.v1.WorkspaceCollection.rewrite_hint:type_name -> tine.control.v1.RewriteHint
-	36, // 42: tine.catalog.v1.BeginFlush.packs:type_name -> tine.control.v1.PackID
-	18, // 43: tine.catalog.v1.RecordStored.packs:type_name -> tine.catalog.v1.StoredPack
-	36, // 44: tine.catalog.v1.StoredPack.id:type_name -> tine.control.v1.PackID
-	36, // 45: tine.catalog.v1.BeginCopy.id:type_name -> tine.control.v1.PackID
-	18, // 46: tine.catalog.v1.RecordCopy.pack:type_name -> tine.catalog.v1.StoredPack
-	36, // 47: tine.catalog.v1.RecordLost.packs:type_name -> tine.control.v1.PackID
-	48, // [48:48] is the sub-list for method output_type
-	48, // [48:48] is the sub-list for method input_type
-	48, // [48:48] is the sub-list for extension type_name
-	48, // [48:48] is the sub-list for extension extendee
-	0,  // [0:48] is the sub-list for field type_name
+	12, // 24: tine.catalog.v1.Command.release_earlier_backups:type_name -> tine.catalog.v1.ReleaseEarlierBackups
+	15, // 25: tine.catalog.v1.Command.register_staging:type_name -> tine.catalog.v1.RegisterStaging
+	16, // 26: tine.catalog.v1.Command.retire_staging:type_name -> tine.catalog.v1.RetireStaging
+	17, // 27: tine.catalog.v1.Command.begin_flush:type_name -> tine.catalog.v1.BeginFlush
+	18, // 28: tine.catalog.v1.Command.record_stored:type_name -> tine.catalog.v1.RecordStored
+	22, // 29: tine.catalog.v1.Command.record_lost:type_name -> tine.catalog.v1.RecordLost
+	23, // 30: tine.catalog.v1.Command.roll_back:type_name -> tine.catalog.v1.RollBack
+	20, // 31: tine.catalog.v1.Command.begin_copy:type_name -> tine.catalog.v1.BeginCopy
+	21, // 32: tine.catalog.v1.Command.record_copy:type_name -> tine.catalog.v1.RecordCopy
+	36, // 33: tine.catalog.v1.RecordAudit.intact:type_name -> tine.control.v1.CheckpointID
+	36, // 34: tine.catalog.v1.RecordAudit.corrupt:type_name -> tine.control.v1.CheckpointID
+	36, // 35: tine.catalog.v1.RecordAudit.cursor:type_name -> tine.control.v1.CheckpointID
+	14, // 36: tine.catalog.v1.Collect.workspaces:type_name -> tine.catalog.v1.WorkspaceCollection
+	37, // 37: tine.catalog.v1.Collect.released_packs:type_name -> tine.control.v1.PackID
+	37, // 38: tine.catalog.v1.WorkspaceCollection.dead_packs:type_name -> tine.control.v1.PackID
+	37, // 39: tine.catalog.v1.WorkspaceCollection.deferred_packs:type_name -> tine.control.v1.PackID
+	38, // 40: tine.catalog.v1.WorkspaceCollection.frontiers:type_name -> tine.catalog.v1.Frontier
+	37, // 41: tine.catalog.v1.WorkspaceCollection.sparse_packs:type_name -> tine.control.v1.PackID
+	39, // 42: tine.catalog.v1.WorkspaceCollection.rewrite_hint:type_name -> tine.control.v1.RewriteHint
+	37, // 43: tine.catalog.v1.BeginFlush.packs:type_name -> tine.control.v1.PackID
+	19, // 44: tine.catalog.v1.RecordStored.packs:type_name -> tine.catalog.v1.StoredPack
+	37, // 45: tine.catalog.v1.StoredPack.id:type_name -> tine.control.v1.PackID
+	37, // 46: tine.catalog.v1.BeginCopy.id:type_name -> tine.control.v1.PackID
+	19, // 47: tine.catalog.v1.RecordCopy.pack:type_name -> tine.catalog.v1.StoredPack
+	37, // 48: tine.catalog.v1.RecordLost.packs:type_name -> tine.control.v1.PackID
+	49, // [49:49] is the sub-list for method output_type
+	49, // [49:49] is the sub-list for method input_type
+	49, // [49:49] is the sub-list for extension type_name
+	49, // [49:49] is the sub-list for extension extendee
+	0,  // [0:49] is the sub-list for field type_name
 }
 
 func init() { file_tine_catalog_v1_command_proto_init() }
@@ -2195,6 +2263,7 @@ func file_tine_catalog_v1_command_proto_init() {
 		(*Command_EndBackup)(nil),
 		(*Command_RepeatRemoval)(nil),
 		(*Command_ReleaseBackup)(nil),
+		(*Command_ReleaseEarlierBackups)(nil),
 		(*Command_RegisterStaging)(nil),
 		(*Command_RetireStaging)(nil),
 		(*Command_BeginFlush)(nil),
@@ -2204,15 +2273,15 @@ func file_tine_catalog_v1_command_proto_init() {
 		(*Command_BeginCopy)(nil),
 		(*Command_RecordCopy)(nil),
 	}
-	file_tine_catalog_v1_command_proto_msgTypes[12].OneofWrappers = []any{}
-	file_tine_catalog_v1_command_proto_msgTypes[22].OneofWrappers = []any{}
+	file_tine_catalog_v1_command_proto_msgTypes[13].OneofWrappers = []any{}
+	file_tine_catalog_v1_command_proto_msgTypes[23].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_tine_catalog_v1_command_proto_rawDesc), len(file_tine_catalog_v1_command_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   23,
+			NumMessages:   24,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
