@@ -1716,6 +1716,8 @@ type PublishRequest struct {
 	RestoreTarget *CheckpointID `protobuf:"bytes,31,opt,name=restore_target,json=restoreTarget,proto3" json:"restore_target,omitempty"`
 	// With staging, the call fails with busy if the workspace is forked often. The leader does not log this field.
 	KeepsForkable bool `protobuf:"varint,25,opt,name=keeps_forkable,json=keepsForkable,proto3" json:"keeps_forkable,omitempty"`
+	// The host has stored its files again because the store lost data, so other checkpoints with this digest are suspect.
+	IsRepair      bool `protobuf:"varint,32,opt,name=is_repair,json=isRepair,proto3" json:"is_repair,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1886,6 +1888,13 @@ func (x *PublishRequest) GetRestoreTarget() *CheckpointID {
 func (x *PublishRequest) GetKeepsForkable() bool {
 	if x != nil {
 		return x.KeepsForkable
+	}
+	return false
+}
+
+func (x *PublishRequest) GetIsRepair() bool {
+	if x != nil {
+		return x.IsRepair
 	}
 	return false
 }
@@ -2436,7 +2445,7 @@ const file_tine_control_v1_lease_proto_rawDesc = "" +
 	"\frestore_time\x18\x03 \x01(\v2\x1a.google.protobuf.TimestampR\vrestoreTime\x12$\n" +
 	"\x0eis_rolled_back\x18\x04 \x01(\bR\fisRolledBack\x12\"\n" +
 	"\rmay_roll_back\x18\x05 \x01(\bR\vmayRollBack\"\x14\n" +
-	"\x12RetainHeadResponse\"\x93\x06\n" +
+	"\x12RetainHeadResponse\"\xb0\x06\n" +
 	"\x0ePublishRequest\x12\x1d\n" +
 	"\n" +
 	"request_id\x18\x01 \x01(\tR\trequestId\x124\n" +
@@ -2461,7 +2470,8 @@ const file_tine_control_v1_lease_proto_rawDesc = "" +
 	"\x11unconfirmed_packs\x18\x17 \x03(\v2\x17.tine.control.v1.PackIDR\x10unconfirmedPacks\x122\n" +
 	"\astaging\x18\x18 \x01(\v2\x18.tine.control.v1.StagingR\astaging\x12D\n" +
 	"\x0erestore_target\x18\x1f \x01(\v2\x1d.tine.control.v1.CheckpointIDR\rrestoreTarget\x12%\n" +
-	"\x0ekeeps_forkable\x18\x19 \x01(\bR\rkeepsForkable\"\x93\x03\n" +
+	"\x0ekeeps_forkable\x18\x19 \x01(\bR\rkeepsForkable\x12\x1b\n" +
+	"\tis_repair\x18  \x01(\bR\bisRepair\"\x93\x03\n" +
 	"\x0fPublishResponse\x12;\n" +
 	"\n" +
 	"checkpoint\x18\x01 \x01(\v2\x1b.tine.control.v1.CheckpointR\n" +

@@ -162,7 +162,9 @@ type Checkpoint struct {
 	// are exactly an import's. At most one of the two is set. A fork's checkpoint 0 inherits it.
 	CheckoutCommit string `protobuf:"bytes,16,opt,name=checkout_commit,json=checkoutCommit,proto3" json:"checkout_commit,omitempty"`
 	// This checkpoint or an earlier one of its workspace has a pack that is not known to be in the store.
-	Incomplete    bool `protobuf:"varint,17,opt,name=incomplete,proto3" json:"incomplete,omitempty"`
+	Incomplete bool `protobuf:"varint,17,opt,name=incomplete,proto3" json:"incomplete,omitempty"`
+	// As in the PublishRequest. A fork does not inherit it.
+	IsRepair      bool `protobuf:"varint,18,opt,name=is_repair,json=isRepair,proto3" json:"is_repair,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -298,6 +300,13 @@ func (x *Checkpoint) GetCheckoutCommit() string {
 func (x *Checkpoint) GetIncomplete() bool {
 	if x != nil {
 		return x.Incomplete
+	}
+	return false
+}
+
+func (x *Checkpoint) GetIsRepair() bool {
+	if x != nil {
+		return x.IsRepair
 	}
 	return false
 }
@@ -941,7 +950,7 @@ const file_tine_control_v1_types_proto_rawDesc = "" +
 	"\fCheckpointID\x12!\n" +
 	"\fworkspace_id\x18\x01 \x01(\x04R\vworkspaceId\x12\x1a\n" +
 	"\bsequence\x18\x02 \x01(\x04R\bsequence\x12\x14\n" +
-	"\x05epoch\x18\x03 \x01(\x04R\x05epoch\"\x8a\x04\n" +
+	"\x05epoch\x18\x03 \x01(\x04R\x05epoch\"\xa7\x04\n" +
 	"\n" +
 	"Checkpoint\x12!\n" +
 	"\fworkspace_id\x18\x01 \x01(\x04R\vworkspaceId\x12\x1c\n" +
@@ -965,7 +974,8 @@ const file_tine_control_v1_types_proto_rawDesc = "" +
 	"\x0fcheckout_commit\x18\x10 \x01(\tR\x0echeckoutCommit\x12\x1e\n" +
 	"\n" +
 	"incomplete\x18\x11 \x01(\bR\n" +
-	"incompleteB\x14\n" +
+	"incomplete\x12\x1b\n" +
+	"\tis_repair\x18\x12 \x01(\bR\bisRepairB\x14\n" +
 	"\x12_previous_sequence\"\xa3\x02\n" +
 	"\x10WorkspaceOptions\x12E\n" +
 	"\x06labels\x18\x01 \x03(\v2-.tine.control.v1.WorkspaceOptions.LabelsEntryR\x06labels\x12\x1b\n" +

@@ -40,6 +40,7 @@ const (
 	stagingRegistryTable = 'J' // () -> StagingRegistry
 	rollBackTable        = 'b' // (workspace)
 	deferredPackTable    = 'd' // (workspace, epoch, attempt, nonce) -> Pack
+	repairTable          = 'r' // (digest, workspace, sequence)
 	lostPackTable        = 'l' // (workspace, epoch, attempt, nonce) -> StagedPack
 )
 

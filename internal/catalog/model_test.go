@@ -90,6 +90,7 @@ func (m *model) forkWorkspace(t *rapid.T) {
 func (m *model) publishCheckpoint(t *rapid.T) {
 	mount := m.drawMount(t)
 	request := mount.startAttempt()
+	request.IsRepair = request.GetAttempt()%2 == 0
 	switch {
 	case m.isLapsed[mount.testHost]:
 		m.requireRejected(mount.name, request, errcode.StaleSession)

@@ -127,7 +127,7 @@ func (t *transaction) appendCheckpoint(
 	checkpoint := &controlv1.Checkpoint{
 		Digest: request.GetDigest(), Root: request.GetRoot(), Message: request.GetMessage(),
 		GitCommit: request.GetGitCommit(), MountPath: request.GetMountPath(),
-		CheckoutCommit: request.GetCheckoutCommit(),
+		CheckoutCommit: request.GetCheckoutCommit(), IsRepair: request.GetIsRepair(),
 	}
 	t.putHead(workspace, checkpoint)
 	result := &catalogv1.Request{
@@ -196,6 +196,11 @@ func listIndexKeys(checkpoint *controlv1.Checkpoint) []key {
 		newKey(digestTable).addBytes(checkpoint.GetDigest()).addNumbers(
 			checkpoint.GetWorkspaceId(), checkpoint.GetSequence(),
 		),
+	}
+	if checkpoint.GetIsRepair() {
+		keys = append(keys, newKey(repairTable).addBytes(checkpoint.GetDigest()).addNumbers(
+			checkpoint.GetWorkspaceId(), checkpoint.GetSequence(),
+		))
 	}
 	if commit := GetCommit(checkpoint); commit != "" {
 		keys = append(

@@ -124,8 +124,28 @@ func (r *Reader) resolveRef(text string) (*catalogv1.Workspace, *controlv1.Check
 	return workspace, r.getCheckpoint(workspace, sequence), nil
 }
 
-// resolveDigest returns a corrupt or incomplete checkpoint only if no other has the digest.
+// findRepair returns the newest retained repair that has digest and is not corrupt, or nil.
+func (r *Reader) findRepair(digest []byte) (owner *catalogv1.Workspace, found *controlv1.Checkpoint) {
+	for suffix := range r.scan(newKey(repairTable).addBytes(digest)) {
+		workspace := r.getWorkspace(suffix.getNumber(0))
+		if !isRetained(workspace, suffix.getNumber(1)) {
+			continue
+		}
+		repair := r.getCheckpoint(workspace, suffix.getNumber(1))
+		isOlder := found != nil && repair.GetCreatedAt().AsTime().Before(found.GetCreatedAt().AsTime())
+		if !repair.GetCorrupt() && !isOlder {
+			owner = workspace
+			found = repair
+		}
+	}
+	return owner, found
+}
+
+// resolveDigest prefers a repair. Of the others, a corrupt or incomplete one is the last choice.
 func (r *Reader) resolveDigest(ref Ref) (owner *catalogv1.Workspace, found *controlv1.Checkpoint, err error) {
+	if owner, found := r.findRepair(ref.Digest); found != nil {
+		return owner, found, nil
+	}
 	for suffix := range r.scan(newKey(digestTable).addBytes(ref.Digest)) {
 		workspace := r.getWorkspace(suffix.getNumber(0))
 		if !isRetained(workspace, suffix.getNumber(1)) {
