@@ -30,7 +30,8 @@ try may have been on another host.
 
 ## What remains
 
-The mount ids are in memory, so [a restart of the worker loses the proof](crashed-fork-keeps-owned-workspace.md).
+The mount ids are in memory. After a restart of the worker, a repetition that fails is `outcome_unknown` and leaves the workspace.
+[A fork with an owner process](crashed-fork-keeps-owned-workspace.md) also has a record on the disk.
 
 ## Cost
 

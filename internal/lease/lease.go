@@ -154,20 +154,31 @@ func (l *Lease) call(
 func (k *Keeper) open(
 	ctx context.Context, send func(ctx context.Context, l *Lease, identity *controlv1.MountIdentity) error,
 ) (*Lease, error) {
-	l := &Lease{keeper: k, mountID: rand.Text()}
-	err := l.call(ctx, func(ctx context.Context, identity *controlv1.MountIdentity) error {
+	return k.openWithID(ctx, NewMountID(), false, send)
+}
+
+// NewMountID returns an id that no mount has had.
+func NewMountID() string { return rand.Text() }
+
+// openWithID is open. With claimsInDoubt, a request with an unknown outcome leaves an Unconfirmed lease, which is
+// claimed and is returned with the error.
+func (k *Keeper) openWithID(
+	ctx context.Context, mountID string, claimsInDoubt bool,
+	send func(ctx context.Context, l *Lease, identity *controlv1.MountIdentity) error,
+) (opened *Lease, err error) {
+	l := &Lease{keeper: k, mountID: mountID}
+	err = l.call(ctx, func(ctx context.Context, identity *controlv1.MountIdentity) error {
 		err := send(ctx, l, identity)
+		isInDoubt := errcode.Classify(err) == errcode.OutcomeUnknown
 		l.update(func() {
-			if err == nil {
+			if err == nil || (isInDoubt && claimsInDoubt) {
 				k.leases[l.mountID] = l
-			} else if errcode.Classify(err) == errcode.OutcomeUnknown {
+				opened = l
+			} else if isInDoubt {
 				k.endedMountIDs[l.mountID] = true
 			}
 		})
 		return err
 	})
-	if err != nil {
-		return nil, err
-	}
-	return l, nil
+	return opened, err
 }

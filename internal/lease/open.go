@@ -21,7 +21,19 @@ func (e *RunStartedError) Unwrap() error { return e.cause }
 // Fork creates a workspace and takes its lease. It sets request.Mount.
 // If the request id has already created the workspace, Fork takes the lease of that one, and isReplayed is true.
 func (k *Keeper) Fork(ctx context.Context, request *controlv1.ForkRequest) (l *Lease, isReplayed bool, err error) {
-	l, err = k.open(ctx, func(ctx context.Context, l *Lease, identity *controlv1.MountIdentity) error {
+	return k.fork(ctx, NewMountID(), false, request)
+}
+
+// ForkWithID is Fork for a result of NewMountID that the caller has recorded. If the request may have taken a lease,
+// that is returned with the error, and the next reconciliation gives it its state. The caller must release it.
+func (k *Keeper) ForkWithID(ctx context.Context, mountID string, request *controlv1.ForkRequest) (*Lease, bool, error) {
+	return k.fork(ctx, mountID, true, request)
+}
+
+func (k *Keeper) fork(
+	ctx context.Context, mountID string, claimsInDoubt bool, request *controlv1.ForkRequest,
+) (l *Lease, isReplayed bool, err error) {
+	send := func(ctx context.Context, l *Lease, identity *controlv1.MountIdentity) error {
 		request.Mount = identity
 		response, err := k.config.Service.Fork(ctx, request)
 		if err != nil {
@@ -33,7 +45,8 @@ func (k *Keeper) Fork(ctx context.Context, request *controlv1.ForkRequest) (l *L
 			Mount: identity, Purpose: controlv1.Purpose_PURPOSE_MOUNT, UnstartedRunId: request.GetRequestId(),
 		}
 		return k.holdOrAcquire(ctx, l, response.GetWorkspace(), repetition, isReplayed)
-	})
+	}
+	l, err = k.openWithID(ctx, mountID, claimsInDoubt, send)
 	return l, isReplayed, err
 }
 

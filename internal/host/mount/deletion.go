@@ -3,6 +3,7 @@ package mount
 import (
 	"context"
 	"errors"
+	"sync"
 	"sync/atomic"
 
 	"github.com/nuvola-labs/tine/api/controlv1"
@@ -23,6 +24,9 @@ type pendingDeletion struct {
 	lease checkpoint.Lease
 	// isReported is true once the catalog knows of the discard.
 	isReported atomic.Bool
+	// resolution runs resolveOwnedFork's work for a deletion that has no workspace, and sets resolved.
+	resolution sync.Once
+	resolved   *pendingDeletion
 }
 
 // removeWithWorkspace is remove, and schedules the deletion of the workspace for when process has exited, or at once
@@ -52,17 +56,23 @@ func (m *Mount) commitDiscard(process *caller.Process) (*pendingDeletion, error)
 func (g *Manager) saveDeletion(
 	saved *record.Mount, held checkpoint.Lease, syncedAttempt uint64, process *caller.Process,
 ) *pendingDeletion {
-	deletion := &pendingDeletion{lease: held, Deletion: record.Deletion{
+	return g.addDeletion(held, record.Deletion{
 		MountID: saved.ID, Workspace: saved.Base.GetWorkspace(), WorkspaceID: saved.Base.GetWorkspaceId(),
 		Epoch: max(held.GetState().Epoch, saved.Epoch), SyncedAttempt: syncedAttempt, Process: process,
-	}}
-	if err := g.Records.SaveDeletion(deletion.Deletion); err != nil {
-		g.Logger.Warn(
-			"a restart now would leave this workspace undeleted", "workspace", deletion.Workspace, "error", err,
-		)
-	}
-	g.deletions.Store(saved.ID, deletion)
+	})
+}
+
+func (g *Manager) addDeletion(held checkpoint.Lease, saved record.Deletion) *pendingDeletion {
+	g.writeDeletion(saved)
+	deletion := &pendingDeletion{lease: held, Deletion: saved}
+	g.deletions.Store(saved.MountID, deletion)
 	return deletion
+}
+
+func (g *Manager) writeDeletion(saved record.Deletion) {
+	if err := g.Records.SaveDeletion(saved); err != nil {
+		g.Logger.Warn("a restart now would leave this workspace undeleted", "workspace", saved.Workspace, "error", err)
+	}
 }
 
 func (g *Manager) dropDeletion(mountID string) error {
@@ -94,7 +104,17 @@ func (g *Manager) recoverDeletions() {
 
 // sendDeletion reports the discard, and requests the deletion if that is due.
 func (g *Manager) sendDeletion(ctx context.Context, c *call.Call, d *pendingDeletion) (isDeleted bool, err error) {
-	isDue := d.Process == nil || d.Process.HasExited()
+	return g.reportDiscard(ctx, c, d, d.Process == nil || d.Process.HasExited())
+}
+
+// reportDiscard is sendDeletion for a deletion that is due exactly if isDue is set.
+func (g *Manager) reportDiscard(
+	ctx context.Context, c *call.Call, d *pendingDeletion, isDue bool,
+) (isDeleted bool, err error) {
+	d, err = g.resolveOwnedFork(ctx, c, d)
+	if d == nil {
+		return false, err
+	}
 	if !isDue && d.isReported.Load() {
 		return false, nil
 	}

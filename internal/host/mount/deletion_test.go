@@ -2,8 +2,6 @@ package mount
 
 import (
 	"crypto/rand"
-	"os/exec"
-	"sync"
 	"testing"
 
 	"github.com/stretchr/testify/assert"
@@ -18,15 +16,9 @@ import (
 
 // forkWithOwner is forkWithWork for a fork that has an owner process.
 func (f *fixture) forkWithOwner(name string) (killOwner func()) {
-	owner := exec.Command("sleep", "infinity")
-	require.NoError(f, owner.Start())
-	killOwner = sync.OnceFunc(func() {
-		assert.NoError(f, owner.Process.Kill())
-		assert.Error(f, owner.Wait())
-	})
-	f.Cleanup(killOwner)
+	processID, killOwner := f.startOwner()
 	c := f.newCall(rand.Text())
-	c.Peer.ProcessID = owner.Process.Pid
+	c.Peer.ProcessID = processID
 	_, err := f.Fork(f.Context(), c, &tinev1.ForkRequest{
 		RequestId: c.RequestID, Ref: "main", Name: name, OwnerPid: uint32(c.Peer.ProcessID),
 	}, nil)

@@ -22,6 +22,9 @@ func (g *Manager) Fork(
 	ctx context.Context, c *call.Call, message *tinev1.ForkRequest, options *controlv1.WorkspaceOptions,
 ) (Info, error) {
 	startTime := time.Now()
+	if err := g.releaseEarlierTries(ctx, c); err != nil {
+		return Info{}, err
+	}
 	for count := 1; ; count++ {
 		info, err := g.tryFork(ctx, c, message, options)
 		if message.GetAdvanceTo() == "" || !errors.Is(err, errcode.NotFound) || ctx.Err() != nil ||
@@ -56,7 +59,7 @@ func (g *Manager) tryFork(
 				ctx, cancel = context.WithTimeout(context.WithoutCancel(ctx), min(c.IdleTimeout, call.ControlTimeout))
 				defer cancel()
 			}
-			held, isReplayed, err := g.Leases.Fork(ctx, fork)
+			held, isReplayed, err := g.takeForkLease(ctx, fork, owner)
 			if err != nil {
 				if errcode.Classify(err) == errcode.OutcomeUnknown && fork.GetMount() != nil {
 					g.abandonedForks.add(c.RequestID, fork.GetMount().GetMountId(), owner)

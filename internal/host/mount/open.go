@@ -248,7 +248,7 @@ func (g *Manager) runOpening(ctx context.Context, c *call.Call, o *opening, requ
 		c.MayHaveCommitted = true // No undo gives the lease back to a holder that it has fenced.
 	}
 	state := held.GetState()
-	o.undo = append(o.undo, func() error { return undoLease(ctx, c, held, o.origin == newWorkspace) })
+	o.undo = append(o.undo, func() error { return g.undoLease(ctx, c, o, held) })
 	if state.Head == nil {
 		return nil, errcode.NotFound.Errorf("workspace %q has no checkpoint: import into it first", state.Name)
 	}
@@ -276,8 +276,9 @@ func (g *Manager) runOpening(ctx context.Context, c *call.Call, o *opening, requ
 }
 
 // undoLease returns errcode.OutcomeUnknown if a new workspace may remain. A repetition of the fork then mounts that.
-func undoLease(ctx context.Context, c *call.Call, held checkpoint.Lease, isNewWorkspace bool) error {
-	if !isNewWorkspace {
+func (g *Manager) undoLease(ctx context.Context, c *call.Call, o *opening, held checkpoint.Lease) error {
+	g.dropForkDeletion(o.record.OwnerProcess, held.GetMountID())
+	if o.origin != newWorkspace {
 		held.Release(ctx)
 		return nil
 	}
@@ -286,7 +287,10 @@ func undoLease(ctx context.Context, c *call.Call, held checkpoint.Lease, isNewWo
 		DiscardedWorkspaceId: state.WorkspaceID, DeleteWorkspace: true,
 	})
 	if err != nil {
-		held.Release(ctx)
+		if owner := o.record.OwnerProcess; owner != nil {
+			g.addDeletion(held, newForkDeletion(held.GetMountID(), c.RequestID, owner))
+		}
+		g.releaseRemoved(ctx, held)
 		return errcode.OutcomeUnknown.Errorf("delete workspace %q: %w", state.Name, err)
 	} else if !response.GetIsWorkspaceDeleted() {
 		return errcode.OutcomeUnknown.Errorf("workspace %q stays: it is protected, or the lease was lost", state.Name)
@@ -321,6 +325,7 @@ func (g *Manager) attachNewMount(ctx context.Context, o *opening, held checkpoin
 	if err := m.startServices(); err != nil {
 		return nil, err
 	}
+	g.dropForkDeletion(o.record.OwnerProcess, o.record.ID) // The mount's record has the owner, and is durable.
 	g.mounts.add(m, true)
 	m.attachGitToNewMount()
 	_ = m.enforce() // The grace window may have closed during the flush. The enforcer retries a failure.

@@ -11,7 +11,8 @@ import (
 
 const deletionSuffix = ".delete"
 
-// Deletion is the intent to delete the workspace of a discarded mount.
+// Deletion is the intent to delete the workspace of a discarded mount, or of a fork that never becomes a mount.
+// That of a fork has no workspace until the catalog has said which one the mount id holds.
 type Deletion struct {
 	MountID     string `json:"mount_id"`
 	Workspace   string `json:"workspace"`
@@ -22,6 +23,8 @@ type Deletion struct {
 	SyncedAttempt uint64 `json:"synced_attempt"`
 	// Process, if not nil, delays the deletion until it has exited.
 	Process *caller.Process `json:"process"`
+	// ForkRequestID is set for a fork.
+	ForkRequestID string `json:"fork_request_id,omitempty"`
 }
 
 // SaveDeletion creates or replaces the Deletion of a mount durably. DeleteMount leaves it.
