@@ -78,12 +78,11 @@ type host struct {
 	warmedBytes atomic.Int64
 }
 
+func init() { pack.PreallocateCodecs() }
+
 // runOnColdHost mounts root on a host with empty caches, and calls job on the simulated clock.
 func runOnColdHost(t *testing.T, packs *snapshottest.Packs, root tree.Entry, job func(*host)) {
 	t.Helper()
-	// The decoder is created at its first use, and its channel must not belong to one synctest bubble.
-	_, err := pack.DecodeFrame(pack.EncodeFrame(make([]byte, 4096)))
-	require.NoError(t, err)
 	synctest.Test(t, func(t *testing.T) {
 		h := &host{t: t, source: &delayedSource{Packs: packs, arrivalTimes: map[blockKey]time.Time{}}}
 		h.reader = snapshot.NewReader(h.source, snapshot.ReaderConfig{})

@@ -103,11 +103,10 @@ func (f *testFleet) buildSnapshot(t *testing.T, reads []access) tree.Entry {
 	config := snapshot.BuildConfig{Packs: f.packs.GetWriterConfig()}
 	result, err := snapshot.Build(t.Context(), reader, files.GetChange(), config)
 	require.NoError(t, err)
-	// The decoder is created at its first use, and its channel must not belong to one synctest bubble.
-	_, err = pack.DecodeFrame(pack.EncodeFrame(make([]byte, 4096)))
-	require.NoError(t, err)
 	return result.Root
 }
+
+func init() { pack.PreallocateCodecs() }
 
 func (f *testFleet) callCoordinator(ctx context.Context, _ uint64, payload []byte) ([]byte, error) {
 	if f.isStalled {

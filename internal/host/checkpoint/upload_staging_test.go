@@ -73,6 +73,8 @@ func TestPackIsStagedIfTheServersBecomeKnownDuringItsPut(t *testing.T) {
 
 const lateReadDuration = time.Minute
 
+func init() { pack.PreallocateCodecs() }
+
 // pausedSource is a store whose reads fail after lateReadDuration.
 type pausedSource struct{ *snapshottest.Packs }
 
