@@ -22,6 +22,17 @@ import (
 	"github.com/nuvola-labs/tine/internal/writers/gate"
 )
 
+// longHoldTimeout exceeds every wait of a test, so that even on a slow machine no hold ends by its timeout.
+const longHoldTimeout = 10 * conditionTimeout
+
+// startLockFixture is startMemoryFixture with longHoldTimeout.
+func startLockFixture(t *testing.T, files map[string]string) *fixture {
+	f := newMemoryFixture(t, files)
+	f.config.holdTimeout = longHoldTimeout
+	f.start(CreateOptions{})
+	return f
+}
+
 // lockPaths returns once a pause has the inode locks of paths, which the job must not have.
 func (f *fixture) lockPaths(paths ...string) (resume func()) {
 	resume, err := f.layer.startPause(f.Context(), capture.Pause{LockedPaths: paths})
@@ -66,7 +77,7 @@ func startHeldCall(t *testing.T, call func() error) (result <-chan error) {
 }
 
 func TestInodeLocksHoldEveryChangeBySystemCall(t *testing.T) {
-	f := startMemoryFixture(t, map[string]string{"merged/file": "data"})
+	f := startLockFixture(t, map[string]string{"merged/file": "data"})
 	f.runShell("mkdir new; touch new/first new/second; echo -n 0 > merged/file")
 	file := f.openFile("merged/file", os.O_RDWR)
 	stores := map[string]storeFunc{}
@@ -106,7 +117,7 @@ func (f *fixture) waitForLockHelpers() {
 }
 
 func TestInodeLocksChangeNothingAndHoldNoReadOrNeighbour(t *testing.T) {
-	f := startMemoryFixture(t, nil)
+	f := startLockFixture(t, nil)
 	neighbour := f.addLayers(1, CreateOptions{})[0]
 	f.writeFile("directory/file", "data")
 	file := f.openFile("directory/file", os.O_RDONLY)
@@ -125,7 +136,7 @@ func TestInodeLocksChangeNothingAndHoldNoReadOrNeighbour(t *testing.T) {
 
 // A splice keeps its file's lock while it waits for input.
 func TestInodeLocksEndWhileJobHasOne(t *testing.T) {
-	f := startMemoryFixture(t, nil)
+	f := startLockFixture(t, nil)
 	logger := f.startSplice()
 	require.NoError(t, unix.Mkfifo(f.getPath("queue"), 0o644))
 	resume, err := f.layer.startPause(t.Context(), capture.Pause{LockedPaths: []string{"log", "", "queue", "absent"}})
@@ -140,14 +151,14 @@ func TestInodeLocksEndWhileJobHasOne(t *testing.T) {
 }
 
 func TestInodeLocksEndWithTheirHelperOrTheReadOnlySwitch(t *testing.T) {
-	f := startMemoryFixture(t, nil)
+	f := startLockFixture(t, nil)
 	file := f.openFile("log", os.O_WRONLY|os.O_CREATE)
 	write := func() error { return getError(file.WriteString("data")) }
 	startTime := time.Now()
 	resume := f.lockPaths("log")
 	result := startHeldCall(t, write)
 	require.NoError(t, errors.Join(unix.Kill(listChildren(os.Getpid(), "layer-locker")[0], unix.SIGKILL), <-result))
-	require.Less(t, time.Since(startTime), maxHoldDuration, "the write waited for the pause's timeout")
+	require.Less(t, time.Since(startTime), longHoldTimeout, "the write waited for the pause's timeout")
 	resume()
 	f.waitForLockHelpers()
 
@@ -155,11 +166,11 @@ func TestInodeLocksEndWithTheirHelperOrTheReadOnlySwitch(t *testing.T) {
 	f.lockPaths("log")
 	require.NoError(t, f.layer.SetReadOnly(t.Context()))
 	require.ErrorIs(t, write(), unix.EPERM)
-	require.Less(t, time.Since(startTime), maxHoldDuration, "the switch waited for the pause's timeout")
+	require.Less(t, time.Since(startTime), longHoldTimeout, "the switch waited for the pause's timeout")
 }
 
 func TestInodeLocksEndWithTheirWorker(t *testing.T) {
-	f := startMemoryFixture(t, nil)
+	f := startLockFixture(t, nil)
 	file := f.openFile("log", os.O_WRONLY|os.O_CREATE)
 	f.stopManager()
 	worker := startProcess(t, newChildCommand("pause-layer", f.config.Directory, f.id, "log"))
@@ -168,6 +179,7 @@ func TestInodeLocksEndWithTheirWorker(t *testing.T) {
 		conditionTimeout, time.Millisecond)
 	result := startHeldCall(t, func() error { return getError(file.WriteString("data")) })
 	worker.kill()
+	require.Eventually(t, func() bool { return len(result) > 0 }, conditionTimeout, time.Millisecond)
 	require.NoError(t, <-result)
 	f.reopenLayer()
 	f.verifyCheckpoint()
@@ -180,7 +192,7 @@ func init() {
 		rootPath, upperPath, directory := arguments[0], arguments[1], arguments[2]
 		root, _ := unix.Open(rootPath, unix.O_DIRECTORY|unix.O_CLOEXEC, 0) // HoldWriters fails with -1.
 		upper, _ := unix.Open(upperPath, unix.O_DIRECTORY|unix.O_CLOEXEC, 0)
-		release, err := gate.HoldWriters(context.Background(), root, upper, []string{directory}, 10*conditionTimeout)
+		release, err := gate.HoldWriters(context.Background(), root, upper, []string{directory}, longHoldTimeout)
 		if err != nil {
 			return err
 		}
@@ -195,7 +207,7 @@ func init() {
 // A killed worker keeps its descriptors while one of its threads waits for a lock. The job's listing is next in line
 // for that lock, and keeps it for as long as the pause's fanotify group exists.
 func TestInodeLocksEndWithWorkerThatWaitsForOne(t *testing.T) {
-	f := startMemoryFixture(t, map[string]string{"merged/file": "data"})
+	f := startLockFixture(t, map[string]string{"merged/file": "data"})
 	f.writeFile("merged/new", "data")
 	directory := f.openFile("merged", os.O_RDONLY)
 	upperPath := fmt.Sprintf("/proc/%d/fd/%d/%s", os.Getpid(), f.layer.root, overlay.UpperDirectory)
@@ -221,7 +233,7 @@ func TestInodeLocksEndWithWorkerThatWaitsForOne(t *testing.T) {
 
 // Neither the caller, which does not release the hold, nor the stopped helper runs any code to end it.
 func TestInodeLocksEndAtTimeoutWhileProcessesAreStopped(t *testing.T) {
-	f := startMemoryFixture(t, nil)
+	f := startLockFixture(t, nil)
 	file := f.openFile("log", os.O_WRONLY|os.O_CREATE)
 	root := f.openFile("", os.O_RDONLY)
 	upper, err := fd.OpenDirectory(f.layer.root, overlay.UpperDirectory)
@@ -240,7 +252,7 @@ func TestInodeLocksEndAtTimeoutWhileProcessesAreStopped(t *testing.T) {
 }
 
 func TestPauseAndAccessSearchKeepWriteLease(t *testing.T) {
-	f := startMemoryFixture(t, nil)
+	f := startLockFixture(t, nil)
 	file := f.openFile("log", os.O_WRONLY|os.O_CREATE)
 	require.NoError(t, getError(unix.FcntlInt(file.Fd(), unix.F_SETLEASE, unix.F_WRLCK)))
 	checkLease := func() {

@@ -13,6 +13,7 @@ import (
 	"path/filepath"
 	"slices"
 	"sync"
+	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
 	"golang.org/x/sync/semaphore"
@@ -59,11 +60,14 @@ type Config struct {
 	ReportFailure func(error)
 	Logger        *slog.Logger
 	Registerer    prometheus.Registerer
+	// holdTimeout ends the pause of a capture that hangs. Only tests set it.
+	holdTimeout time.Duration
 }
 
 func (c *Config) applyDefaults() (err error) {
 	c.CapacityBytes = cmp.Or(c.CapacityBytes, DefaultCapacityBytes)
 	c.MaxHeadroomBytes = cmp.Or(c.MaxHeadroomBytes, math.MaxInt64)
+	c.holdTimeout = cmp.Or(c.holdTimeout, maxHoldDuration)
 	c.Logger = cmp.Or(c.Logger, slog.New(slog.DiscardHandler))
 	if c.ReclaimSpace == nil {
 		c.ReclaimSpace = func(int64) {}

@@ -89,7 +89,9 @@ func init() {
 	// pause-layer is a worker that opens a layer, pauses its writers, and waits to be killed.
 	// It locks the paths that follow its two arguments, or else freezes.
 	childPrograms["pause-layer"] = func(arguments []string) error {
-		manager, err := NewManager(context.Background(), newTestConfig(arguments[0]))
+		config := newTestConfig(arguments[0])
+		config.holdTimeout = longHoldTimeout
+		manager, err := NewManager(context.Background(), config)
 		if err != nil {
 			return err
 		}

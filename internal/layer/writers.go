@@ -17,7 +17,7 @@ import (
 	"github.com/nuvola-labs/tine/internal/writers/handles"
 )
 
-// maxHoldDuration ends the pause of a capture that hangs.
+// maxHoldDuration is the default of Config.holdTimeout.
 const maxHoldDuration = 10 * time.Second
 
 // HasWriter reports whether the file at path, relative to the mount's root, is open for writing or has a shared
@@ -110,14 +110,15 @@ func (l *Layer) startFreeze(ctx context.Context, target freeze.Target) (thaw fun
 }
 
 // holdWriters holds the opens of the overlay at overlayRoot, which may be -1, and the changes of lockedPaths.
-// That lasts until release or endHold is called, and at most for maxHoldDuration.
+// That lasts until release or endHold is called, and at most for Config.holdTimeout.
 func (l *Layer) holdWriters(ctx context.Context, overlayRoot int, lockedPaths []string) (release func()) {
+	timeout := l.manager.config.holdTimeout
 	var admit func()
 	if overlayRoot >= 0 && len(lockedPaths) > 0 {
 		upper, _ := fd.OpenDirectory(l.root, overlay.UpperDirectory) // HoldWriters fails with -1.
 		defer fd.Close(upper)
 		var err error
-		admit, err = gate.HoldWriters(ctx, overlayRoot, upper, lockedPaths, maxHoldDuration)
+		admit, err = gate.HoldWriters(ctx, overlayRoot, upper, lockedPaths, timeout)
 		if err != nil && ctx.Err() == nil {
 			l.manager.config.Logger.Warn("cannot lock the busy files of a layer", "layer", l.id, "error", err)
 		}
@@ -127,7 +128,7 @@ func (l *Layer) holdWriters(ctx context.Context, overlayRoot int, lockedPaths []
 	}
 	admitOnce := sync.OnceFunc(admit)
 	l.releaseHold.Store(&admitOnce)
-	timer := time.AfterFunc(maxHoldDuration, admitOnce)
+	timer := time.AfterFunc(timeout, admitOnce)
 	return func() {
 		timer.Stop()
 		admitOnce()

@@ -1,0 +1,5 @@
+# The tests of inode locks depended on the pause's timeout of 10 s, which a slow guest can reach.
+
+A model found this by reading. A hold that expired in the middle of a test would have failed it. And `TestInodeLocksEndWithTheirWorker` had no bound on its wait.
+
+These tests now set the timeout to 300 s, ten times their longest wait. They still assert that each hold ends before its timeout, by the event that they test.
