@@ -8,6 +8,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/prometheus/client_golang/prometheus/testutil"
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sys/unix"
 
@@ -139,4 +140,21 @@ func TestUsedBytesAreThoseOfOneLayer(t *testing.T) {
 		require.NoError(t, err)
 		require.InDelta(t, step.expectedBytes, usedBytes, 8<<10, step.script)
 	}
+}
+
+func TestLateAllocatorRestrictsNoLayerOnDiskWithSpace(t *testing.T) {
+	f := newFixture(t, nil)
+	f.config.Directory = filepath.Join(createHostDisk(t, "512M").path, "layers")
+	f.config.MaxHeadroomBytes = 128 << 20
+	f.start(CreateOptions{})
+	f.addLayers(1, CreateOptions{})
+	f.manager.allocator.growNow(f.manager.shared)
+	defer f.stallAllocator()()
+	file := f.openFile("large", os.O_WRONLY|os.O_CREATE)
+	require.ErrorIs(t, unix.Fallocate(int(file.Fd()), 0, 0, 256<<20), unix.ENOSPC)
+	require.Less(t, f.manager.shared.GetSpace().AvailableBytes, int64(minLayerBytes))
+
+	late := watchdog{manager: f.manager, hadSpaceAt: time.Now().Add(-2 * fullTimeout)}
+	late.checkLayers()
+	require.Zero(t, testutil.ToFloat64(f.manager.metrics.restrictions))
 }

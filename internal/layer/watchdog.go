@@ -50,7 +50,8 @@ func (w *watchdog) checkLayers() (interval time.Duration) {
 	if space.AvailableBytes >= minLayerBytes || w.hadSpaceAt.IsZero() {
 		w.hadSpaceAt = time.Now()
 	}
-	isFull := time.Since(w.hadSpaceAt) > fullTimeout && w.topConsumer == nil && w.canLendMargin()
+	isFull := time.Since(w.hadSpaceAt) > fullTimeout && w.topConsumer == nil && w.canLendMargin() &&
+		!w.hasFreeDiskSpace()
 	limit := amount{m.config.CapacityBytes, m.config.InodeCount}
 	if !isFull && w.topConsumer == nil && !w.used.exceeds(limit) && w.restrictedCount.Load() == 0 {
 		if w.used.exceeds(amount{limit.bytes - idleGrowthBytes, limit.inodes - idleGrowthInodes}) {
@@ -75,8 +76,7 @@ func (w *watchdog) checkLayers() (interval time.Duration) {
 	if isFull {
 		w.hadSpaceAt = time.Now()
 	}
-	if l := w.topConsumer; l != nil &&
-		(!l.isRestricted.Load() || m.allocator.computeBudget(nil).freeBytes > 2*w.getMarginBytes()) {
+	if l := w.topConsumer; l != nil && (!l.isRestricted.Load() || w.hasFreeDiskSpace()) {
 		l.usage.fairBytes.Store(0)
 		w.topConsumer = nil
 	}
@@ -139,6 +139,12 @@ func measureUnlinked(device uint64, since time.Time) (byteCount int64) {
 func (w *watchdog) getMarginBytes() int64 {
 	_, totalBytes := volume.MeasureFilesystem(w.manager.config.Directory)
 	return getFullMarginBytes(totalBytes)
+}
+
+// hasFreeDiskSpace is true if the layers may grow by more than two margins. Their volume is then full only because
+// the allocator is late.
+func (w *watchdog) hasFreeDiskSpace() bool {
+	return w.manager.allocator.computeBudget(nil).freeBytes > 2*w.getMarginBytes()
 }
 
 // canLendMargin is false if no other layer could use the margin, or if another program has taken it.
