@@ -15,7 +15,15 @@ A drain just before the command starts, or just after it ends, can still take th
 
 The daemon finds a job's mount namespace through the children of `run`, which it cannot see. It takes shared mounts, and a daemon outside the machine's own PID namespace.
 
-Nothing was built. `run` would have to pass a descriptor of the namespace, which the API cannot carry, and the daemon to keep it across restarts. A private namespace would cut the job off from automounts and its own forks,
-and leave it the writable directory beneath each later mount.
+One attempt was built: `run` made its job's mounts private whenever it could not tell that the daemon was in its own PID namespace. The test below then passed, but the job lost its own forks.
+Its `tine fork` succeeded and showed an empty directory, its write there succeeded and went beneath the mount, and the checkpoint of that fork failed. It could also write into the directory beneath the later workspace.
+That turns a stray write, which takes a wrong path, into wrong reads in plain use, so it was dropped.
+
+These were not built:
+
+| Option | Why not |
+|---|---|
+| Reject such a `run` | A daemon in a container hides every caller outside it, so all of their jobs would fail, and they work in release 0.2.0. The remaining choice, `--no-namespace`, hides nothing at all |
+| Pass a descriptor of the namespace | It could work. The API cannot carry one, the daemon would have to keep it across restarts, and it would need another way than a caller's ancestors to recognize the job's own forks |
 
 `TestLaterWorkspaceIsHiddenFromAJobOutsideThePIDNamespaceOfTheDaemon` shows it, and is marked as expected to fail.

@@ -5,6 +5,13 @@ Release 0.2.0 could not stop a hidden writer either, but it could stop the visib
 
 **Fixed for system calls.** [Inode locks](inode-lock-pauses.md) hold a process whether or not the daemon can see it. `TestBusyWriterOutsideThePIDNamespaceOfTheDaemonIsSaved` failed before, and passes.
 
-**Open** for the jobs that [still need the freeze](inode-lock-pauses.md#what-still-needs-the-freeze). Forgetting the hidden writer when its file is closed was rejected on paper: another hidden process may still be splicing into that file, and a freeze would then block the whole host.
+**Open** for the jobs that [still need the freeze](inode-lock-pauses.md#what-still-needs-the-freeze). Two attempts were built, and failed:
+
+| Attempt | Result |
+|---|---|
+| Freeze although a hidden process has written | The busy mapping was saved in 3 of 3 checkpoints. Then a hidden process spliced from an idle pipe into another mount. The next checkpoint hung, and a plain write waited 38 s, until that pipe was closed |
+| Never freeze, and repeat the inode locks | 7 of 10 checkpoints gave `unavailable` |
+
+Forgetting the hidden writer when its file is closed has the first result too, if another hidden process is still splicing into that file. It was not built.
 
 `TestBusyMappingOutsideThePIDNamespaceOfTheDaemonIsSaved` shows the rest, and is marked as expected to fail.

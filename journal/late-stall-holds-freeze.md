@@ -9,4 +9,6 @@ A wait for the store ends after about 30 s. One for a job's own FUSE server that
 
 [Inode locks](inode-lock-pauses.md) were built to replace the freeze. They can be ended at any time, and hold every job that writes by system calls. So this now takes the checkpoint of a job that [still needs the freeze](inode-lock-pauses.md#what-still-needs-the-freeze), chiefly one that stores through a mapping without a gap.
 
+Removing that last freeze was built too, and ends this bug. But a job that stored to a mapped file of 32 MiB without a gap then got `unavailable` in 7 of 10 checkpoints, after 4 to 8 s each, with no fault at all. That is worse than a stall that takes a coincidence, so it was dropped.
+
 `TestWriteThatStallsAsFreezeStartsHoldsNoNeighbour` starts the helper behind a stalled write, and is marked as expected to fail.

@@ -9,9 +9,9 @@ A write stalls if its buffer maps a file that the store cannot deliver. So does 
 
 | Option | Why not |
 |---|---|
-| Freeze all the same | The freeze starts only when that write ends, and holds all other writers until then |
-| Use ptrace for this case | It [shortens the job's reads](pause-truncates-dd-output.md), which is a wrong result instead of a delay |
-| The inode locks | Built. A page fault takes none |
+| Freeze all the same | Built, as the first design. The freeze starts only when that write ends, and [held all other writers for 25 s](freeze-waits-for-store.md) |
+| Use ptrace for this case | Built, in release 0.2.0. It [shortens the job's reads](pause-truncates-dd-output.md), which is a wrong result instead of a delay |
+| The inode locks | Built. A page fault takes none. With only them, [7 of 10 checkpoints](late-stall-holds-freeze.md) of such a job failed |
 
 A mount with `--max-bytes` has a volume of its own, so only its own writes can do this to it.
 
