@@ -147,11 +147,16 @@ func lockFiles(group int, targets []lockTarget, requests *sync.WaitGroup) error 
 	}
 	started.Wait()
 	for deadline := time.Now().Add(lockTimeout); time.Now().Before(deadline); time.Sleep(lockPollInterval) {
-		// TIOCINQ is FIONREAD. The job's opens count too, which can only shorten the wait.
-		queuedBytes, err := unix.IoctlGetUint32(group, unix.TIOCINQ)
-		if err != nil || int(queuedBytes) >= len(marked)*unix.FAN_EVENT_METADATA_LEN {
-			return os.NewSyscallError("FIONREAD", err)
+		// The job's opens count too, which can only shorten the wait.
+		if heldCount, err := countHeldOpens(group); err != nil || heldCount >= len(marked) {
+			return err
 		}
 	}
 	return nil
+}
+
+// countHeldOpens returns the number of events in a result of createHoldGroup.
+func countHeldOpens(group int) (int, error) {
+	queuedBytes, err := unix.IoctlGetUint32(group, unix.TIOCINQ) // TIOCINQ is FIONREAD.
+	return int(queuedBytes) / unix.FAN_EVENT_METADATA_LEN, os.NewSyscallError("FIONREAD", err)
 }

@@ -1,11 +1,7 @@
 package gate
 
 import (
-	"fmt"
-	"os"
 	"strconv"
-	"strings"
-	"sync"
 	"unsafe"
 
 	"golang.org/x/sys/unix"
@@ -57,50 +53,51 @@ func canSetAttributesByPath() bool { return setInvalidAttributes("") == unix.ENO
 
 // openForLocking returns the regular files and directories among paths, each inode once.
 //
-// An open breaks a write lease, which sends SIGIO to the job. So with canUsePaths no regular file is opened, and
-// without it they are all omitted if the overlay has such a lease.
+// An open breaks a write lease, so with canUsePaths no regular file is opened. Without it they are all omitted if the
+// overlay has such a lease.
 func openForLocking(root int, paths []string, canUsePaths bool) (targets []lockTarget) {
-	mayHaveLease := sync.OnceValue(func() bool { return mayHaveWriteLease(root) })
 	isListed := map[uint64]bool{}
+	var filePaths []string
 	for _, path := range paths {
 		path = "./" + path
-		// A FIFO may have the name by now, and its writer would notice a reader.
-		entry, err := fd.OpenPathBeneath(root, path)
-		if err != nil {
-			continue
-		}
-		var stat unix.Stat_t
-		_ = unix.Fstat(entry, &stat) // The type stays 0.
-		fileType := stat.Mode & unix.S_IFMT
-		switch {
-		case isListed[stat.Ino]:
+		entry, stat := openEntry(root, path)
+		wasListed := isListed[stat.Ino]
+		isListed[stat.Ino] = true
+		switch fileType := stat.Mode & unix.S_IFMT; {
+		case wasListed:
 		case fileType == unix.S_IFREG && canUsePaths:
-			isListed[stat.Ino] = true
 			targets = append(targets, lockTarget{path: path, descriptor: entry, isPathOnly: true})
 			continue
-		case fileType == unix.S_IFDIR || fileType == unix.S_IFREG && !mayHaveLease():
-			if file, err := unix.Open(fd.GetPath(entry), unix.O_RDONLY|unix.O_NONBLOCK|unix.O_CLOEXEC, 0); err == nil {
-				isListed[stat.Ino] = true
-				targets = append(targets, lockTarget{path: path, descriptor: file})
+		case fileType == unix.S_IFREG:
+			filePaths = append(filePaths, path)
+		case fileType == unix.S_IFDIR:
+			if directory := reopenEntry(entry); directory >= 0 {
+				targets = append(targets, lockTarget{path: path, descriptor: directory})
 			}
 		}
 		fd.Close(entry)
 	}
-	return targets
+	mayHaveLease := func() bool { return mayHaveWriteLease(root) }
+	// Even an open that waits denies the job new write leases, so none starts if the job is known to use them.
+	if len(filePaths) == 0 || mayHaveLease() {
+		return targets
+	}
+	return append(targets, openUnlessLeased(root, filePaths, mayHaveLease)...)
 }
 
-// mayHaveWriteLease reports whether /proc/locks is unreadable, or lists a write lease in the filesystem of the
-// directory root. A lease that is being broken counts too, because the list has only its next type.
-func mayHaveWriteLease(root int) bool {
-	device, _ := fd.GetIdentity(root)
-	deviceField := fmt.Sprintf(" %02x:%02x:", unix.Major(device), unix.Minor(device))
-	locks, err := os.ReadFile("/proc/locks")
-	for line := range strings.Lines(string(locks)) {
-		isLease := strings.Contains(line, " LEASE ") || strings.Contains(line, " DELEG ")
-		isWrite := strings.Contains(line, " WRITE ") || strings.Contains(line, " BREAKING ")
-		if isLease && isWrite && strings.Contains(line, deviceField) {
-			return true
-		}
+// openEntry opens path with O_PATH, because a FIFO may have the name by now, and its writer would notice a reader.
+// After a failure, entry is -1 and stat has no file type.
+func openEntry(root int, path string) (entry int, stat unix.Stat_t) {
+	entry, err := fd.OpenPathBeneath(root, path)
+	if err != nil {
+		return -1, stat
 	}
-	return err != nil
+	_ = unix.Fstat(entry, &stat)
+	return entry, stat
+}
+
+// reopenEntry opens a result of openEntry for reading, or returns -1.
+func reopenEntry(entry int) int {
+	file, _ := unix.Open(fd.GetPath(entry), unix.O_RDONLY|unix.O_NONBLOCK|unix.O_CLOEXEC, 0)
+	return file
 }
