@@ -115,6 +115,11 @@ var (
 		{"lowerfs", "TestSharedDirectoryExcludesHardLinks"},
 		{"lowerfs", "TestSharedDirectoryMovesDuringEvictionsAndRestarts"},
 	}
+	// leaseTests depend on the order of the steps of an open.
+	leaseTests = []testCase{
+		{"gate", "TestNoWriteLeaseIsGrantedBetweenCheckAndOpen"},
+		{"gate", "TestWaitingOpenKeepsWriteLease"},
+	}
 	noResendTests = []testCase{
 		{"supervisor", "TestWithoutResendAKilledWorkerFailsOnlyItsOwnRequests"},
 		{"supervisor", "TestWithoutResendAWorkerBlockedInItsOwnMountEndsTheConnection"},
@@ -125,7 +130,10 @@ func buildPrograms(t *testing.T) (directory string) {
 	directory = t.TempDir()
 	flags := []string{"-tags", "failpoint,guest", "-buildvcs=false", "-ldflags=-w", "-o", directory + "/"}
 	runCommand(t, repositoryRoot, slices.Concat([]string{"go", "build"}, flags, []string{"./cmd/tine"})...)
-	packages := []string{"./internal/layer", "./internal/lowerfs", "./internal/supervisor", "./test/e2e"}
+	packages := []string{
+		"./internal/layer", "./internal/lowerfs", "./internal/supervisor", "./internal/writers/gate",
+		"./test/e2e",
+	}
 	runCommand(t, repositoryRoot, slices.Concat([]string{"go", "test", "-c"}, flags, packages)...)
 	return directory
 }
@@ -168,7 +176,7 @@ func TestOldKernels(t *testing.T) {
 			t.Run(version+"/"+name, func(t *testing.T) { runTests(t, version, programs, coreCount, tests) })
 		})
 	}
-	startGuest("6.1", "replacement", bpfCoreCount, slices.Concat(placeholderTests, noResendTests))
+	startGuest("6.1", "replacement", bpfCoreCount, slices.Concat(placeholderTests, noResendTests, leaseTests))
 	for version, excluded := range map[string][]string{
 		"6.1":  slices.Concat(slowLayerTests, xfsTests, abortTests, errorNumberTests, notificationTests),
 		"6.12": slices.Concat(slowLayerTests, xfsTests, abortTests, errorNumberTests),
