@@ -188,6 +188,7 @@ func (r *runCommand) newJob(arguments []string, mount *tinev1.Mount) job.Job {
 	created := job.Job{
 		Arguments: arguments, Owner: r.fork.GetMountOptions().GetOwner(),
 		Directory: cmp.Or(mount.GetJobPath(), mount.GetPath()), MountPath: mount.GetPath(), HostSocket: r.getSocket(),
+		MountID: mount.GetMountId(),
 		Environment: []string{
 			"TINE_WORKSPACE=" + mount.GetCheckpoint().GetWorkspace(),
 			"TINE_SOCKET=" + cmp.Or(r.fork.GetMountOptions().GetControlSocket(), r.getSocket()),

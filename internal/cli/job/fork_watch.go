@@ -18,8 +18,8 @@ const renameCheckInterval = 100 * time.Millisecond
 // forkWatch notices that the job's path has stopped leading to its fork. Its descriptors keep the job's mount
 // namespace, so it can still tell after the command has exited.
 type forkWatch struct {
-	path                  string
-	root, fork, mountinfo int
+	path                             string
+	root, fork, mountinfo, namespace int
 }
 
 // sendForkWatch passes the descriptors of a forkWatch from the helper to its parent, with one byte.
@@ -114,5 +114,6 @@ func (w *forkWatch) close() {
 		fd.Close(w.root)
 		fd.Close(w.fork)
 		fd.Close(w.mountinfo)
+		fd.Close(w.namespace)
 	}
 }

@@ -11,6 +11,7 @@ import (
 	"path/filepath"
 	"runtime"
 	"slices"
+	"strings"
 	"syscall"
 
 	"github.com/moby/sys/mountinfo"
@@ -114,7 +115,7 @@ func (p *helperPlan) prepareDirectory() error {
 	isHidden := map[[2]string]bool{}
 	var directoryErr error
 	for attempt := range maxPrepareAttemptCount {
-		mounts, err := listWorkspaces(p.MountPath)
+		mounts, err := p.listOtherWorkspaces()
 		if err != nil {
 			return err
 		}
@@ -151,12 +152,13 @@ func isUncovered(mount *mountinfo.Info) bool {
 	return device == unix.Mkdev(uint32(mount.Major), uint32(mount.Minor))
 }
 
-// listWorkspaces returns the overlays and placeholders of this namespace, except for those at keptPath.
-func listWorkspaces(keptPath string) ([]*mountinfo.Info, error) {
+// listOtherWorkspaces returns the overlays and placeholders of this namespace, except for the fork's own at MountPath.
+func (p *helperPlan) listOtherWorkspaces() ([]*mountinfo.Info, error) {
 	mounts, err := mountinfo.GetMounts(func(mount *mountinfo.Info) (skip, stop bool) {
-		_, isWorkspace := layer.ParseSource(mount.FSType, mount.Source)
+		mountID, isWorkspace := layer.ParseSource(mount.FSType, mount.Source)
 		isWorkspace = isWorkspace || mount.FSType == placeholder.FilesystemType
-		return !isWorkspace || mount.Mountpoint == keptPath, false
+		isOwn := mount.Mountpoint == p.MountPath && (mountID == p.MountID || p.MountID == "")
+		return !isWorkspace || isOwn, false
 	})
 	if err != nil {
 		return nil, fmt.Errorf("list the mounts: %w", err)
@@ -169,8 +171,12 @@ func listWorkspaces(keptPath string) ([]*mountinfo.Info, error) {
 func hideWorkspaces(mounts []*mountinfo.Info) error {
 	for _, mount := range mounts {
 		// A user namespace cannot unmount what it inherited. That goes when the host removes the directory.
-		_ = unix.Unmount(mount.Mountpoint, unix.MNT_DETACH|unix.UMOUNT_NOFOLLOW)
-		err := unix.Mount("tine-hidden", mount.Mountpoint, "tmpfs", inertMountFlags|unix.MS_RDONLY, "mode=555")
+		isUnmounted := unix.Unmount(mount.Mountpoint, unix.MNT_DETACH|unix.UMOUNT_NOFOLLOW) == nil
+		err := mountCover(mount.Mountpoint)
+		if isUnmounted && err == nil {
+			// The host's unmount takes the mount that has replaced its copy, and fails while the job uses that one.
+			err = mountCover(mount.Mountpoint)
+		}
 		// What the helper cannot reach, or what has been removed meanwhile, the command cannot reach either.
 		if err != nil && !errors.Is(err, fs.ErrNotExist) && !errors.Is(err, fs.ErrPermission) {
 			return fmt.Errorf("hide the workspace at %q: %w", mount.Mountpoint, err)
@@ -179,23 +185,29 @@ func hideWorkspaces(mounts []*mountinfo.Info) error {
 	return nil
 }
 
-// ensureDirectory makes path exist in this namespace. The daemon has created it if the caller may do so. Otherwise
-// the caller cannot write to its deepest ancestor either, so a read-only stand-in for that ancestor loses nothing.
+func mountCover(path string) error {
+	return unix.Mount("tine-hidden", path, "tmpfs", inertMountFlags|unix.MS_RDONLY, "mode=555")
+}
+
+// ensureDirectory makes path exist in this namespace. The daemon has created it if the caller may do so, unless the
+// caller has another filesystem there. If the caller cannot write to its deepest ancestor, a read-only stand-in for that
+// ancestor loses nothing.
 func ensureDirectory(path string) error {
+	defer unix.Umask(unix.Umask(0))
 	ancestor := path
 	for {
 		// Unlike stat, this accepts a placeholder that has just propagated here.
 		descriptor, err := unix.Open(ancestor, unix.O_PATH|unix.O_CLOEXEC, 0)
 		if err == nil {
-			fd.Close(descriptor)
+			defer fd.Close(descriptor)
+			if ancestor == path || createBelow(descriptor, strings.TrimPrefix(path, ancestor)) {
+				return nil
+			}
 			break
 		} else if !errors.Is(err, fs.ErrNotExist) && !errors.Is(err, fs.ErrPermission) {
 			return err
 		}
 		ancestor = filepath.Dir(ancestor)
-	}
-	if ancestor == path {
-		return nil
 	}
 	standIn, err := replaceDirectory(ancestor)
 	if err != nil {
@@ -206,11 +218,30 @@ func ensureDirectory(path string) error {
 			return err
 		}
 	}
-	mask := unix.Umask(0)
 	err = os.MkdirAll(path, 0o755)
-	unix.Umask(mask)
 	readOnly := &unix.MountAttr{Attr_set: unix.MOUNT_ATTR_RDONLY}
 	return errors.Join(err, unix.MountSetattr(standIn, "", unix.AT_EMPTY_PATH, readOnly))
+}
+
+// createBelow creates relativePath in the directory ancestor, unless that would change a workspace.
+func createBelow(ancestor int, relativePath string) (isCreated bool) {
+	kernelMountID, err := fd.GetMountID(ancestor)
+	if _, isWorkspace := findWorkspace(uint64(kernelMountID)); err != nil || isWorkspace {
+		return false
+	}
+	// An empty directory can be the mount point of a workspace that this namespace does not show, and must stay empty.
+	// A sticky one is for temporary files.
+	var status unix.Stat_t
+	names, _ := fd.ReadNamesAt(ancestor, ".")
+	if len(names) == 0 && (unix.Fstat(ancestor, &status) != nil || status.Mode&unix.S_ISVTX == 0) {
+		return false
+	}
+	root, err := os.OpenRoot(fd.GetPath(ancestor))
+	if err != nil {
+		return false
+	}
+	defer root.Close() //nolint:errcheck // It was opened read-only.
+	return root.MkdirAll(strings.TrimPrefix(relativePath, "/"), 0o755) == nil
 }
 
 // replaceDirectory mounts a tmpfs on path that shows each of path's entries, and returns its descriptor.

@@ -37,6 +37,8 @@ type Job struct {
 	// Directory is where the command sees the mount at MountPath, and its working directory. If the two differ, it gets
 	// a private mount namespace. HostSocket is that of the daemon which made the mount.
 	Directory, MountPath, HostSocket string
+	// MountID is empty if the daemon does not report it.
+	MountID string
 	// Environment is added to this process's own.
 	Environment []string
 	// Owner, if not nil, is the user that runs the command, with no supplementary groups.

@@ -13,6 +13,8 @@ import (
 	"github.com/nuvola-labs/tine/internal/caller"
 	"github.com/nuvola-labs/tine/internal/errcode"
 	"github.com/nuvola-labs/tine/internal/fd"
+	"github.com/nuvola-labs/tine/internal/layer"
+	"github.com/nuvola-labs/tine/internal/mounttable"
 )
 
 // isMountVisible reports whether this process sees what the daemon has at MountPath. A new mount does not appear in
@@ -21,9 +23,12 @@ func (j Job) isMountVisible() bool {
 	var filesystem unix.Statfs_t
 	var status unix.Statx_t
 	if unix.Statfs(j.MountPath, &filesystem) == nil && filesystem.Type == unix.OVERLAYFS_SUPER_MAGIC &&
-		unix.Statx(unix.AT_FDCWD, j.MountPath, 0, 0, &status) == nil &&
+		unix.Statx(unix.AT_FDCWD, j.MountPath, 0, unix.STATX_MNT_ID, &status) == nil &&
 		status.Attributes&unix.STATX_ATTR_MOUNT_ROOT != 0 {
-		return true
+		// The fork of an enclosing job can be at the same path.
+		if mountID, _ := findWorkspace(status.Mnt_id); mountID == j.MountID || j.MountID == "" {
+			return true
+		}
 	}
 	processID, err := findListener(j.HostSocket)
 	if err != nil {
@@ -32,6 +37,15 @@ func (j Job) isMountVisible() bool {
 	daemons, daemonErr := os.Stat("/proc/" + strconv.Itoa(processID) + "/ns/mnt")
 	own, ownErr := os.Stat("/proc/self/ns/mnt")
 	return daemonErr == nil && ownErr == nil && os.SameFile(daemons, own)
+}
+
+// findWorkspace returns the mount id of the workspace that has kernelMountID in this namespace.
+func findWorkspace(kernelMountID uint64) (mountID string, isWorkspace bool) {
+	table, _ := mounttable.Read("self") // Without it, no job can have a namespace.
+	if mount := table.FindByID(int(kernelMountID)); mount != nil {
+		return layer.ParseSource(mount.FSType, mount.Source)
+	}
+	return "", false
 }
 
 func (j Job) newNamespaceError(cause error) error {

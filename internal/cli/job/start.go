@@ -23,7 +23,7 @@ const helperMarker = "--tine-job-helper"
 
 // helperPlan is argument 2 of that process. The command follows it.
 type helperPlan struct {
-	MountPath, Directory string
+	MountID, MountPath, Directory string
 	// HasNamespace is true if the helper has a private mount namespace, in which it mounts the fork on Directory.
 	HasNamespace bool
 	// Tree is the descriptor of a detached copy of the mount, or 0 if the helper can see the mount at MountPath.
@@ -64,7 +64,7 @@ func (j Job) CheckStart() error {
 func (j Job) startCommand(command *exec.Cmd, isDryRun bool) (started startedCommand, err error) {
 	isVisible := j.isMountVisible()
 	plan := helperPlan{
-		MountPath: j.MountPath, Directory: j.Directory, Credential: command.SysProcAttr.Credential,
+		MountID: j.MountID, MountPath: j.MountPath, Directory: j.Directory, Credential: command.SysProcAttr.Credential,
 		HasNamespace: j.Directory != j.MountPath || !isVisible, IsDryRun: isDryRun,
 	}
 	command.SysProcAttr.Credential = nil
@@ -104,9 +104,20 @@ func (j Job) runHelper(command *exec.Cmd, plan helperPlan) (started startedComma
 			fmt.Fprintf(j.Stderr, "tine: if this process is killed, the command's children keep running: %s\n", err)
 		}
 	}
+	namespace := -1
+	if plan.HasNamespace {
+		// The daemon finds the job's namespace among this process's descriptors, to hide later workspaces in it.
+		// The open fails if /proc belongs to another PID namespace, or if a signal has ended the helper.
+		namespace, _ = unix.Open(fmt.Sprintf("/proc/%d/ns/mnt", command.Process.Pid), unix.O_RDONLY|unix.O_CLOEXEC, 0)
+	}
 	// These calls fail only if a signal has ended the helper, which the caller learns from its exit status.
 	_, _ = connection.Write([]byte{0})
 	watch, reason := receiveForkWatch(int(connection.Fd()), plan.Directory)
+	if watch != nil {
+		watch.namespace = namespace
+	} else {
+		fd.Close(namespace)
+	}
 	rest, _ := io.ReadAll(connection)
 	reason = append(reason, rest...)
 	if len(reason) == 0 {

@@ -13,11 +13,14 @@ import (
 	"github.com/nuvola-labs/tine/internal/fd"
 	"github.com/nuvola-labs/tine/internal/host/mount/cover"
 	"github.com/nuvola-labs/tine/internal/host/mount/placeholder"
-	"github.com/nuvola-labs/tine/internal/mounttable"
 )
 
-// hideTimeout keeps a job's own stalled mounts from blocking the mounts of others.
-const hideTimeout = 5 * time.Second
+const (
+	// hideTimeout keeps a job's own stalled mounts from blocking the mounts of others.
+	hideTimeout = 5 * time.Second
+	// maxConcurrentCoverCount bounds the threads of one new mount. They all contend for the kernel's lock on mounts.
+	maxConcurrentCoverCount = 4
+)
 
 // hideFromJobs precedes each attachment of the overlay on target, and endAttach follows it.
 //
@@ -45,42 +48,35 @@ func (m *Mount) hideFromJobs(target *os.File) (endAttach func(), err error) {
 
 // coverInJobs fails only if the daemon lacks a resource. No job can fail the mounts of others.
 func (m *Mount) coverInJobs() error {
+	coverer := cover.New(m.record.ID, hideTimeout)
 	var group errgroup.Group
-	path := m.record.Path
-	for _, job := range m.manager.listJobs() {
-		// A job's own fork covers everything at or below its path, and `tine run` covers a workspace above it.
-		if job == m || slices.Contains(m.record.CreatorJobIDs, job.record.ID) ||
-			mounttable.IsWithin(path, job.record.JobPath) || mounttable.IsWithin(job.record.JobPath, path) {
+	group.SetLimit(maxConcurrentCoverCount)
+	for _, job := range m.manager.mounts.jobDirectories.listHolders() {
+		fork := m.manager.mounts.findByID(job.MountID)
+		if fork == nil || fork == m || slices.Contains(m.record.CreatorJobIDs, job.MountID) {
 			continue
 		}
 		group.Go(func() error {
-			runner := job.getRunner()
-			if runner == nil || runner.HasExited() {
+			runner := fork.getRunner()
+			if runner == nil {
 				return nil
 			}
-			err := cover.HideFromChildren(runner.ID, m.record.ID)
+			err := coverer.HideFrom(job, *runner)
 			if err != nil && !fd.IsExhausted(err) {
 				m.manager.Logger.Warn("cannot hide a workspace from a job",
-					"path", path, "job", job.getName(), "error", err)
+					"path", m.record.Path, "job", fork.getName(), "error", err)
 				return nil
 			}
 			return err
 		})
 	}
-	result := make(chan error, 1)
-	go func() { result <- group.Wait() }()
-	select {
-	case err := <-result:
-		return err
-	case <-time.After(hideTimeout):
-		return nil
-	}
+	return group.Wait()
 }
 
 // listJobs returns the mounts that hold a job path.
 func (g *Manager) listJobs() (jobs []*Mount) {
-	for _, id := range g.mounts.jobDirectories.listHolders() {
-		if job := g.mounts.findByID(id); job != nil {
+	for _, holder := range g.mounts.jobDirectories.listHolders() {
+		if job := g.mounts.findByID(holder.MountID); job != nil {
 			jobs = append(jobs, job)
 		}
 	}

@@ -13,6 +13,7 @@ import (
 	"github.com/nuvola-labs/tine/internal/caller"
 	"github.com/nuvola-labs/tine/internal/errcode"
 	"github.com/nuvola-labs/tine/internal/fd"
+	"github.com/nuvola-labs/tine/internal/host/mount/cover"
 	"github.com/nuvola-labs/tine/internal/host/record"
 	"github.com/nuvola-labs/tine/internal/localdir"
 	"github.com/nuvola-labs/tine/internal/mounttable"
@@ -27,7 +28,7 @@ const maxHoldAttemptCount = 8
 type jobDirectories struct {
 	mutex sync.Mutex
 	// heldPaths has the job paths that are held, by mount id.
-	heldPaths map[string]string
+	heldPaths map[string]*cover.Job
 	// attaches has a channel for each call of beginAttachWithoutJobs that has not ended.
 	attaches map[chan struct{}]bool
 	// created maps each directory that the daemon made, and removes once it is unused, to the caller.Identity that
@@ -39,9 +40,9 @@ func (j *jobDirectories) addHolder(saved *record.Mount) {
 	j.mutex.Lock()
 	defer j.mutex.Unlock()
 	if j.heldPaths == nil {
-		j.heldPaths = map[string]string{}
+		j.heldPaths = map[string]*cover.Job{}
 	}
-	j.heldPaths[saved.ID] = saved.JobPath
+	j.heldPaths[saved.ID] = &cover.Job{MountID: saved.ID, Path: saved.JobPath}
 }
 
 func (j *jobDirectories) removeHolder(saved *record.Mount) {
@@ -50,10 +51,10 @@ func (j *jobDirectories) removeHolder(saved *record.Mount) {
 	delete(j.heldPaths, saved.ID)
 }
 
-func (j *jobDirectories) listHolders() (mountIDs []string) {
+func (j *jobDirectories) listHolders() []*cover.Job {
 	j.mutex.Lock()
 	defer j.mutex.Unlock()
-	return slices.Collect(maps.Keys(j.heldPaths))
+	return slices.Collect(maps.Values(j.heldPaths))
 }
 
 // beginAttachWithoutJobs does nothing if a job path is held. Otherwise waitForAttaches blocks until endAttach.
@@ -95,8 +96,8 @@ func (j *jobDirectories) waitForAttaches() {
 func (j *jobDirectories) isHeld(directory string) bool {
 	j.mutex.Lock()
 	defer j.mutex.Unlock()
-	for _, path := range j.heldPaths {
-		if mounttable.IsWithin(path, directory) {
+	for _, job := range j.heldPaths {
+		if mounttable.IsWithin(job.Path, directory) {
 			return true
 		}
 	}
@@ -126,12 +127,17 @@ func (g *Manager) holdJobPath(saved *record.Mount) error {
 	directories := &g.mounts.jobDirectories
 	directories.addHolder(saved)
 	directories.waitForAttaches()
+	creator := saved.Creator
+	// A stand-in for the mount directory would hide the mounts that the job makes there.
+	if parent, _ := filepath.EvalSymlinks(g.MountDirectory); parent == filepath.Dir(saved.JobPath) {
+		creator = caller.Identity{}
+	}
 	err := fs.ErrNotExist
 	for attempt := 0; attempt < maxHoldAttemptCount && errors.Is(err, fs.ErrNotExist); attempt++ {
 		err = nil
 		// A directory inside a mount would be a change of that workspace.
 		if !g.mounts.isInsideMount(saved.JobPath) {
-			err = directories.createDirectory(saved.JobPath, saved.Creator)
+			err = directories.createDirectory(saved.JobPath, creator)
 		}
 		// After any other error the caller can provide the directory in its own namespace.
 		if err == nil || errors.Is(err, fs.ErrExist) || errors.Is(err, fs.ErrNotExist) {

@@ -16,6 +16,7 @@ import (
 	"github.com/nuvola-labs/tine/internal/host/mount/placeholder"
 	"github.com/nuvola-labs/tine/internal/host/record"
 	"github.com/nuvola-labs/tine/internal/localdir"
+	"github.com/nuvola-labs/tine/internal/mounttable"
 )
 
 // claimTarget opens the directory on which a new mount goes. It reserves the path before it creates the directory,
@@ -78,13 +79,28 @@ func (g *Manager) claimGeneratedTarget(o *opening, name string) error {
 	}
 	o.record.IsPathGenerated = true
 	path := filepath.Join(parent, strings.ReplaceAll(name, "/", "_"))
+	if jobPath := g.findCoveringJobPath(o.record, parent); jobPath != "" && o.record.Runner == nil {
+		return errcode.FailedPrecondition.Errorf(
+			"the calling job has its fork at %q, which covers the mount directory %q: give a path", jobPath, parent)
+	}
 	// A control socket inside the mount leaves no choice of its path.
-	if !g.isAbandoned(path) || strings.HasPrefix(o.record.ControlSocket, path+"/") {
+	isUsable := !g.isAbandoned(path) && g.findCoveringJobPath(o.record, path) == ""
+	if isUsable || strings.HasPrefix(o.record.ControlSocket, path+"/") {
 		if err := g.claimTarget(o, path); !errors.Is(err, errcode.AlreadyExists) || o.target != nil {
 			return err
 		}
 	}
 	return g.claimTarget(o, path+"-"+strings.ToLower(rand.Text()[:8]))
+}
+
+// findCoveringJobPath returns a job path at or above path where the creator of saved sees its job's fork, or "".
+func (g *Manager) findCoveringJobPath(saved *record.Mount, path string) string {
+	for _, id := range saved.CreatorJobIDs {
+		if job := g.mounts.findByID(id); job != nil && mounttable.IsWithin(path, job.record.JobPath) {
+			return job.record.JobPath
+		}
+	}
+	return ""
 }
 
 // getPathCreator returns the user with whose rights a mount's directory is opened, created and removed.

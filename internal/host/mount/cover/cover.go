@@ -11,49 +11,130 @@ import (
 	"os"
 	"slices"
 	"strconv"
-	"strings"
+	"sync"
+	"sync/atomic"
+	"time"
 
 	"github.com/moby/sys/mountinfo"
 	"golang.org/x/sys/unix"
 
+	"github.com/nuvola-labs/tine/internal/caller"
+	"github.com/nuvola-labs/tine/internal/failpoint"
 	"github.com/nuvola-labs/tine/internal/fd"
-	"github.com/nuvola-labs/tine/internal/host/mount/placeholder"
-	"github.com/nuvola-labs/tine/internal/layer"
+	"github.com/nuvola-labs/tine/internal/mounttable"
 )
 
-// HideFromChildren covers the placeholder and the overlay of mountID in each mount namespace that only the children of
-// the process runnerID have.
-func HideFromChildren(runnerID int, mountID string) error {
-	runner := strconv.Itoa(runnerID)
-	processes, err := listChildNamespaces(runner)
-	if err != nil || len(processes) == 0 {
-		return ignoreMissing(err)
+// Job is what the Coverers share about one job.
+type Job struct {
+	// MountID is that of the fork which the job has at Path.
+	MountID, Path string
+	// slaveNamespace names a namespace whose mount table has shown the host's copies of a mount, and no peer of them.
+	// Later mounts are covered there by their paths, because reading every job's table costs the square of the jobs.
+	slaveNamespace atomic.Value
+	// endedRunner has exited and left no process in a namespace with the fork.
+	endedRunner atomic.Value
+}
+
+// Coverer covers the placeholder and the overlay of one mount. Its methods may run concurrently.
+type Coverer struct {
+	mountID string
+	// lookupTimeout bounds only the lookup of a mount point, which a job's own mounts can stall. Any other step waits
+	// for this host alone, and skipping it would leave the mount visible.
+	lookupTimeout  time.Duration
+	listHostCopies func() ([]*mountinfo.Info, error)
+}
+
+// New returns the Coverer for the placeholder that mountID has now.
+func New(mountID string, lookupTimeout time.Duration) *Coverer {
+	return &Coverer{
+		mountID: mountID, lookupTimeout: lookupTimeout,
+		listHostCopies: sync.OnceValues(func() ([]*mountinfo.Info, error) {
+			return listCopies(getNamespaceLink("self"), mountID)
+		}),
 	}
-	// A job's namespace may have the /proc of another PID namespace.
-	proc, err := fd.OpenDirectory(unix.AT_FDCWD, "/proc")
+}
+
+// HideFrom covers the mount in each mount namespace of which runner holds a descriptor. If runner has been killed,
+// it does so for the processes that still have the job's fork.
+func (c *Coverer) HideFrom(job *Job, runner caller.Process) error {
+	hostCopies, err := c.listHostCopies()
+	if err != nil || len(listPeerGroups(hostCopies)) == 0 || job.endedRunner.Load() == runner {
+		return err // A mount that is not shared reaches no running job.
+	}
+	if !runner.HasExited() {
+		process := strconv.Itoa(runner.ID)
+		namespaces, err := listHeldNamespaces(process)
+		err = errors.Join(ignoreMissing(err), c.hideInNamespaces(job, namespaces, process))
+		if err != nil || !runner.HasExited() {
+			return err
+		}
+	}
+	namespaces, err := listNamespacesWithFork(job.MountID, job.Path)
+	if err == nil && len(namespaces) == 0 {
+		job.endedRunner.Store(runner)
+	}
+	return errors.Join(err, c.hideInNamespaces(job, namespaces, "self"))
+}
+
+// hideInNamespaces stops waiting for a namespace once a lookup in it has outlasted lookupTimeout.
+// namespaces maps their names to their links, and runner is the name of a directory in /proc.
+func (c *Coverer) hideInNamespaces(job *Job, namespaces map[string]string, runner string) (err error) {
+	for name, link := range namespaces {
+		result := make(chan error, 1)
+		report := func(err error) {
+			select {
+			case result <- err:
+			default:
+			}
+		}
+		go func() { report(c.hideInNamespace(job, name, link, runner, report)) }()
+		err = errors.Join(err, ignoreMissing(<-result))
+	}
+	return err
+}
+
+func (c *Coverer) hideInNamespace(job *Job, name, link, runner string, reportTimeout func(error)) error {
+	failpoint.Pause("mount-before-cover")
+	coverAll := func(copies []*mountinfo.Info) (isComplete bool, err error) {
+		isComplete = true
+		err = runInNamespace(link, func() (err error) {
+			for _, found := range copies {
+				// A job's own fork covers everything at or below its path, and `tine run` covers a workspace above it.
+				if !mounttable.IsWithin(found.Mountpoint, job.Path) && !mounttable.IsWithin(job.Path, found.Mountpoint) {
+					isCovered, coverErr := c.coverMount(found, reportTimeout)
+					isComplete = isComplete && isCovered
+					err = errors.Join(err, ignoreMissing(coverErr))
+				}
+			}
+			return err
+		})
+		return isComplete, err
+	}
+	hostCopies, _ := c.listHostCopies() // HideFrom has checked the error.
+	if job.slaveNamespace.Load() == name {
+		if isComplete, err := coverAll(hostCopies); isComplete || fd.IsExhausted(err) {
+			return err
+		}
+	}
+	outsideGroups := listPeerGroups(hostCopies)
+	if readMountNamespace(runner) != readMountNamespace("self") {
+		runnerCopies, err := listCopies(getNamespaceLink(runner), c.mountID)
+		if err != nil {
+			return err
+		}
+		outsideGroups = append(outsideGroups, listPeerGroups(runnerCopies)...)
+	}
+	copies, err := listCopies(link, c.mountID)
 	if err != nil {
 		return err
 	}
-	defer fd.Close(proc)
-	var outsideGroups []string
-	for _, process := range []string{"self", runner} {
-		err := visitCopies(proc, process, mountID, func(found *mountinfo.Info) error {
-			outsideGroups = append(outsideGroups, getPeerGroup(found))
-			return nil
-		})
-		if err != nil {
-			return ignoreMissing(err)
-		}
+	// A peer would pass the cover on to the host. Its job is only starting, and will cover it itself.
+	slaves := slices.DeleteFunc(slices.Clone(copies),
+		func(found *mountinfo.Info) bool { return slices.Contains(outsideGroups, getPeerGroup(found)) })
+	if len(slaves) == len(copies) && slices.Equal(listMountPoints(copies), listMountPoints(hostCopies)) {
+		job.slaveNamespace.Store(name)
 	}
-	for _, process := range processes {
-		err = errors.Join(err, ignoreMissing(visitCopies(proc, process, mountID, func(found *mountinfo.Info) error {
-			// A peer would pass the cover on to the host. Its job is only starting, and will cover it itself.
-			if group := getPeerGroup(found); group != "" && slices.Contains(outsideGroups, group) {
-				return nil
-			}
-			return ignoreMissing(coverMount(found))
-		})))
-	}
+	_, err = coverAll(slaves)
 	return err
 }
 
@@ -65,80 +146,27 @@ func ignoreMissing(err error) error {
 	return err
 }
 
-// listChildNamespaces returns a process for each mount namespace that only the children of runner have.
-func listChildNamespaces(runner string) (processes []string, err error) {
-	threads, err := fd.ReadNamesAt(unix.AT_FDCWD, "/proc/"+runner+"/task")
-	if err != nil {
-		return nil, err
-	}
-	isKnown := map[string]bool{"": true, readMountNamespace("self"): true, readMountNamespace(runner): true}
-	for _, thread := range threads {
-		children, err := os.ReadFile(fmt.Sprintf("/proc/%s/task/%s/children", runner, thread))
-		if ignoreMissing(err) != nil {
-			return nil, err
-		}
-		for _, child := range strings.Fields(string(children)) {
-			if namespace := readMountNamespace(child); !isKnown[namespace] {
-				isKnown[namespace] = true
-				processes = append(processes, child)
-			}
-		}
-	}
-	return processes, nil
-}
-
-// readMountNamespace returns "" for a process that has exited. process is the name of a directory in /proc.
-func readMountNamespace(process string) string {
-	namespace, _ := os.Readlink("/proc/" + process + "/ns/mnt")
-	return namespace
-}
-
-// visitCopies calls visit, in the mount namespace of process, for each placeholder and overlay of mountID there.
-// proc is a descriptor of /proc.
-func visitCopies(proc int, process, mountID string, visit func(found *mountinfo.Info) error) error {
-	return fd.RunInMountNamespace(process, func() error {
-		descriptor, err := unix.Openat(proc, "thread-self/mountinfo", unix.O_RDONLY|unix.O_CLOEXEC, 0)
-		if err != nil {
-			return fmt.Errorf("open the mount table of process %s: %w", process, err)
-		}
-		file := os.NewFile(uintptr(descriptor), "mountinfo")
-		defer file.Close() //nolint:errcheck // It was opened read-only.
-		copies, err := mountinfo.GetMountsFromReader(file, func(mount *mountinfo.Info) (skip, stop bool) {
-			id, isLayer := layer.ParseSource(mount.FSType, mount.Source)
-			return id != mountID || (!isLayer && mount.FSType != placeholder.FilesystemType), false
-		})
-		for _, found := range copies {
-			err = errors.Join(err, visit(found))
-		}
-		return err
-	})
-}
-
-// getPeerGroup returns "" for a mount that is not shared.
-func getPeerGroup(mount *mountinfo.Info) string {
-	for _, field := range strings.Fields(mount.Optional) {
-		if group, isShared := strings.CutPrefix(field, "shared:"); isShared {
-			return group
-		}
-	}
-	return ""
-}
-
 // coverMount does nothing if the mount point of found leads to another filesystem, such as an earlier cover.
-func coverMount(found *mountinfo.Info) error {
+// It calls reportTimeout, and goes on waiting, if the lookup outlasts lookupTimeout.
+func (c *Coverer) coverMount(found *mountinfo.Info, reportTimeout func(error)) (isCovered bool, err error) {
+	timer := time.AfterFunc(c.lookupTimeout, func() {
+		reportTimeout(fmt.Errorf("the lookup of %q has taken over %s", found.Mountpoint, c.lookupTimeout))
+	})
 	root, err := unix.Openat2(unix.AT_FDCWD, found.Mountpoint,
 		&unix.OpenHow{Flags: unix.O_PATH | unix.O_CLOEXEC, Resolve: unix.RESOLVE_NO_SYMLINKS})
+	timer.Stop()
 	if err != nil {
-		return os.NewSyscallError("openat2", err)
+		return false, os.NewSyscallError("openat2", err)
 	}
 	defer fd.Close(root)
 	if device, _ := fd.GetIdentity(root); device != unix.Mkdev(uint32(found.Major), uint32(found.Minor)) {
-		return nil
+		return false, nil
 	}
 	empty, err := fd.CreateMount("tmpfs", unix.MOUNT_ATTR_RDONLY, "source=tine-hidden", "mode=555")
 	if err != nil {
-		return err
+		return false, err
 	}
 	defer fd.Close(empty)
-	return fd.AttachMount(empty, root)
+	err = fd.AttachMount(empty, root)
+	return err == nil, err
 }
