@@ -13,6 +13,7 @@ import (
 
 	"github.com/nuvola-labs/tine/internal/caller"
 	"github.com/nuvola-labs/tine/internal/failpoint"
+	"github.com/nuvola-labs/tine/internal/fd"
 	"github.com/nuvola-labs/tine/internal/snapshot"
 	"github.com/nuvola-labs/tine/internal/tree"
 )
@@ -93,6 +94,7 @@ func (e *export) writeTree(ctx context.Context) (err error) {
 		if err := cmp.Or(removeTree(target, e.partialName), checkEmpty(e.target)); err != nil {
 			return err
 		}
+		failpoint.Pause("export-before-directory")
 		if err := unix.Mkdirat(target, e.partialName, 0o700); err != nil {
 			return os.NewSyscallError("mkdir", err)
 		}
@@ -101,10 +103,12 @@ func (e *export) writeTree(ctx context.Context) (err error) {
 			return errors.Join(err, unix.Unlinkat(target, e.partialName, unix.AT_REMOVEDIR))
 		}
 		_ = tryLock(e.partial) // Without the lock, another export into the same directory can fail this one.
-		return nil
+		return e.checkSoleEntry()
 	})
 	if e.partial == nil {
 		return err
+	} else if err != nil {
+		return e.identity.Do(func() error { return errors.Join(err, removeTree(target, e.partialName)) })
 	}
 	links := newLinker(e.writer, e.partial)
 	err = e.exportChildren(ctx, links, e.partial, snapshot.Difference{New: e.root})
@@ -130,6 +134,17 @@ func (e *export) writeTree(ctx context.Context) (err error) {
 		}
 		return nil
 	})
+}
+
+// checkSoleEntry fails if the target has another entry than partialName, as from an export that started with this one.
+func (e *export) checkSoleEntry() error {
+	names, err := fd.ReadNamesAt(int(e.target.Fd()), ".")
+	for _, name := range names {
+		if name != e.partialName {
+			return newNotEmptyError(e.target, name)
+		}
+	}
+	return err
 }
 
 func (e *export) hasEntry(name string) bool {

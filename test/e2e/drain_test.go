@@ -26,7 +26,7 @@ func TestDrainCountsNewAndUnrecoveredMounts(t *testing.T) {
 	require.Equal(t, "1\n", h.runScript("", drain))
 }
 
-func TestDrainTrimsNoCheckpointOfAMountThatStays(t *testing.T) {
+func TestDrainTrimsNoCheckpointOfAMountInUse(t *testing.T) {
 	t.Parallel()
 	h, _ := startHosts(t, devcluster.Options{ServerCount: 1})
 	h.importScript("main", "true")
@@ -42,9 +42,10 @@ func TestDrainTrimsNoCheckpointOfAMountThatStays(t *testing.T) {
 		_, stop := h.startShell(paths[name])
 		defer stop()
 	}
+	require.Contains(t, h.runScript("", "tine host drain --unmount"), `"busy" stays: it was not saved`)
 	h.runTine("host", "drain", "--unmount")
 	h.waitForNames([]string{"busy", "excluded", "unlimited"}, "--local")
-	for name, expected := range map[string]uint64{"busy": 1, "excluded": 1, "idle": 2, "unlimited": 2} {
+	for name, expected := range map[string]uint64{"busy": 1, "excluded": 2, "idle": 2, "unlimited": 2} {
 		require.Equal(t, expected, h.runTine("log", name).Checkpoints[0].Sequence, name)
 	}
 }

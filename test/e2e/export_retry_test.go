@@ -29,3 +29,17 @@ func TestExportSurvivesTheDeathOfItsWorker(t *testing.T) {
 		requireEqualTrees(t, expected, output)
 	}
 }
+
+func TestExportsThatStartTogetherDoNotShareADirectory(t *testing.T) {
+	t.Parallel()
+	h, _ := startHosts(t, devcluster.Options{ServerCount: 1})
+	h.importScript("main", "echo first > a")
+	output := h.newDirectory()
+	step := h.pauseAt("export-before-directory")
+	waitForReply := h.startTine("export", "main", output)
+	step.waitUntilReached()
+	h.runScript(output, "echo second > b") // Another export has passed the same check, and has finished.
+	step.resume()
+	require.Equal(t, "already_exists", waitForReply().Error.Code)
+	require.Equal(t, "b\n", h.runScript(output, "ls -A"))
+}

@@ -90,3 +90,56 @@ func TestRunThatCannotStartLeavesItsRequestIDUnused(t *testing.T) {
 		run_job() { tine run main --name job --request-id id --at path -- echo ran; }
 		expect_status 125 run_job; rm path; run_job; expect_status 125 run_job`))
 }
+
+func TestLaterWorkspaceIsHiddenFromEveryProcessOfAJob(t *testing.T) {
+	f, failpointDirectory := newSharedFixture(t)
+	defer f.runScript(removeSharedScript)
+	f.runScript(`echo 'cd $SCRATCH; touch $1.ready; until [ -e $1.list ] || ((SECONDS > 120)); do sleep 0.05; done
+		ls -A $2 >$1.partial; mv $1.partial $1.names' >list`)
+	const listNames = `
+		list_names() { touch $1.list; wait_until test -e $1.names; cat $1.names; }
+	`
+	for name, script := range map[string]string{
+		"a process that outlives a killed runner": `
+			start_job killed 'setsid --fork --wait bash $SCRATCH/list killed shared/later' main --at workspace
+			touch killed.continue; wait_until test -e killed.ready; kill -9 $(cat killed.pid); wait || true
+			tine fork main shared/later >&2; list_names killed; tine discard killed >&2`,
+		"a command that has left the job's namespace": `
+			start_job nested 'slave="unshare --mount --propagation slave"
+				exec $slave $slave --fork bash $SCRATCH/list nested shared/later' main --at workspace --rm
+			touch nested.continue; wait_until test -e nested.ready
+			tine fork main shared/first >&2; tine unmount shared/first >&2
+			tine fork main shared/later >&2; list_names nested; finish_job nested`,
+		"an alias of the job's path": `
+			mkdir alias; mount --bind shared alias
+			start_job aliased 'bash $SCRATCH/list aliased alias/later' main --at shared/later --rm
+			touch aliased.continue; tine fork main shared/later >&2
+			list_names aliased; finish_job aliased; umount --lazy alias`,
+	} {
+		require.Empty(t, f.runScript(jobFunctions+listNames+script+"; tine unmount shared/later >&2"), name)
+	}
+
+	// The daemon waits 5 s for a job's own stalled mount. Its own delay must not count.
+	require.Empty(t, f.runScript(jobFunctions+`step=`+failpointDirectory+`/mount-before-cover
+		start_job job 'ls -A $SCRATCH/shared/later' main --at workspace --rm
+		touch $step.pause; tine fork main shared/later >&2 & fork=$!
+		wait_until test -e $step.reached; sleep 6; rm $step.pause; wait $fork
+		finish_job job; tine unmount shared/later >&2`), "a slow daemon left the workspace visible")
+}
+
+func TestJobInsideTheCoverOfAWorkspaceDoesNotKeepItBusy(t *testing.T) {
+	f, _ := newSharedFixture(t)
+	defer f.runScript(removeSharedScript)
+	f.runScript(jobFunctions + `tine fork main shared/other
+		tine run main --rm --at workspace -- bash -c 'cd $SCRATCH/shared/other; touch $SCRATCH/entered
+			until [ -e $SCRATCH/unmounted ] || ((SECONDS > 120)); do sleep 0.05; done' & job=$!
+		wait_until test -e entered; tine unmount shared/other; touch unmounted; wait $job`)
+}
+
+func TestJobPathIsCreatedInThePrivateTemporaryDirectoryOfItsCaller(t *testing.T) {
+	t.Parallel()
+	f := newSmallFixture(t)
+	require.Equal(t, "original", f.runScript(`mkdir -m 1777 private
+		unshare --mount bash -ec 'mount -t tmpfs private private
+			tine run main --rm --at private/checkout -- sh -ec "touch ../temporary; cat src/file"'`))
+}

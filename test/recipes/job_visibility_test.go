@@ -31,7 +31,7 @@ func TestCheckpointCannotReplaceTheProgramsOrSettingsOfAJob(t *testing.T) {
 	f := newSmallFixture(t)
 	f.runScript(`mkdir -p home tools/bin; export HOME=$PWD/home PATH=$PWD/home/go/bin:$PWD/tools/bin:$PATH
 		unset XDG_CONFIG_HOME
-		for path in home home/.ssh home/.config/git home/go tools/bin tools; do
+		for path in home home/.ssh home/.config/git home/.local/lib home/go tools/bin tools; do
 			ref=$(tine run main --at $path --json -- touch planted | jq -r .workspace)
 			expect_status 125 tine run $ref --name rejected -- true 2>&1 | grep "would replace the command's programs"
 			tine run $ref --rm --at $path -- test -e $PWD/$path/planted

@@ -49,7 +49,9 @@ func (j Job) findReplacedPath() string {
 	if current, err := syscall.Getwd(); err == nil && mounttable.IsWithin(current, j.Directory) {
 		return ""
 	}
-	isHidden := filepath.Dir(j.Directory) == home && strings.HasPrefix(filepath.Base(j.Directory), ".")
+	// The daemon's mount directory holds only workspaces, wherever it is.
+	isHidden := strings.HasPrefix(j.Directory, strings.TrimSuffix(home, "/")+"/.") &&
+		filepath.Dir(j.Directory) != filepath.Dir(j.MountPath)
 	configuration := resolvePath(cmp.Or(variables["XDG_CONFIG_HOME"], home+"/.config"))
 	if isHidden || (configuration != "/" && mounttable.IsWithin(j.Directory, configuration)) {
 		return j.Directory

@@ -16,7 +16,6 @@ import (
 	"github.com/nuvola-labs/tine/internal/host/call"
 	"github.com/nuvola-labs/tine/internal/host/mount/lifecycle"
 	"github.com/nuvola-labs/tine/internal/lease"
-	"github.com/nuvola-labs/tine/internal/snapshot"
 )
 
 const (
@@ -123,7 +122,7 @@ func (m *Mount) mayPublish() bool {
 }
 
 // saveForDrain also saves a mount that stays, since its host may be about to go, unless keep_last would then drop
-// a checkpoint that its job relies on. A job with autosave relies on none. exemption is why such a mount stays.
+// a checkpoint that its running job relies on. A job with autosave relies on none. exemption is why such a mount stays.
 func (m *Mount) saveForDrain(ctx context.Context, c *call.Call) (exemption, err error) {
 	if !m.mayPublish() || m.record.Restore.HasReplays() {
 		return nil, nil
@@ -132,9 +131,8 @@ func (m *Mount) saveForDrain(ctx context.Context, c *call.Call) (exemption, err 
 	current, err := call.Control(ctx, c, m.manager.Catalog.Control.Resolve, &controlv1.ResolveRequest{Ref: m.getName()})
 	if err == nil && current.GetWorkspace().GetOptions().GetKeepLast() > 0 && m.record.Autosave == 0 {
 		err = m.tryUnmount(ctx, c)
-		if errors.Is(err, snapshot.ErrChanged) || errors.Is(err, errcode.UnsavedChanges) ||
-			errcode.Classify(err) == errcode.Busy {
-			return err, nil
+		if errcode.Classify(err) == errcode.Busy {
+			return fmt.Errorf("it was not saved, since it has --keep-last and is in use: %w", err), nil
 		}
 	}
 	if err == nil {
@@ -143,20 +141,12 @@ func (m *Mount) saveForDrain(ctx context.Context, c *call.Call) (exemption, err 
 	return nil, err
 }
 
-// tryUnmount returns why an unmount after a checkpoint would fail, and leaves the mount as it was.
+// tryUnmount returns errcode.Busy if the mount is in use, and leaves it as it was.
 func (m *Mount) tryUnmount(ctx context.Context, c *call.Call) error {
 	if err := errors.Join(m.checkJobEnded(c), m.checkOldOverlayUnused()); err != nil {
 		return err
 	}
-	unsaved, err := m.findUnsaved(ctx, c, firstChangePage, false)
-	switch {
-	case err != nil:
-		return err
-	case len(unsaved.excluded) > 0 || unsaved.isExcludedIncomplete:
-		return errcode.UnsavedChanges.Errorf(
-			"workspace %q has excluded files: remove them with `tine unmount --checkpoint --discard-excluded`",
-			m.getName())
-	case !m.apply(lifecycle.BeginUnmount):
+	if !m.apply(lifecycle.BeginUnmount) {
 		return m.newRemovedError()
 	}
 	return errors.Join(m.detachAndSeal(ctx), m.abortUnmount())
