@@ -12,7 +12,7 @@ Drain saved every writable mount before it learned whether the mount could go.
 ## Fix
 
 If the workspace has `keep_last`, as the catalog says at that moment, and the mount has no autosave, drain first tries
-the unmount's checks: the runner, excluded files and the detach. It saves only if all pass.
+the unmount's checks: the runner and the detach. It saves only if all pass.
 
 ## Alternatives and wrong guesses
 
@@ -22,7 +22,7 @@ counts the drain's.
 
 ## The same mistake elsewhere
 
-An idle mount with excluded files also stays, and was saved at every drain.
+An idle mount with excluded files also stays. Leaving it unsaved too [was a mistake](drain-skips-idle-keep-last-mount.md).
 
 ## Cost
 
@@ -31,4 +31,4 @@ shutdown.
 
 ## Tests
 
-`TestDrainTrimsNoCheckpointOfAMountThatStays` in `test/e2e`. The tester's reproduction passes now.
+`TestDrainTrimsNoCheckpointOfAMountInUse` in `test/e2e`. The tester's reproduction passes now.

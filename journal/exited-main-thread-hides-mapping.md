@@ -9,4 +9,4 @@ It costs one `readlink` for each process in each search.
 
 The search for handles also took every error for an exited process. It now fails when the worker lacks descriptors or memory.
 
-`TestHandlesOfProcessWithoutMainThreadAreFound` shows it. The tester's reproduction passes.
+`TestHandlesOfProcessWithoutMainThreadAreFound` shows it. The tester's reproduction passed until the switch began to stop stores through every mapping, [on purpose](reruns-of-the-reproductions.md).

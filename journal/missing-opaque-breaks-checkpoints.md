@@ -11,4 +11,4 @@ Captures assumed that overlayfs marks each new directory in a merged one as opaq
 A directory without a redirect starts empty if the base lacks its origin, which is what the mount shows. A missing target of a redirect is still an error.
 The other users of a lower path, in the policy, the excluded list and the hard links, accepted a missing directory already. It costs nothing.
 
-`TestNewDirectoryWithoutOpaqueAttributeIsSaved` shows it. The tester's reproduction passes.
+`TestNewDirectoryWithoutOpaqueAttributeIsSaved` shows it. The tester's reproduction [now saves every checkpoint](reruns-of-the-reproductions.md).

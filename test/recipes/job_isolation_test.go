@@ -106,7 +106,7 @@ func TestLaterWorkspaceIsHiddenFromEveryProcessOfAJob(t *testing.T) {
 			tine fork main shared/later >&2; list_names killed; tine discard killed >&2`,
 		"a command that has left the job's namespace": `
 			start_job nested 'slave="unshare --mount --propagation slave"
-				exec $slave $slave --fork bash $SCRATCH/list nested shared/later' main --at workspace --rm
+				exec $slave --fork $slave bash $SCRATCH/list nested shared/later' main --at workspace --rm
 			touch nested.continue; wait_until test -e nested.ready
 			tine fork main shared/first >&2; tine unmount shared/first >&2
 			tine fork main shared/later >&2; list_names nested; finish_job nested`,
@@ -121,10 +121,10 @@ func TestLaterWorkspaceIsHiddenFromEveryProcessOfAJob(t *testing.T) {
 
 	// The daemon waits 5 s for a job's own stalled mount. Its own delay must not count.
 	require.Empty(t, f.runScript(jobFunctions+`step=`+failpointDirectory+`/mount-before-cover
-		start_job job 'ls -A $SCRATCH/shared/later' main --at workspace --rm
+		start_job job '! cat $SCRATCH/shared/later/src/file' main --at workspace --rm
 		touch $step.pause; tine fork main shared/later >&2 & fork=$!
-		wait_until test -e $step.reached; sleep 6; rm $step.pause; wait $fork
-		finish_job job; tine unmount shared/later >&2`), "a slow daemon left the workspace visible")
+		wait_until test -e $step.reached; sleep 6; finish_job job
+		rm $step.pause; wait $fork; tine unmount shared/later >&2`), "a slow daemon left the workspace visible")
 }
 
 func TestJobInsideTheCoverOfAWorkspaceDoesNotKeepItBusy(t *testing.T) {

@@ -83,9 +83,11 @@ func (g *Manager) claimGeneratedTarget(o *opening, name string) error {
 		return errcode.FailedPrecondition.Errorf(
 			"the calling job has its fork at %q, which covers the mount directory %q: give a path", jobPath, parent)
 	}
+	// A directory that a job holds was not removed with its last mount, so the calling job can still have a cover on it.
+	isCovered := g.findCoveringJobPath(o.record, path) != "" ||
+		(len(o.record.CreatorJobIDs) > 0 && g.mounts.jobDirectories.isHeld(path))
 	// A control socket inside the mount leaves no choice of its path.
-	isUsable := !g.isAbandoned(path) && g.findCoveringJobPath(o.record, path) == ""
-	if isUsable || strings.HasPrefix(o.record.ControlSocket, path+"/") {
+	if (!g.isAbandoned(path) && !isCovered) || strings.HasPrefix(o.record.ControlSocket, path+"/") {
 		if err := g.claimTarget(o, path); !errors.Is(err, errcode.AlreadyExists) || o.target != nil {
 			return err
 		}
