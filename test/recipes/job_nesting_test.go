@@ -11,7 +11,8 @@ func TestMountsOfAJobDoNotLeadToItsOwnFork(t *testing.T) {
 	f, _ := newSharedFixture(t)
 	defer f.runScript(removeSharedScript)
 	mountDirectory := f.runScript(`path=$(tine fork main --name first --json | jq -r .path); tine unmount first >&2
-		directory=$(dirname $path); mount --bind $directory $directory; mount --make-shared $directory; echo $directory`)
+		directory=$(dirname $path); mount --bind $directory $directory; mount --make-shared $directory
+		echo $directory`)
 	defer f.runScript("umount --lazy " + mountDirectory)
 
 	require.Equal(t, "saved", f.runScript(`tine run main --name build -- sh -c 'echo saved >output'

@@ -190,8 +190,8 @@ func mountCover(path string) error {
 }
 
 // ensureDirectory makes path exist in this namespace. The daemon has created it if the caller may do so, unless the
-// caller has another filesystem there. If the caller cannot write to its deepest ancestor, a read-only stand-in for that
-// ancestor loses nothing.
+// caller has another filesystem there. If the caller cannot write to its deepest ancestor, a read-only stand-in for
+// that ancestor loses nothing.
 func ensureDirectory(path string) error {
 	defer unix.Umask(unix.Umask(0))
 	ancestor := path

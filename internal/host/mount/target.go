@@ -83,7 +83,7 @@ func (g *Manager) claimGeneratedTarget(o *opening, name string) error {
 		return errcode.FailedPrecondition.Errorf(
 			"the calling job has its fork at %q, which covers the mount directory %q: give a path", jobPath, parent)
 	}
-	// A directory that a job holds was not removed with its last mount, so the calling job can still have a cover on it.
+	// A directory that a job holds was not removed with its last mount, so the calling job can have a cover on it.
 	isCovered := g.findCoveringJobPath(o.record, path) != "" ||
 		(len(o.record.CreatorJobIDs) > 0 && g.mounts.jobDirectories.isHeld(path))
 	// A control socket inside the mount leaves no choice of its path.

@@ -100,7 +100,8 @@ func (c *Coverer) hideInNamespace(job *Job, name, link, runner string, reportTim
 		err = runInNamespace(link, func() (err error) {
 			for _, found := range copies {
 				// A job's own fork covers everything at or below its path, and `tine run` covers a workspace above it.
-				if !mounttable.IsWithin(found.Mountpoint, job.Path) && !mounttable.IsWithin(job.Path, found.Mountpoint) {
+				path := found.Mountpoint
+				if !mounttable.IsWithin(path, job.Path) && !mounttable.IsWithin(job.Path, path) {
 					isCovered, coverErr := c.coverMount(found, reportTimeout)
 					isComplete = isComplete && isCovered
 					err = errors.Join(err, ignoreMissing(coverErr))

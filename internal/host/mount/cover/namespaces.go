@@ -27,7 +27,8 @@ func readMountNamespace(process string) string {
 	return namespace
 }
 
-// listHeldNamespaces returns the mount namespaces that runner has open, except its own and the daemon's, as links by name.
+// listHeldNamespaces returns the mount namespaces that runner has open, except its own and the daemon's,
+// as links by name.
 func listHeldNamespaces(runner string) (links map[string]string, err error) {
 	links = map[string]string{}
 	directory := "/proc/" + runner + "/fd/"
