@@ -20,8 +20,9 @@ import (
 
 // A restored file may be an output that was stale in the target, because an input that the restore does not change is
 // newer. Its live mtime would hide that. So the files that are newer in the target get live mtimes too, in order.
-// No metadata tells an input from an output, so the search covers the whole mount, within these limits.
-// In a larger one, build files select the parts to search, and the restore returns a warning.
+// No metadata tells an input from an output, so the search covers the whole mount: within these limits by a listing,
+// and beyond them by a newerSearch. If that finds too many files, build files select further parts to keep in order,
+// and the restore returns a warning.
 const (
 	// maxSearchCount bounds the entries that are as in the base, and maxEditedCount those that differ from it.
 	maxSearchCount = 5000
@@ -73,6 +74,9 @@ func getRole(entryPath string) role {
 // keepOrder adds a node for each unchanged file that must stay newer than a restored one, and adds its mtime to roles.
 func (p *plan) keepOrder(ctx context.Context, roles map[tree.Timestamp]role) error {
 	search, projects, err := p.searchUnchangedFiles(ctx)
+	if err == nil && !search.coversMount && p.config.restoresOldTimes() {
+		err = search.addNewerFiles(ctx, roles)
+	}
 	if err != nil {
 		return err
 	}
@@ -137,6 +141,7 @@ func (p *plan) searchUnchangedFiles(ctx context.Context) (search *orderSearch, p
 			return whole, projects, err
 		}
 		search.candidates = whole.candidates
+		search.editedPaths = whole.editedPaths
 		maps.DeleteFunc(search.candidates, func(found string, _ *tree.Entry) bool { return !whole.editedPaths[found] })
 	}
 	return search, projects, search.run(ctx, projects)
@@ -169,10 +174,13 @@ type orderSearch struct {
 	editedPaths map[string]bool
 	// isComplete is true if there is a project, and candidates has all of its files.
 	isComplete bool
-	// coversMount is true if it has all files of the target.
+	// coversMount is true if it has all files of the target that need a new mtime.
 	coversMount bool
 	// excludedPaths has the entries of the target that the search left out because they are excluded.
 	excludedPaths []string
+	// admitted has the candidates for whose copies a newerSearch has reserved admittedBytes.
+	admitted      map[string]*tree.Entry
+	admittedBytes uint64
 }
 
 func newOrderSearch(p *plan) *orderSearch {

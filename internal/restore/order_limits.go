@@ -13,7 +13,7 @@ import (
 
 // A new mtime costs a file of the base a copy-up, and these bound the copies. A file in the layer needs none.
 const (
-	// maxExactBytes applies if the copies keep the order of a whole project. maxSearchCount then bounds their count.
+	// maxExactBytes applies if the copies keep the order of a whole project, or of all files after some mtime.
 	maxExactBytes = 64 << 20
 	// maxTouchCount and maxTouchBytes apply otherwise.
 	maxTouchCount = 256
@@ -32,10 +32,9 @@ type selection struct {
 // selectNewest chooses among the candidates that are at least as new as one of the sorted restoredTimes.
 func (s *orderSearch) selectNewest(restoredTimes []tree.Timestamp) (selection, error) {
 	var all []*node
-	replay := s.plan.config.Replay
 	for entryPath, entry := range s.candidates {
-		if replay != nil && entry.ModTime.Time().After(replay.StartTime) {
-			continue // It was written after the restore.
+		if s.plan.isWrittenAfterReplay(entry) {
+			continue
 		}
 		if len(restoredTimes) > 0 && view.CompareTimes(entry.ModTime, restoredTimes[0]) >= 0 {
 			unchanged := snapshot.Difference{Path: entryPath, Old: entry, New: entry}
@@ -44,23 +43,36 @@ func (s *orderSearch) selectNewest(restoredTimes []tree.Timestamp) (selection, e
 	}
 	slices.SortFunc(all, func(a, b *node) int { return view.CompareTimes(a.New.ModTime, b.New.ModTime) })
 	needsCopy, copiedBytes, err := s.findCopies(all)
-	var freeBytes int64
+	var spareBytes uint64
 	if err == nil && copiedBytes > 0 {
-		freeBytes, err = s.plan.config.Layer.GetFreeBytes()
+		spareBytes, err = s.plan.getSpareBytes()
+		spareBytes -= min(spareBytes, s.admittedBytes)
 	}
-	// Half of the free space is left for the restored files and the job.
-	spareBytes := uint64(max(freeBytes, 0) / 2)
 	if s.isComplete && copiedBytes <= min(maxExactBytes, spareBytes) {
 		clear(needsCopy)
 	}
 	return limitCopies(all, needsCopy, min(maxTouchBytes, spareBytes)), err
 }
 
-// findCopies returns the candidates that are not in the layer, and the space that they would take there.
+// isWrittenAfterReplay reports whether entry is newer than the restore that the plan replays, if any.
+func (p *plan) isWrittenAfterReplay(entry *tree.Entry) bool {
+	return p.config.Replay != nil && entry.ModTime.Time().After(p.config.Replay.StartTime)
+}
+
+// getSpareBytes returns the space that copies may take. The other half is left for the restored files and the job.
+func (p *plan) getSpareBytes() (uint64, error) {
+	freeBytes, err := p.config.Layer.GetFreeBytes()
+	return uint64(max(freeBytes, 0) / 2), err
+}
+
+// findCopies returns the candidates that are neither admitted nor in the layer, and the space that they would take.
 func (s *orderSearch) findCopies(candidates []*node) (needsCopy map[*node]bool, byteCount uint64, err error) {
 	needsCopy = map[*node]bool{}
 	upperNames := map[string][]string{}
 	for _, candidate := range candidates {
+		if s.admitted[candidate.Path] != nil {
+			continue
+		}
 		directory, name := path.Split(s.plan.renames.getOldPath(candidate.Path))
 		names, isListed := upperNames[directory]
 		if !isListed {

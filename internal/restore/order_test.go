@@ -94,7 +94,8 @@ func TestStaleOutputStaysStaleOrIsReported(t *testing.T) {
 		isExact    bool
 	}{
 		"within the limits": {2 * maxTouchCount, 1 << 30, true},
-		"too many files":    {maxSearchCount, 1 << 30, false},
+		"a large mount":     {maxSearchCount, 1 << 30, true},
+		"too many files":    {maxExactBytes / blockBytes, 1 << 30, false},
 		"too little space":  {2 * maxTouchCount, 1 << 20, false},
 	} {
 		t.Run(name, func(t *testing.T) {

@@ -42,6 +42,7 @@ type Reader struct {
 	nodes        *sizedCache[nodeKey, *tree.Node]
 	frames       *sizedCache[pack.Extent, []byte]
 	linkCounters *sizedCache[nodeKey, *linkCounter]
+	newestTimes  *sizedCache[object.Digest, subtreeTime]
 	// unstoredNodes holds the nodes of a preview, which have no locator.
 	unstoredNodes map[object.Digest]*tree.Node
 }
@@ -65,6 +66,7 @@ func NewReader(source pack.Source, config ReaderConfig) *Reader {
 		nodes:        newSizedCache[nodeKey, *tree.Node](cmp.Or(config.NodeCacheBytes, defaultCacheBytes)),
 		frames:       newSizedCache[pack.Extent, []byte](cmp.Or(config.FrameCacheBytes, defaultCacheBytes)),
 		linkCounters: newSizedCache[nodeKey, *linkCounter](linkCacheBytes),
+		newestTimes:  newSizedCache[object.Digest, subtreeTime](newestTimeCacheBytes),
 	}
 }
 

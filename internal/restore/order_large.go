@@ -1,0 +1,199 @@
+package restore
+
+import (
+	"context"
+	"errors"
+	"maps"
+	"math"
+	"slices"
+	"sync"
+
+	"github.com/nuvola-labs/tine/internal/errcode"
+	"github.com/nuvola-labs/tine/internal/restore/view"
+	"github.com/nuvola-labs/tine/internal/snapshot"
+	"github.com/nuvola-labs/tine/internal/tree"
+)
+
+var errTooManyNewerFiles = errors.New("no restored mtime has newer files that fit in the layer")
+
+// newerSearch finds, in a mount of any size, each unchanged file that is newer than a restored one. It skips the
+// directories that have no such file. If the copies would not fit, it gives up the oldest restored mtimes first.
+type newerSearch struct {
+	plan *plan
+	// editedPaths is that of the orderSearch. Those files are taken to be in the layer.
+	editedPaths map[string]bool
+	// thresholds has the sorted restored mtimes whose order is still kept. A file must be newer than the first.
+	thresholds []tree.Timestamp
+	isExact    bool
+
+	found         map[string]*tree.Entry
+	excludedPaths []string
+	// copiedBytes is the space that found would take in the layer.
+	copiedBytes   uint64
+	getSpareBytes func() (uint64, error)
+}
+
+// addNewerFiles extends a search of a part of the mount by a newerSearch. roles has the restored mtimes.
+func (s *orderSearch) addNewerFiles(ctx context.Context, roles map[tree.Timestamp]role) error {
+	newer := &newerSearch{
+		plan: s.plan, editedPaths: s.editedPaths, isExact: true, found: map[string]*tree.Entry{},
+		getSpareBytes: sync.OnceValues(s.plan.getSpareBytes),
+	}
+	// A lost pack of an unchanged directory must not prevent a restore.
+	if err := newer.run(ctx, roles); errors.Is(err, errTooManyNewerFiles) || errcode.Classify(err) == errcode.Corrupt {
+		return nil
+	} else if err != nil {
+		return err
+	}
+	if newer.isExact {
+		s.isComplete = true
+		s.coversMount = true
+		s.excludedPaths = newer.excludedPaths
+		maps.DeleteFunc(s.candidates, func(entryPath string, _ *tree.Entry) bool { return !s.editedPaths[entryPath] })
+	}
+	maps.Copy(s.candidates, newer.found)
+	// An edited file can need a copy after all, if its directory was renamed. selectNewest finds that out.
+	maps.DeleteFunc(newer.found, func(entryPath string, _ *tree.Entry) bool { return s.editedPaths[entryPath] })
+	s.admitted = newer.found
+	s.admittedBytes = newer.copiedBytes
+	return nil
+}
+
+func (s *newerSearch) run(ctx context.Context, roles map[tree.Timestamp]role) error {
+	// A referent gets a new mtime whatever its age, so it counts as restored.
+	s.thresholds = []tree.Timestamp{{Seconds: math.MinInt64}}
+	for referent := range s.plan.referents {
+		if err := s.addReferent(ctx, referent); err != nil {
+			return err
+		}
+	}
+	s.thresholds = nil
+	for _, entry := range s.found {
+		s.thresholds = append(s.thresholds, entry.ModTime)
+	}
+	for modTime, restoredRoles := range roles {
+		if restoredRoles != roleGit {
+			s.thresholds = append(s.thresholds, modTime)
+		}
+	}
+	if len(s.thresholds) == 0 {
+		return nil
+	}
+	slices.SortFunc(s.thresholds, view.CompareTimes)
+	if err := s.addEntry(ctx, s.plan.root, "", s.plan.root.New); err != nil {
+		return err
+	}
+	return s.raiseThreshold()
+}
+
+// addReferent adds the unchanged files at and below referent.
+func (s *newerSearch) addReferent(ctx context.Context, referent string) error {
+	planned := s.plan.root
+	for end := 1; end <= len(referent) && planned != nil && planned.action == editDirectory; end++ {
+		if end == len(referent) || referent[end] == '/' {
+			planned = planned.findChild(referent[:end])
+		}
+	}
+	entry, err := s.plan.config.Reader.ResolvePath(ctx, s.plan.config.To, referent)
+	if entry == nil || err != nil {
+		return err
+	}
+	return s.addEntry(ctx, planned, referent, entry)
+}
+
+// addEntry adds the unchanged files at and below entryPath that are newer than the threshold.
+// planned is the node of entryPath, or nil.
+func (s *newerSearch) addEntry(ctx context.Context, planned *node, entryPath string, entry *tree.Entry) error {
+	if planned != nil && planned.action != editDirectory || getRole(entryPath) == roleGit {
+		return nil
+	}
+	// An edited directory is listed in any case, because its restored children need no search.
+	if planned == nil {
+		isNewer, err := s.hasNewerFile(ctx, entry)
+		switch {
+		case err != nil || !isNewer:
+			return err
+		case s.plan.isOmitted(entryPath, entry):
+			s.excludedPaths = append(s.excludedPaths, entryPath)
+			return nil
+		case !isDirectory(entry):
+			return s.addFile(entryPath, entry)
+		}
+		planned = &node{}
+	}
+	for child, err := range s.plan.config.Reader.ListEntries(ctx, entry.Ref) {
+		if err != nil {
+			return err
+		}
+		if isDirectory(child) || s.isNewer(child.ModTime) {
+			childPath := snapshot.JoinPath(entryPath, child.Name)
+			if err := s.addEntry(ctx, planned.findChild(childPath), childPath, child); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
+func (s *newerSearch) isNewer(modTime tree.Timestamp) bool {
+	return view.CompareTimes(modTime, s.thresholds[0]) > 0
+}
+
+func (s *newerSearch) hasNewerFile(ctx context.Context, entry *tree.Entry) (bool, error) {
+	if !isDirectory(entry) {
+		return entry.Type == tree.File && s.isNewer(entry.ModTime), nil
+	}
+	config := s.plan.config
+	newest, err := config.Reader.FindNewestTime(ctx, entry, func() { config.ReportProgress(1, 0) })
+	return s.isNewer(newest), err
+}
+
+func (s *newerSearch) addFile(entryPath string, entry *tree.Entry) error {
+	if s.found[entryPath] != nil || s.plan.isWrittenAfterReplay(entry) {
+		return nil
+	}
+	s.found[entryPath] = entry
+	s.copiedBytes += s.getCopiedBytes(entryPath)
+	// The factor keeps the sorts of raiseThreshold rare.
+	if s.copiedBytes > 2*maxExactBytes {
+		return s.raiseThreshold()
+	}
+	return nil
+}
+
+func (s *newerSearch) getCopiedBytes(entryPath string) uint64 {
+	if s.editedPaths[entryPath] {
+		return 0
+	}
+	return s.found[entryPath].Ref.Size + blockBytes
+}
+
+// raiseThreshold drops the oldest thresholds, and the files that only they need, until the copies fit.
+func (s *newerSearch) raiseThreshold() error {
+	if s.copiedBytes == 0 {
+		return nil
+	}
+	spareBytes, err := s.getSpareBytes()
+	maxBytes := min(maxExactBytes, spareBytes)
+	if err != nil || s.copiedBytes <= maxBytes {
+		return err
+	}
+	s.isExact = false
+	oldestFirst := slices.SortedFunc(maps.Keys(s.found), func(a, b string) int {
+		return view.CompareTimes(s.found[a].ModTime, s.found[b].ModTime)
+	})
+	for _, entryPath := range oldestFirst {
+		modTime := s.found[entryPath].ModTime
+		if s.copiedBytes <= maxBytes && s.isNewer(modTime) {
+			break
+		}
+		index, _ := slices.BinarySearchFunc(s.thresholds, modTime, view.CompareTimes)
+		if index == len(s.thresholds) {
+			return errTooManyNewerFiles
+		}
+		s.thresholds = s.thresholds[index:]
+		s.copiedBytes -= s.getCopiedBytes(entryPath)
+		delete(s.found, entryPath)
+	}
+	return nil
+}
