@@ -93,7 +93,7 @@ func (l *Layer) createVolume(ctx context.Context, maxBytes int64) error {
 	m := l.manager
 	format := volume.Format{
 		InodeCount: min(max(min(maxBytes/volume.BlockSize, 256<<10), maxBytes>>15, minInodeCount),
-			m.config.InodeCount),
+			m.config.InodeCount) + volume.RestoreSpareCount,
 		JournalBytes: min(max(maxBytes/64, 4<<20), 16<<20),
 	}
 	_, hostBytes := volume.MeasureFilesystem(m.config.Directory)
@@ -108,6 +108,9 @@ func (l *Layer) createVolume(ctx context.Context, maxBytes int64) error {
 	}
 	l.volume = &image{Volume: created}
 	l.path = "."
+	if err := created.CreateRestoreSpares(); err != nil {
+		return err
+	}
 	if err := created.Configure(maxBytes + minLayerBytes); err != nil {
 		return err
 	}

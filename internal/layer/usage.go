@@ -141,8 +141,8 @@ func (l *Layer) IsLimitedByQuota() (isLimited bool) {
 	return isLimited
 }
 
-// WithExtraSpace raises the layer's limits while run runs. A layer with MaxBytes gets at most that much more, and no
-// more inodes. Calls must not overlap. A crash restores the limits too.
+// WithExtraSpace raises the layer's limits while run runs. A layer with MaxBytes gets at most that much more, and
+// volume.RestoreSpareCount more inodes. Calls must not overlap. A crash restores the limits too.
 func (l *Layer) WithExtraSpace(extraBytes, extraInodes int64, run func() error) error {
 	setExtraSpace := func(extra amount) error {
 		return l.useVolume(func() error {
@@ -152,6 +152,11 @@ func (l *Layer) WithExtraSpace(extraBytes, extraInodes int64, run func() error) 
 				return nil
 			}
 			defer l.manager.allocator.growNow(l.volume)
+			if extra.inodes > 0 {
+				l.volume.LendRestoreSpares()
+			} else {
+				l.volume.RefillRestoreSpares()
+			}
 			return l.volume.SetLimit(l.getLimit().bytes)
 		})
 	}

@@ -28,9 +28,9 @@ type newerSearch struct {
 
 	found         map[string]*tree.Entry
 	excludedPaths []string
-	// copiedBytes is the space that found would take in the layer.
-	copiedBytes   uint64
-	getSpareBytes func() (uint64, error)
+	// copiedBytes is the space that found would take in the layer. newestBytes of it are needed by every threshold.
+	copiedBytes, newestBytes uint64
+	getSpareBytes            func() (uint64, error)
 }
 
 // addNewerFiles extends a search of a part of the mount by a newerSearch. roles has the restored mtimes.
@@ -68,6 +68,7 @@ func (s *newerSearch) run(ctx context.Context, roles map[tree.Timestamp]role) er
 		}
 	}
 	s.thresholds = nil
+	s.newestBytes = 0
 	for _, entry := range s.found {
 		s.thresholds = append(s.thresholds, entry.ModTime)
 	}
@@ -154,6 +155,12 @@ func (s *newerSearch) addFile(entryPath string, entry *tree.Entry) error {
 	}
 	s.found[entryPath] = entry
 	s.copiedBytes += s.getCopiedBytes(entryPath)
+	if view.CompareTimes(entry.ModTime, s.thresholds[len(s.thresholds)-1]) > 0 {
+		s.newestBytes += s.getCopiedBytes(entryPath)
+	}
+	if s.newestBytes > maxExactBytes {
+		return errTooManyNewerFiles
+	}
 	// The factor keeps the sorts of raiseThreshold rare.
 	if s.copiedBytes > 2*maxExactBytes {
 		return s.raiseThreshold()

@@ -59,14 +59,16 @@ type Space struct {
 // GetSpace measures the volume.
 func (v *Volume) GetSpace() Space {
 	var stat unix.Statfs_t
-	var reservation unix.Stat_t
-	_ = unix.Fstatfs(v.root, &stat) // Both stay zero on a failure.
+	var reservation, spares unix.Stat_t
+	_ = unix.Fstatfs(v.root, &stat) // All stay zero on a failure.
 	if v.IsImage() {
 		_ = unix.Fstatat(v.root, reservationName, &reservation, 0)
+		_ = unix.Fstatat(v.root, restoreSpareDirectory, &spares, 0)
 	}
 	s := Space{
 		InodeCount: int64(stat.Files - stat.Ffree), FreeInodeCount: int64(stat.Ffree),
-		allocatedBytes: int64(stat.Blocks)*stat.Bsize - reservation.Blocks*512, reservedBytes: reservation.Size,
+		allocatedBytes: int64(stat.Blocks)*stat.Bsize - (reservation.Blocks+spares.Blocks)*512,
+		reservedBytes:  reservation.Size,
 	}
 	s.UsedBytes = s.allocatedBytes - int64(stat.Bfree)*stat.Bsize - emptyBytes
 	// No more files can wait for writeback than there are inodes, or pages of memory.
