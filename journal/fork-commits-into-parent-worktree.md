@@ -12,7 +12,7 @@ checkpoints saved it.
 
 A container sees the mount at another path, so the daemon compares no prefix. It takes a target as inside the mount if the
 `gitdir` file there points back. That file stays absolute, because git 2.39 would resolve a relative one from its working
-directory. So `git worktree list` in a fork shows the original path, as in a copy of a clone. Checkpoints
+directory. The daemon [rewrites it](fork-removes-parent-worktree.md) for `git worktree` in a fork. Checkpoints
 of earlier releases keep theirs. The cost is a copy
 of each changed directory's listing in a checkpoint, and that [moving a worktree](checkpoint-breaks-worktree-move.md) can break it.
 

@@ -6,8 +6,7 @@ compares mtimes below `go.mod` or `package.json`. Ordinary projects break each o
 
 The search now covers the whole mount, and every newer file gets a new mtime, whatever its name. Build files only choose where to
 spend the limits in a mount that is too large for that. Such a restore always warns, and leaves object files old, so that they are
-rebuilt. Exactness there would need a walk of the whole tree and a copy-up of every newer file, since a directory's summary has no
-newest mtime and the kernel caches the base's attributes for all forks.
+rebuilt. [A later fix](restore-stale-in-large-mount.md) searches a mount of any size, and leaves only the limit on copies.
 
 The costs: a restore lists up to 5,000 entries of the base and copies up to 64 MiB, also with no build file. Restoring an old
 source now renews all newer sources, so excluded outputs of those are rebuilt without need. The files of one git import share an

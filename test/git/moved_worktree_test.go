@@ -27,6 +27,19 @@ func TestLinkedWorktreeCanBeMovedAfterACheckpoint(t *testing.T) {
 	})
 }
 
+func TestGitMovesALinkedWorktreeInALaterMount(t *testing.T) {
+	t.Parallel()
+	runWithCluster(t, func(f fixture) {
+		f.run(`tine fork main job --name job; git -C job worktree add -q topic; git -C job worktree add -q other
+			tine unmount job --checkpoint; tine mount job later
+			mkdir later/trees; git -C later worktree move topic trees/moved
+			expect topic "$(git -C later/trees/moved branch --show-current)"
+			expect 'gitdir: ../.git/worktrees/other' "$(cat later/other/.git)"
+			tine fork $(tine checkpoint later --quiet) fork
+			expect $PWD/fork/.git "$(git -C fork/trees/moved rev-parse --path-format=absolute --git-common-dir)"`)
+	})
+}
+
 func TestLinkedWorktreeCanBeMovedInALaterMount(t *testing.T) {
 	t.Parallel()
 	if knownbug.ExpectFailure(t, "checkpoint-breaks-worktree-move", "the moved worktree has no repository") {

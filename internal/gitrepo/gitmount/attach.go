@@ -22,8 +22,10 @@ type attachment struct {
 	tasks sync.WaitGroup
 	// slots bounds the opens that the mount's processes have pending, so that one job cannot use up the Interceptor's.
 	slots chan struct{}
-	// indexMutex lets one rewrite of the index run at a time.
+	// indexMutex lets one rewrite of the index, or of the paths of linked worktrees, run at a time.
 	indexMutex sync.Mutex
+	// watchedPath is configPath, or worktreesPath if the repository is not from an import.
+	watchedPath string
 }
 
 // IsImported reports whether a snapshot has a .git that a Monitor can serve.
@@ -32,9 +34,19 @@ func IsImported(ctx context.Context, reader *snapshot.Reader, root tree.Entry) (
 	return entry != nil, err
 }
 
+// IsServed reports whether Attach has something to do in a mount of a snapshot.
+func IsServed(ctx context.Context, reader *snapshot.Reader, root tree.Entry) (bool, error) {
+	if isImported, err := IsImported(ctx, reader, root); isImported || err != nil {
+		return isImported, err
+	}
+	entry, err := reader.ResolvePath(ctx, root, worktreesPath)
+	return entry != nil, err
+}
+
 // Attach starts to serve git in the mount whose root directory openRoot opens. It never overlaps with Detach, and does
-// nothing if the Monitor is attached or the mount has no .git from an import. Until git runs, it writes nothing to
-// the mount but the removal of a dead worker's lock. git is right without it, so an error need not fail the mount.
+// nothing if the Monitor is attached, or the mount has no .git from an import or with linked worktrees. Until git runs,
+// it writes nothing to the mount but the removal of a dead worker's lock. Without it git works as in a copy of a clone,
+// so an error need not fail the mount.
 func (m *Monitor) Attach(openRoot func() (*os.File, error)) error {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
@@ -45,7 +57,10 @@ func (m *Monitor) Attach(openRoot func() (*os.File, error)) error {
 	if err != nil {
 		return err
 	}
-	configFile, err := openBeneath(root, configPath, unix.O_RDONLY)
+	watched, err := openBeneath(root, configPath, unix.O_RDONLY)
+	if isAbsent(err) {
+		watched, err = openBeneath(root, worktreesPath, unix.O_DIRECTORY)
+	}
 	if err != nil {
 		closeFile(root)
 		if isAbsent(err) {
@@ -53,11 +68,13 @@ func (m *Monitor) Attach(openRoot func() (*os.File, error)) error {
 		}
 		return err
 	}
-	defer closeFile(configFile)
+	defer closeFile(watched)
 	m.removeStaleIndexLock(root)
-	created := &attachment{monitor: m, root: root, slots: make(chan struct{}, maxMountPendingOpenCount)}
+	created := &attachment{
+		monitor: m, root: root, slots: make(chan struct{}, maxMountPendingOpenCount), watchedPath: watched.Name(),
+	}
 	created.ctx, created.cancel = context.WithCancel(context.Background())
-	if err := m.config.Interceptor.watch(configFile, created); err != nil {
+	if err := m.config.Interceptor.watch(watched, created); err != nil {
 		created.cancel()
 		closeFile(root)
 		return err
@@ -73,12 +90,12 @@ func (a *attachment) watchAgain() error {
 	if a.monitor.attachment != a {
 		return nil
 	}
-	configFile, err := openBeneath(a.root, configPath, unix.O_RDONLY)
+	watched, err := openBeneath(a.root, a.watchedPath, unix.O_RDONLY)
 	if err != nil {
 		return err
 	}
-	defer closeFile(configFile)
-	return a.monitor.config.Interceptor.watch(configFile, a)
+	defer closeFile(watched)
+	return a.monitor.config.Interceptor.watch(watched, a)
 }
 
 // Detach closes everything that the Monitor has open in the mount.
@@ -96,10 +113,14 @@ func (m *Monitor) Detach() {
 	closeFile(detached.root)
 }
 
-// handleOpen acts on a process that is opening .git/tine-config, and reports whether that was a query which now has
+// handleOpen acts on a process that is opening a.watchedPath, and reports whether that was a query which now has
 // its complete reply.
 func (a *attachment) handleOpen(processID, configDescriptor int) (hasResponded bool, err error) {
 	process, arguments := inspectProcess(processID)
+	worktreeErr := a.relocateWorktrees(processID, configDescriptor, arguments)
+	if a.watchedPath != configPath {
+		return false, worktreeErr
+	}
 	if asked, isQuery := parseQuery(arguments); isQuery {
 		err = a.serveQuery(process, asked)
 		return err == nil, err
@@ -110,5 +131,5 @@ func (a *attachment) handleOpen(processID, configDescriptor int) (hasResponded b
 		a.monitor.removeStaleIndexLock(a.root)
 		err = a.relocateIndex(processID, configDescriptor)
 	}
-	return false, errors.Join(err, a.fillBlankStatData(processID, arguments))
+	return false, errors.Join(worktreeErr, err, a.fillBlankStatData(processID, arguments))
 }

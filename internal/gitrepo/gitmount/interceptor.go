@@ -32,6 +32,7 @@ var errNoSpareDescriptors = errors.New("too few descriptors are free")
 // Interceptor holds each open of a mount's .git/tine-config, with a fanotify permission event, while that mount's
 // Monitor acts on the process. git opens the file before it reads the index, and the hook opens it to make a query.
 // Neither needs anything in the mount but regular files, and both work in containers and read-only mounts.
+// In a repository that is not from an import, it holds the opens of .git/worktrees instead.
 //
 // The kernel allows every open if the daemon dies, or closes the group for lack of descriptors. One Interceptor serves
 // all mounts, because a user has few fanotify groups. Lock order: Monitor.mutex, then mutex.
@@ -67,10 +68,16 @@ func (i *Interceptor) Close() {
 }
 
 // watch fails on a kernel without CONFIG_FANOTIFY_ACCESS_PERMISSIONS, and while root has its limit of fanotify groups.
-func (i *Interceptor) watch(configFile *os.File, owner *attachment) error {
+func (i *Interceptor) watch(watched *os.File, owner *attachment) error {
 	var stat unix.Stat_t
-	if err := unix.Fstat(int(configFile.Fd()), &stat); err != nil || stat.Mode&unix.S_IFMT != unix.S_IFREG {
+	if err := unix.Fstat(int(watched.Fd()), &stat); err != nil {
 		return err
+	}
+	mask := uint64(unix.FAN_OPEN_PERM)
+	if owner.watchedPath == worktreesPath {
+		mask |= unix.FAN_ONDIR
+	} else if stat.Mode&unix.S_IFMT != unix.S_IFREG {
+		return nil
 	}
 	i.mutex.Lock()
 	defer i.mutex.Unlock()
@@ -90,9 +97,9 @@ func (i *Interceptor) watch(configFile *os.File, owner *attachment) error {
 		i.tasks.Go(func() { i.readEvents(group) })
 	}
 	// The mark is on the overlay's inode, which bind mounts share and other forks do not. It ends with the mount.
-	err := unix.FanotifyMark(i.descriptor, unix.FAN_MARK_ADD, unix.FAN_OPEN_PERM, int(configFile.Fd()), "")
+	err := unix.FanotifyMark(i.descriptor, unix.FAN_MARK_ADD, mask, int(watched.Fd()), "")
 	if err != nil {
-		return fmt.Errorf("watch opens of %s with fanotify: %w", configFile.Name(), err)
+		return fmt.Errorf("watch opens of %s with fanotify: %w", watched.Name(), err)
 	}
 	i.attachments[getFileID(&stat)] = owner
 	return nil

@@ -63,8 +63,8 @@ func (m *Mount) diffMount(ctx context.Context, root tree.Entry, visit func(snaps
 func (m *Mount) attachGitToNewMount() {
 	withoutFetching, cancel := context.WithCancel(m.lifetime)
 	cancel()
-	isImported, err := gitmount.IsImported(withoutFetching, m.manager.Reader, *m.base)
-	if err != nil || (isImported && m.attachGitMonitor() != nil) {
+	isServed, err := gitmount.IsServed(withoutFetching, m.manager.Reader, *m.base)
+	if err != nil || (isServed && m.attachGitMonitor() != nil) {
 		m.attachGit()
 	}
 }
@@ -73,14 +73,14 @@ func (m *Mount) attachGitToNewMount() {
 func (m *Mount) attachGit() {
 	m.manager.background.Go(func() {
 		head, err := m.getHeadRoot()
-		isImported := false
+		isServed := false
 		// Reading both first leaves Attach, which an unmount waits for, nothing to fetch.
 		for _, root := range []*tree.Entry{m.base, head} {
 			if err == nil {
-				isImported, err = gitmount.IsImported(m.lifetime, m.manager.Reader, *root)
+				isServed, err = gitmount.IsServed(m.lifetime, m.manager.Reader, *root)
 			}
 		}
-		if err == nil && isImported {
+		if err == nil && isServed {
 			err = m.attachGitMonitor()
 		}
 		if err != nil && !errors.Is(err, errDetaching) && m.lifetime.Err() == nil {
