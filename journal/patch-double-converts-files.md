@@ -9,7 +9,7 @@ rejected by name, since the result would depend on when git reads `.gitattribute
 content. Filters are still not run.
 
 A wrong guess was that `git apply` reads `.gitattributes` everywhere. A fuzzer showed that it ignores them outside a repository, so no
-patch of such a file suits both. This one is for a checkout, as `git diff` is. The fuzzer also found an empty section, which git rejects,
+patch of such a file suits both. This one is for a checkout, as `git diff` is. A later rejection by the same fuzzer, of a file with `ident`, had that cause: both versions of git accept the patch after `git init`. The fuzzer also found an empty section, which git rejects,
 for two files with one blob. One more rejected patch replaced a directory that had an empty subdirectory by a file. `git apply`
 fails in the same way on the output of `git diff`, because no patch can name an empty directory.
 

@@ -8,7 +8,17 @@ source and E its output, R must end up newer. If E is the input and R its output
 the same metadata, and equal mtimes rebuild neither. The tester's other proposal, to leave R old, would make every excluded
 `build/` stale, which is the commoner case.
 
-So the restore keeps that order, and now warns, with both paths, if an excluded path may be newer than a restored file was. It
+Two such histories differ only in the text of an unchanged `Makefile`, and a build tool may be any program, so a restore cannot tell them apart.
+With GNU make, and the content of R not matching that of E:
+
+| Rule | R older than E | Equal | R newer than E |
+|---|---|---|---|
+| `R: E` | Rebuilt | Stale | Stale |
+| `E: R` | Stale | Stale | Rebuilt |
+
+No column rebuilds both, so accepting needless rebuilds does not help, and neither does changing E's mtime. make also rebuilds a missing file, but deleting R fails the restore, and E may be the only copy of an input.
+
+So the restore keeps the order of the last column, and now warns, with both paths, if an excluded path may be newer than a restored file was. It
 does not look inside excluded directories, so most restores beside one warn. The cost is a listing of the excluded changes.
 
 Test: `TestOutputThatCanLookFreshIsReported`. Its first version had only an excluded file, and passed while the tester's directory

@@ -99,7 +99,11 @@ func (l *excludedLister) addReplacement(path string, isDirectory bool, saved *tr
 func (l *excludedLister) visitDirectory(directory directoryVersion) error {
 	policy := *l.capture.policy
 	policy.Reader = l.reader
-	omissions, err := policy.listOmissions(l.ctx, directory)
+	list := policy.listOmissions
+	if directory.node.isResidue {
+		list = policy.listResidueEntries
+	}
+	omissions, err := list(l.ctx, directory)
 	if err == nil {
 		err = l.visitOmissions(directory.path, omissions)
 	}

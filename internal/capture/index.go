@@ -75,7 +75,7 @@ func (x *index) addLocation(added location) {
 	if added.node.isOpen || added.node.isUnsettled {
 		x.watched[added] = struct{}{}
 	}
-	if added.node.kind == kindExcluded || added.node.isReclassified {
+	if added.node.kind == kindExcluded || added.node.isReclassified || added.node.isResidue {
 		x.excluded[added] = struct{}{}
 	}
 	if added.node.getType() == tree.Directory && !isCopiedUp(added.node) {

@@ -73,6 +73,28 @@ func (p *Policy) listOmissions(ctx context.Context, directory directoryVersion) 
 	return p.compareScopes(ctx, entry.Ref, p.Rules.GetScope(directory.lower.path), directory.node.scope, directory.node)
 }
 
+// listResidueEntries returns the excluded entries that the base has directly in a residue, which no checkpoint holds.
+func (p *Policy) listResidueEntries(ctx context.Context, residue directoryVersion) ([]snapshot.Change, error) {
+	if !residue.lower.exists {
+		return nil, nil
+	}
+	directory, err := p.Reader.ResolvePath(ctx, p.Base, residue.lower.path)
+	if err != nil || directory == nil || directory.Type != tree.Directory {
+		return nil, err
+	}
+	var changes []snapshot.Change
+	for entry, err := range p.Reader.ListEntries(ctx, directory.Ref) {
+		if err != nil {
+			return nil, err
+		}
+		_, covering := residue.node.findChild(entry.Name)
+		if covering == nil && residue.node.scope.Classify(entry.Name, entry.Type == tree.Directory) == exclude.Excluded {
+			changes = append(changes, snapshot.Change{Name: entry.Name, Type: entry.Type, IsExcluded: true})
+		}
+	}
+	return changes, nil
+}
+
 // compareScopes skips the names that upper has. upper may be nil.
 func (p *Policy) compareScopes(
 	ctx context.Context, directory tree.Ref, before, after *exclude.Scope, upper *node,

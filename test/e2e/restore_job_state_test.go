@@ -79,8 +79,15 @@ func TestRestoreKeepsAnExcludedFileOfTheBase(t *testing.T) {
 	h.runScript(path, "echo 2 > tests/a.c")
 	h.runTine("restore", "job", "empty")
 	require.Equal(t, "./tests/deep/expected.log\n", h.runScript(path, "find -type f"))
+	const listExcluded = "tine status --json | jq -r '.excluded_changes[] | .kind + \" \" + .path'"
+	require.Equal(t, "added tests/deep/expected.log\n", h.runScript(path, listExcluded))
+	h.requireError("unsaved_changes", "expected.log", "unmount", "job")
+	h.importScript("file", "echo 1 > tests")
+	h.requireError("unsaved_changes", "expected.log", "restore", "job", "file")
 	h.runTine("restore", "job", "job@1")
 	require.Equal(t, "fixture\n2\n", h.runScript(path, "cat tests/deep/expected.log tests/a.c"))
+	require.Empty(t, h.runScript(path, listExcluded))
+	require.FileExists(t, h.runTine("fork", "job").Path+"/tests/deep/expected.log")
 }
 
 func TestRestoreHandlesFlagsOnEntriesThatStay(t *testing.T) {
