@@ -88,7 +88,8 @@ func (p *Policy) listResidueEntries(ctx context.Context, residue directoryVersio
 			return nil, err
 		}
 		_, covering := residue.node.findChild(entry.Name)
-		if covering == nil && residue.node.scope.Classify(entry.Name, entry.Type == tree.Directory) == exclude.Excluded {
+		class := residue.node.scope.Classify(entry.Name, entry.Type == tree.Directory)
+		if covering == nil && class == exclude.Excluded {
 			changes = append(changes, snapshot.Change{Name: entry.Name, Type: entry.Type, IsExcluded: true})
 		}
 	}

@@ -35,7 +35,8 @@ func TestWorktreeCommandsInAForkUseItsOwnWorktree(t *testing.T) {
 		f.run(`tine fork main parent --name parent; git -C parent worktree add -q trees/topic
 			tine unmount parent --checkpoint; tine fork parent child --name child --owner 4242:4242
 			tine mount parent parent; git -C parent worktree list; tine unmount parent`)
-		f.runInContainer("child", `git worktree prune; git -C trees/topic worktree list | grep '^/workspace/trees/topic '`)
+		f.runInContainer("child", `git worktree prune
+			git -C trees/topic worktree list | grep '^/workspace/trees/topic '`)
 		f.run(`tine restore child child@0; cd child; as_user git gc -q --prune=now; as_user git worktree prune
 			expect $PWD/trees/topic/.git "$(cat .git/worktrees/topic/gitdir)"; expect '' "$(find . ! -user 4242)"`)
 	})

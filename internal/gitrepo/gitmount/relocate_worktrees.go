@@ -89,8 +89,8 @@ func isMoved(directory string, arguments []string) bool {
 	})
 }
 
-// findLinkedWorktree returns the worktree of repository. Its directory is an end of the recorded path, and its .git file
-// leads back to repository. Of several, the one that is recorded for mountPath already is taken, or else the longest.
+// findLinkedWorktree returns the worktree of repository. Its directory is an end of the recorded path, and its .git
+// file leads back to repository. Of several, it takes the one that is recorded for mountPath, or else the longest.
 func (a *attachment) findLinkedWorktree(repository, mountPath string) (found linkedWorktree, isFound bool) {
 	recordedPath := strings.TrimRight(readShortFile(a.root, repository+"/gitdir"), "\r\n")
 	original, hasSuffix := strings.CutSuffix(recordedPath, "/"+gitDirectoryName)
