@@ -128,6 +128,7 @@ func (d *daemon) openState(ctx context.Context) error {
 		Layers:         mount.NewLayers(d.layers),
 		Lower:          d.data.Lower,
 		Reader:         d.data.Reader,
+		LossChecker:    d.newLossChecker(),
 		ObserveMount:   d.data.ObserveMount,
 		StartJob:       d.data.Profiles.StartJob,
 		Worker:         d.worker,

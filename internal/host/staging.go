@@ -3,6 +3,7 @@ package host
 import (
 	"slices"
 
+	"github.com/nuvola-labs/tine/internal/host/verify"
 	"github.com/nuvola-labs/tine/internal/pack"
 	"github.com/nuvola-labs/tine/internal/pki"
 	"github.com/nuvola-labs/tine/internal/staging"
@@ -18,6 +19,12 @@ func (d *daemon) newStagingClient() *staging.Client {
 // mayBeStaged is called by the data path, which runs before d.keeper is set. d.mounts is set after d.keeper.
 func (d *daemon) mayBeStaged(id pack.ID) bool {
 	return d.mounts.Load() != nil && d.keeper.MayBeStaged(id)
+}
+
+// newLossChecker returns a checker that accepts a pack on the servers or in the store.
+func (d *daemon) newLossChecker() *verify.LossChecker {
+	stored := staging.Upstream{Base: d.data.StoreUpstream, MayBeStaged: d.mayBeStaged, GetStaged: d.staging.Get}
+	return verify.NewLossChecker(d.data.Reader, stored, d.data.GetStoreProgress)
 }
 
 // setFlushBases saves bases, without which a restart in a control outage could not find some packs.

@@ -6,6 +6,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/nuvola-labs/tine/internal/fd"
+	"github.com/nuvola-labs/tine/internal/layer/overlay"
 )
 
 // ListUpper returns the names that the layer itself has in the directory at path, whiteouts included.
@@ -18,6 +19,24 @@ func (l *Layer) ListUpper(path string) (names []string, err error) {
 		return nil, nil
 	}
 	return names, err
+}
+
+// HasUpperEntry reports whether the layer itself has an entry at path. It breaks no lease and causes no event.
+func (l *Layer) HasUpperEntry(path string) (bool, error) {
+	err := l.useVolume(func() error {
+		descriptor, err := fd.OpenPathBeneath(l.root, overlay.UpperDirectory+"/"+path)
+		if err == nil {
+			fd.Close(descriptor)
+		}
+		return err
+	})
+	switch {
+	case errors.Is(err, unix.ELOOP): // The entry is a symlink, or is below one.
+		return true, nil
+	case fd.IsReplaced(err):
+		return false, nil
+	}
+	return err == nil, err
 }
 
 // protectionAttribute is where overlayfs keeps the immutable and append-only flags that were set through a mount.

@@ -29,6 +29,9 @@ type BuildConfig struct {
 	Rewrite    RewriteHint
 	// SkipsRewrites keeps the build from storing unchanged objects again, whether for Rewrite or for a better layout.
 	SkipsRewrites bool
+	// StoresAllChanges stores every listed file and directory, even if a stored object or the whole head is equal.
+	// Entries that no change lists keep their objects. It implies SkipsRewrites.
+	StoresAllChanges bool
 	// OnRewrite, if set, is called before each such rewrite.
 	OnRewrite func()
 	// OptionalReadTimeout, if not 0, replaces the time budgets of the reads that only improve the layout or save bytes.
@@ -76,7 +79,7 @@ func Build(ctx context.Context, reader *Reader, changes Change, config BuildConf
 		b.writer.Abort()
 		return nil, err
 	}
-	if config.Head != nil && root.IsEquivalent(config.Head) {
+	if config.Head != nil && !config.StoresAllChanges && root.IsEquivalent(config.Head) {
 		b.writer.Abort()
 		return &BuildResult{Root: *config.Head}, nil
 	}

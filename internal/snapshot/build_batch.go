@@ -211,7 +211,7 @@ func (f *file) addPath(err error) error {
 
 func (b *builder) listFileCandidates(ctx context.Context, f file) ([]candidate, error) {
 	// Only a hint makes a large file be rewritten, and only its hinted chunks.
-	if f.change.Size == 0 || (f.isRewritten && f.change.Size <= object.MaxChunkSize) {
+	if f.change.Size == 0 || b.config.StoresAllChanges || (f.isRewritten && f.change.Size <= object.MaxChunkSize) {
 		return nil, nil
 	}
 	var candidates []candidate

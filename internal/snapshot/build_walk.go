@@ -40,6 +40,9 @@ func (b *builder) walkRoot(ctx context.Context, change *Change, result *tree.Ent
 }
 
 func (b *builder) listRootCandidates() []candidate {
+	if b.config.StoresAllChanges {
+		return nil
+	}
 	roots := appendCandidate(nil, candidate{b.config.Head, noReference}, tree.Directory)
 	roots = appendCandidate(roots, candidate{b.config.Base, noReference}, tree.Directory)
 	for index := range b.config.References {
@@ -109,7 +112,9 @@ func (b *builder) selectOrigin(ctx context.Context, d *directory, origin Origin)
 			return errcode.Internal.Errorf("its origin %q is not a directory of the snapshot", origin.Path)
 		}
 	}
-	d.candidates = appendCandidate(d.candidates, candidate{d.origin, noReference}, tree.Directory)
+	if !b.config.StoresAllChanges {
+		d.candidates = appendCandidate(d.candidates, candidate{d.origin, noReference}, tree.Directory)
+	}
 	return err
 }
 

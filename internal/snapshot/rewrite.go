@@ -52,7 +52,7 @@ type rewriter struct {
 }
 
 func newRewriter(reader *Reader, config BuildConfig) *rewriter {
-	if config.SkipsRewrites {
+	if config.SkipsRewrites || config.StoresAllChanges {
 		return &rewriter{}
 	}
 	hint := config.Rewrite

@@ -27,9 +27,6 @@ func TestGitImportOntoAHeadWithAnOverwrittenPackIsIntact(t *testing.T) {
 
 func TestUnmountKeepsTheLastCopyOfAnOverwrittenPack(t *testing.T) {
 	t.Parallel()
-	if knownbug.ExpectFailure(t, "unmount-drops-lost-pack", "the unmount removed the last copy") {
-		return
-	}
 	h, path := startHostWithJob(t)
 	h.runScript(path, "head -c 150000 /dev/urandom > saved; tine checkpoint")
 	h.runScript(h.getStoreDirectory(), overwritePack)

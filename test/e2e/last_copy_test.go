@@ -5,29 +5,64 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/nuvola-labs/tine/internal/knownbug"
+	"github.com/nuvola-labs/tine/internal/devcluster"
 )
 
 func TestRestoreKeepsTheLastCopyOfALostPack(t *testing.T) {
 	t.Parallel()
-	if knownbug.ExpectFailure(t, "restore-overwrites-lost-pack", "the restore removed the last copy") {
-		return
-	}
 	h, path := startHostWithJob(t)
 	h.runScript(path, "head -c 150000 /dev/urandom > saved; tine checkpoint")
 	h.deleteLargestPack()
 	h.requireError("corrupt", "", "verify", "job")
 	require.NotZero(t, h.tryTine("restore", "job", "job@0").exitStatus, "the restore removed the last copy")
+	h.runScript(path, "test $(wc -c < saved) = 150000")
+
+	h.requireWarning("stored all of the mount's changed files again", "restore", "job", "job@0")
+	h.runScript(path, "test ! -e saved")
+	h.runTine("verify", "job@2")
+	h.runScript(h.runTine("fork", "job@2").Path, "test $(wc -c < saved) = 150000")
 }
 
 func TestUnmountKeepsTheLastCopyOfATruncatedPack(t *testing.T) {
 	t.Parallel()
-	if knownbug.ExpectFailure(t, "unmount-check-misses-lost-pack", "the unmount removed the last copy") {
-		return
-	}
 	h, path := startHostWithJob(t)
 	h.runScript(path, "head -c 150000 /dev/urandom > saved; tine checkpoint")
 	h.runScript(h.getStoreDirectory(), "truncate -s 75000 "+largestPack)
 	h.requireError("corrupt", "", "verify", "job")
 	require.NotZero(t, h.tryTine("unmount", "job").exitStatus, "the unmount removed the last copy")
+	h.runTine("checkpoint", "job")
+	h.runTine("unmount", "job")
+	h.runTine("verify", "job")
+}
+
+func TestUnmountRepairsACopiedUpFileWhoseBasePackIsLost(t *testing.T) {
+	t.Parallel()
+	h, _ := startHosts(t, devcluster.Options{ServerCount: 1})
+	h.importScript("main", "head -c 400000 /dev/urandom > large; echo small > small")
+	h.runScript(h.runTine("fork", "main", "--name", "job").Path, "chmod 600 large; tine checkpoint")
+	unchanged := h.runTine("fork", "main").Workspace
+	h.deleteLargestPack()
+	h.runTine("unmount", unchanged)
+	h.requireError("unsaved_changes", "may hold its last copy", "unmount", "job")
+	h.runTine("unmount", "job", "--checkpoint")
+	h.runTine("verify", "job")
+}
+
+func TestAdvanceKeepsTheLastCopyOfALostPack(t *testing.T) {
+	t.Parallel()
+	const commit = " && git add -A && git -c user.name=test -c user.email=test@example.com commit -qm commit"
+	h, _ := startHosts(t, devcluster.Options{ServerCount: 1})
+	source := t.TempDir()
+	h.runScript(source, "git init -qb trunk && echo first > tracked"+commit)
+	h.runTine("import", "--git", source, "main")
+	path := h.runTine("fork", "main", "--name", "job").Path
+	h.runScript(source, "echo second > tracked"+commit)
+	h.runTine("import", "--git", source, "main")
+	h.runScript(path, "head -c 150000 /dev/urandom > tracked; git status; tine checkpoint")
+	h.runScript(h.getStoreDirectory(), overwritePack)
+	h.requireError("unsaved_changes", "may hold its last copy", "advance", "job", "main", "--force")
+	h.runTine("advance", "job", "main", "--force")
+	h.runTine("verify", "job@2")
+	h.runTine("verify", "job")
+	h.runScript(path, `test "$(cat tracked)" = second && test -z "$(git status --porcelain)"`)
 }

@@ -104,10 +104,9 @@ func TestUnmountKeepsTheLastCopyOfALostPack(t *testing.T) {
 	first.deleteLargestPack()
 	first.requireError("unsaved_changes", "may hold its last copy", "unmount", "job")
 	first.runScript(path, "echo later > later")
-	first.requireError("unsaved_changes", "may hold its last copy", "unmount", "job", "--checkpoint")
-	first.runTine("import", path, "imported")
-	first.runTine("discard", "job")
-	second.runScript(second.runTine("fork", "imported").Path, "test $(cat saved later | wc -c) = 150006")
+	first.runTine("unmount", "job", "--checkpoint")
+	second.runTine("verify", "job")
+	second.runScript(second.runTine("fork", "job").Path, "test $(cat saved later | wc -c) = 150006")
 }
 
 func TestUnmountOfAFencedMountKeepsTheLastCopyOfALostPack(t *testing.T) {

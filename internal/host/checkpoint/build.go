@@ -45,7 +45,8 @@ func (b *snapshotBuilder) Build(
 			OnSecondPack: func() { p.uploads.hasSeveralPacks.Store(true) },
 		},
 		Rewrite: convertHint(p.Attempt.Hint), SkipsRewrites: p.Attempt.SkipsRewrites,
-		OnRewrite: func() { p.uploads.hasRewrites.Store(true) },
+		StoresAllChanges: p.StoresAllChanges,
+		OnRewrite:        func() { p.uploads.hasRewrites.Store(true) },
 	}
 	if p.MayStage && b.isStoreLate() {
 		config.OptionalReadTimeout = cachedReadTimeout

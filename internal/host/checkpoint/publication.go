@@ -65,6 +65,8 @@ type Publication struct {
 	// ReusesNothing builds changes, which must then list every file, without the head, Base and References. The result
 	// is published even if it equals the head.
 	ReusesNothing bool
+	// StoresAllChanges is that of snapshot.BuildConfig. The result is published even if it equals the head.
+	StoresAllChanges bool
 	// CheckResult, if set, must accept the built snapshot before that is published, or found equal to the head.
 	CheckResult func(ctx context.Context, result *snapshot.BuildResult) error
 	// IsRestore says that the only reference is the target of a restore.

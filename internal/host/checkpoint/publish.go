@@ -54,7 +54,7 @@ func (l *leasePublisher) Publish(ctx context.Context, p *Publication) (Outcome, 
 	if err := errors.Join(err, syncs.Wait()); err != nil {
 		return Outcome{}, l.explainFailedBuild(ctx, p, err)
 	}
-	if p.Attempt.Head != nil && !p.ReusesNothing &&
+	if p.Attempt.Head != nil && !p.ReusesNothing && !p.StoresAllChanges &&
 		(result.Root.IsEquivalent(head) || l.isOnlyGitRecordChanged(ctx, p, *head, result)) {
 		return ConfirmHead(ctx, p.Call, p.Lease, p.RequestID)
 	}

@@ -93,6 +93,10 @@ func (m *Mount) saveLayer(ctx context.Context, c *call.Call, options saveOptions
 	defer m.saveHead()
 	runAttempt := func(attempt lease.Attempt, earlierErrors error) (checkpoint.Outcome, error) {
 		m.rebase(attempt.Head)
+		isRepair := m.storeState.needsRepair && options.reference == nil
+		if isRepair {
+			m.resetLayer()
+		}
 		capture, err := m.layer.Capture(ctx, layer.CaptureOptions{
 			CopyAll: errors.Is(earlierErrors, snapshot.ErrChanged), FullScan: options.isFullScan,
 			ReportProgress: c.ReportActivity,
@@ -130,6 +134,8 @@ func (m *Mount) saveLayer(ctx context.Context, c *call.Call, options saveOptions
 			},
 		}
 		switch {
+		case isRepair:
+			p.StoresAllChanges = true
 		case checkpoint.IsSourceRejected(earlierErrors):
 			m.manager.recentUploads.clear()
 		case options.reference != nil:
@@ -141,6 +147,7 @@ func (m *Mount) saveLayer(ctx context.Context, c *call.Call, options saveOptions
 		result, err := m.manager.Publisher.Publish(ctx, p)
 		if err == nil && !result.IsReplayed {
 			m.commit(capture, result.Checkpoint)
+			m.storeState.recordPublication(p, result.Checkpoint)
 			m.manager.recentUploads.add(m, result)
 		}
 		return result, err

@@ -21,11 +21,13 @@ import (
 	"github.com/nuvola-labs/tine/internal/host/checkpoint"
 	"github.com/nuvola-labs/tine/internal/host/importer"
 	"github.com/nuvola-labs/tine/internal/host/record"
+	"github.com/nuvola-labs/tine/internal/host/verify"
 	"github.com/nuvola-labs/tine/internal/layer"
 	"github.com/nuvola-labs/tine/internal/lease"
 	"github.com/nuvola-labs/tine/internal/lowerfs"
 	"github.com/nuvola-labs/tine/internal/lowerfs/fusedev"
 	"github.com/nuvola-labs/tine/internal/lowerfs/lowerfstest"
+	"github.com/nuvola-labs/tine/internal/packstore"
 	"github.com/nuvola-labs/tine/internal/profile"
 	"github.com/nuvola-labs/tine/internal/requestlog"
 	"github.com/nuvola-labs/tine/internal/server/servertest"
@@ -87,6 +89,9 @@ func startFixtureWithServers(t *testing.T, options servertest.Options) *fixture 
 			faultyUploader{f.packs, cluster, f.faults}, func() bool { return false }),
 			reader, keeper),
 		Lower: faultyLower{f.startLower(records), f.faults}, Layers: faultyLayers{f.startLayers(), f.faults},
+		LossChecker: verify.NewLossChecker(reader,
+			packstore.Upstream{Packs: packstore.NewReader(cluster.Store, cluster.ClusterID, nil)},
+			func() uint64 { return 0 }),
 		StartJob:     func(profile.Job, <-chan struct{}) {},
 		ObserveMount: func(tree.Entry, bool) {}, IsDraining: func() bool { return false },
 		CheckStore: func() error { return nil },

@@ -141,7 +141,7 @@ func (s faultyService) ConfirmLease(
 
 type faultyUploader struct {
 	packs *snapshottest.Packs
-	// cluster gets each pack too, since an unmount has its leader look for them.
+	// cluster gets each pack too, since an unmount reads them from its store.
 	cluster *servertest.Cluster
 	*injector
 }

@@ -29,7 +29,7 @@ func (m *Mount) confirmHeadIntact(ctx context.Context, c *call.Call) (err error)
 	if err != nil || m.getLifecycle().Phase != lifecycle.Unmounting {
 		return err
 	}
-	return m.checkNoPackLost(ctx, c, state.Head)
+	return m.checkNoPackLost(ctx, c, state.Head, nil)
 }
 
 // confirmHeadInCatalog detects a head that a restore of the catalog has lost.

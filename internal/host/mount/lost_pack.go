@@ -2,79 +2,120 @@ package mount
 
 import (
 	"context"
-	"sync"
-	"sync/atomic"
-	"time"
-
-	"golang.org/x/sync/errgroup"
+	"errors"
 
 	"github.com/nuvola-labs/tine/api/controlv1"
-	"github.com/nuvola-labs/tine/internal/catalog"
 	"github.com/nuvola-labs/tine/internal/errcode"
 	"github.com/nuvola-labs/tine/internal/host/call"
 	"github.com/nuvola-labs/tine/internal/host/checkpoint"
+	"github.com/nuvola-labs/tine/internal/lease"
 	"github.com/nuvola-labs/tine/internal/pack"
 	"github.com/nuvola-labs/tine/internal/snapshot"
 	"github.com/nuvola-labs/tine/internal/tree"
 )
 
-const (
-	// packCheckTimeout ends a check that gets no reply, so it is what a store outage adds to an unmount.
-	packCheckTimeout     = 5 * time.Second
-	packCheckConcurrency = 16
-)
+const repairWarning = "The checkpoint stored all of the mount's changed files again, because the store has lost data " +
+	"of an earlier checkpoint. `tine verify --all` lists the checkpoints that remain corrupt."
 
-// checkNoPackLost returns errcode.UnsavedChanges if the leader misses a pack that head has beyond the base.
-// The layer may then be the last copy. Each pack was confirmed before, so only a definite miss is an error.
-func (m *Mount) checkNoPackLost(parent context.Context, c *call.Call, head *controlv1.Checkpoint) error {
-	root, err := checkpoint.DecodeRoot(head)
-	if root == nil || m.record.IsReadOnly {
-		return err
-	}
-	var replyCount atomic.Uint64
-	subcall := c.NewSubcall()
-	subcall.IdleTimeout = min(packCheckTimeout, c.IdleTimeout/2)
-	ctx, cancel := subcall.WithSharedProgress(parent, replyCount.Load)
-	defer cancel()
-	group, ctx := errgroup.WithContext(ctx)
-	group.SetLimit(packCheckConcurrency)
-	m.visitPacksBeyondBase(ctx, *root, func(id pack.ID) {
-		group.Go(func() error {
-			request := &controlv1.ConfirmPackRequest{Id: catalog.EncodePackID(id), IsReadMiss: true}
-			response, err := m.manager.Catalog.Control.ConfirmPack(ctx, request)
-			if err == nil { // An error is neither a miss nor progress.
-				replyCount.Add(1)
-			}
-			if response.GetState() != controlv1.PackState_PACK_STATE_MISSING {
-				return nil
-			}
-			return errcode.UnsavedChanges.Errorf("the store has lost pack %s of checkpoint %s, so this mount may "+
-				"hold its last copy: restore that pack, or save the files with `tine import` under a new name "+
-				"and remove the mount with `tine discard`", id, checkpoint.FormatRef(head))
-		})
-	})
-	if err := group.Wait(); err != nil {
-		return err
-	}
-	return parent.Err() // A canceled call has not finished its check.
+// storeState is what a mount knows of the store's copy of its layer. It needs the operation lock.
+type storeState struct {
+	// needsRepair is true from a check that found a loss until a checkpoint has stored the whole layer again.
+	needsRepair bool
+	// repair is the last such checkpoint.
+	repair publishedAttempt
+	// uploads are the publications of uploadingCall, which has confirmed their packs.
+	uploadingCall *call.Call
+	uploads       []publishedAttempt
 }
 
-// visitPacksBeyondBase calls visit once for each pack of the entries of head that the base lacks, as far as it can
-// read them before ctx ends.
-func (m *Mount) visitPacksBeyondBase(ctx context.Context, head tree.Entry, visit func(pack.ID)) {
-	reader := m.manager.Reader.WithRetryTimeout(0)
-	var visitedPacks sync.Map
-	visitObject := func(ctx context.Context, object snapshot.Object) (bool, error) {
-		entry, _ := reader.ResolvePath(ctx, *m.base, object.Path) // After an error the object counts as new.
-		if entry != nil && entry.Ref.Locator == object.Ref.Locator {
-			return false, nil
-		}
-		if _, isVisited := visitedPacks.LoadOrStore(object.Ref.Locator.Pack, nil); !isVisited {
-			visit(object.Ref.Locator.Pack)
-		}
-		return true, nil
+type publishedAttempt struct {
+	checkpoint *controlv1.Checkpoint
+	number     uint64
+}
+
+func (a publishedAttempt) hasPack(id pack.ID) bool {
+	return id.Workspace == a.checkpoint.GetWorkspaceId() && id.Epoch == a.checkpoint.GetEpoch() &&
+		id.Attempt == a.number
+}
+
+func (s *storeState) recordPublication(p *checkpoint.Publication, published *controlv1.Checkpoint) {
+	if s.uploadingCall != p.Call {
+		s.uploadingCall = p.Call
+		s.uploads = nil
 	}
-	_ = reader.Trace(ctx, snapshot.Object{Type: tree.Directory, Ref: head.Ref}, snapshot.TraceConfig{
-		Visit: visitObject, HandleUnreadable: func(snapshot.Object, error) error { return nil },
-	}) // Only the end of ctx fails it.
+	attempt := publishedAttempt{published, p.Attempt.Number}
+	s.uploads = append(s.uploads, attempt)
+	if p.StoresAllChanges {
+		s.needsRepair = false
+		s.repair = attempt
+		p.Call.AddWarnings(repairWarning)
+	}
+}
+
+// needsCheck reports whether c must read the pack id of head before it removes files from the layer.
+func (s *storeState) needsCheck(c *call.Call, head *controlv1.Checkpoint, id pack.ID) bool {
+	for _, upload := range s.uploads {
+		if s.uploadingCall == c && upload.hasPack(id) {
+			return false
+		}
+	}
+	// The layer has no copy of what a repair has left in other packs.
+	return !checkpoint.IsSame(head, s.repair.checkpoint) || s.repair.hasPack(id)
+}
+
+// checkNoPackLost returns errcode.UnsavedChanges if the store has lost data of head whose last copy may be in the
+// layer. The next checkpoint then stores the layer again. target is nil for an unmount, and for a restore has the
+// files that stay in the mount.
+func (m *Mount) checkNoPackLost(ctx context.Context, c *call.Call, head, target *controlv1.Checkpoint) error {
+	root, rootErr := checkpoint.DecodeRoot(head)
+	kept, keptErr := checkpoint.DecodeRoot(target)
+	if err := errors.Join(rootErr, keptErr); err != nil || root == nil || m.record.IsReadOnly {
+		return err
+	}
+	selectObject := func(ctx context.Context, object snapshot.Object) (isChecked, descends bool) {
+		isChecked, descends = m.selectLayerObject(ctx, head, object)
+		if descends && kept != nil {
+			if entry := m.findEntry(ctx, kept, object.Path); entry != nil && entry.Ref.Digest == object.Ref.Digest {
+				return false, false
+			}
+		}
+		return isChecked && m.storeState.needsCheck(c, head, object.Ref.Locator.Pack), descends
+	}
+	err := m.manager.LossChecker.CheckSelected(ctx, c, root.Ref, selectObject)
+	if !errors.Is(err, errcode.Corrupt) {
+		return err
+	}
+	m.storeState.needsRepair = true
+	remediation := "store the files again with `tine checkpoint`, and repeat this call"
+	if m.lease.GetState().Phase == lease.Lost {
+		remediation = "keep the files with `tine rescue`, and remove the mount with `tine discard`"
+	}
+	return errcode.UnsavedChanges.Errorf(
+		"the store has lost data of checkpoint %s (%s), so this mount may hold its last copy: %s",
+		checkpoint.FormatRef(head), err.Error(), remediation)
+}
+
+// selectLayerObject selects the objects of head that the layer has, and those of the base that a checkpoint has moved
+// to its own packs. A file that was copied up counts even if it has the content, and so the packs, of the base.
+func (m *Mount) selectLayerObject(
+	ctx context.Context, head *controlv1.Checkpoint, object snapshot.Object,
+) (isChecked, descends bool) {
+	isInLayer, err := m.layer.HasUpperEntry(object.Path)
+	isInLayer = isInLayer || err != nil
+	isOwn := object.Ref.Locator.Pack.Workspace == head.GetWorkspaceId()
+	switch {
+	case isInLayer && object.Type != tree.Directory:
+		return true, true
+	case !isInLayer && !isOwn:
+		return false, false
+	}
+	entry := m.findEntry(ctx, m.base, object.Path)
+	isNew := entry == nil || isOwn && entry.Ref.Locator != object.Ref.Locator
+	return isNew, isNew || isInLayer
+}
+
+// findEntry returns nil if root has no entry at path, or cannot be read.
+func (m *Mount) findEntry(ctx context.Context, root *tree.Entry, path string) *tree.Entry {
+	entry, _ := m.manager.Reader.WithRetryTimeout(0).ResolvePath(ctx, *root, path)
+	return entry
 }

@@ -15,6 +15,7 @@ import (
 	"github.com/nuvola-labs/tine/api/tinev1"
 	"github.com/nuvola-labs/tine/internal/errcode"
 	"github.com/nuvola-labs/tine/internal/host/call"
+	"github.com/nuvola-labs/tine/internal/host/verify"
 	"github.com/nuvola-labs/tine/internal/server/servertest"
 	"github.com/nuvola-labs/tine/internal/store"
 	"github.com/nuvola-labs/tine/internal/store/memory"
@@ -54,8 +55,8 @@ func unmountWithPacks(t *testing.T, packCount int, beforeRead func(ctx context.C
 
 func TestUnmountChecksAllPacksInASlowStore(t *testing.T) {
 	t.Parallel()
-	// The replies come one at a time, and together take longer than packCheckTimeout. The last is a miss.
-	const packCount, latency = 12, packCheckTimeout / 10
+	// The replies come one at a time, and together take longer than LossCheckTimeout. The last is a miss.
+	const packCount, latency = 12, verify.LossCheckTimeout / 10
 	var readCount atomic.Int64
 	slot := make(chan struct{}, 1)
 	err := unmountWithPacks(t, packCount, func(ctx context.Context) error {
@@ -72,8 +73,42 @@ func TestUnmountChecksAllPacksInASlowStore(t *testing.T) {
 
 func TestUnmountSucceedsWhileTheStoreHangs(t *testing.T) {
 	t.Parallel()
-	require.NoError(t, unmountWithPacks(t, packCheckConcurrency+1, func(ctx context.Context) error {
+	require.NoError(t, unmountWithPacks(t, verify.LossCheckConcurrency+1, func(ctx context.Context) error {
 		<-ctx.Done()
 		return ctx.Err()
 	}))
+}
+
+func TestUnmountAndRestoreReadOnlyThePacksThatTheyNeed(t *testing.T) {
+	t.Parallel()
+	objects := &packReadInterceptor{Store: memory.New()}
+	f := startFixtureWithServers(t, servertest.Options{Store: objects})
+	var readCount atomic.Int64
+	countRead := func(context.Context) error {
+		readCount.Add(1)
+		return nil
+	}
+	objects.beforeRead.Store(&countRead)
+	writeFile := func(workspace string, index int) {
+		path := filepath.Join(f.getPath(workspace), fmt.Sprint("file", index))
+		require.NoError(t, os.WriteFile(path, storetest.GenerateData(uint64(index), 100_000), 0o644))
+	}
+
+	f.forkWithWork("short")
+	writeFile("short", 0)
+	c := f.newCall(rand.Text())
+	_, err := f.Unmount(t.Context(), c, &tinev1.UnmountRequest{RequestId: c.RequestID, Mount: "short", Checkpoint: true})
+	require.NoError(t, err)
+	require.Zero(t, readCount.Load(), "the unmount read its own upload again")
+
+	f.forkWithWork("long")
+	for index := range 4 {
+		writeFile("long", index)
+		require.NoError(t, f.saveMount("long"))
+	}
+	require.Zero(t, readCount.Load(), "a checkpoint read the store")
+	c = f.newCall(rand.Text())
+	_, err = f.Restore(t.Context(), c, &tinev1.RestoreRequest{RequestId: c.RequestID, Mount: "long", Ref: "long@3"})
+	require.NoError(t, err)
+	require.EqualValues(t, 1, readCount.Load(), "the restore removes the file of one pack")
 }

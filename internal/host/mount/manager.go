@@ -19,6 +19,7 @@ import (
 	"github.com/nuvola-labs/tine/internal/host/checkpoint"
 	"github.com/nuvola-labs/tine/internal/host/importer"
 	"github.com/nuvola-labs/tine/internal/host/mount/lifecycle"
+	"github.com/nuvola-labs/tine/internal/host/verify"
 	"github.com/nuvola-labs/tine/internal/profile"
 	"github.com/nuvola-labs/tine/internal/snapshot"
 	"github.com/nuvola-labs/tine/internal/supervisor"
@@ -53,6 +54,8 @@ type Config struct {
 	Layers    Layers
 	Lower     Lower
 	Reader    *snapshot.Reader
+	// LossChecker tests the store before a call removes saved files from a layer.
+	LossChecker *verify.LossChecker
 	// ObserveMount gets the root of each new mount before its job runs. It must not block.
 	ObserveMount func(root tree.Entry, isFork bool)
 	// StartJob is that of a profile.Service.

@@ -70,6 +70,7 @@ type Mount struct {
 	isRetentionReleased bool
 	// hasCorruptSave is true if a checkpoint has failed with errcode.Corrupt since the last one that succeeded.
 	hasCorruptSave bool
+	storeState     storeState
 	// beneath is the directory that the overlay covers, or nil if it has not been opened.
 	beneath *os.File
 

@@ -45,6 +45,7 @@ type Layer interface {
 	FindBaseFiles(ctx context.Context, basePaths []string) ([]string, error)
 	HasWriter(path string) (bool, error)
 	HasJobFlag(path string) (bool, error)
+	HasUpperEntry(path string) (bool, error)
 	ListUpper(path string) ([]string, error)
 	ProtectUpperEntries(path string, merged *os.File) (release func() error, err error)
 	ClearUpperProtection(path string, merged *os.File) error

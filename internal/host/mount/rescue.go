@@ -89,6 +89,7 @@ func (m *Mount) rescue(
 			Call: c, Lease: held, Attempt: attempt, RequestID: request.GetRequestId(),
 			Message: cmp.Or(request.GetMessage(), "rescued from "+m.getName()),
 			Base:    base, References: references, GetMountPath: m.record.GetJobPath,
+			StoresAllChanges: m.storeState.needsRepair,
 		}, flattener, layer.CaptureOptions{CopyAll: errors.Is(earlierErrors, snapshot.ErrChanged)})
 		if checkpoint.IsSourceRejected(err) {
 			if references == nil {

@@ -100,6 +100,9 @@ func (m *Mount) restore(ctx context.Context, c *call.Call, plan planRestoreFunc)
 	if err := m.checkNoRestoreConflict(ctx, c); err != nil {
 		return checkpoint.Outcome{}, err
 	}
+	if err := m.checkNoPackLost(ctx, c, intent.From.Checkpoint, intent.To.Checkpoint); err != nil {
+		return checkpoint.Outcome{}, err
+	}
 	// Otherwise keep_last could trim what the restore overwrites as soon as the restore publishes.
 	retention := &controlv1.RetainHeadRequest{Sequence: intent.From.GetSequence(), MayRollBack: true}
 	if intent.HasOldTimes {
