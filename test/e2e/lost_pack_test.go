@@ -121,6 +121,8 @@ func TestUnmountOfAFencedMountKeepsTheLastCopyOfALostPack(t *testing.T) {
 	first.waitForState("job", "fenced")
 	first.requireError("unsaved_changes", "may hold its last copy", "unmount", "job")
 	first.runScript(path, "test $(wc -c < saved) = 150000")
+	first.runTine("rescue", "job", "--name", "rescued")
+	second.runTine("verify", "rescued")
 }
 
 func TestAncestorOfARepairedTrunkIsIntact(t *testing.T) {
