@@ -1,10 +1,13 @@
-# A restore overwrites the last copy of a pack that the store has lost.
+# A restore overwrote the last copy of a pack that the store had lost.
 
 A model tester deleted a pack of `job@1`, whose mount still had the bytes. `unmount` was rejected, but `restore job job@0` succeeded with no warning.
 Once the cache had dropped the pack, a restore of `job@1` gave `corrupt`. Release 0.2.0 does the same.
 
-**Cause.** Only an unmount runs [the check of the head's packs](unmount-drops-lost-pack.md). A restore's first save finds no change, and trusts the head. From the code, `advance --force` does too.
+**Cause.** Only an unmount ran [the check of the head's packs](unmount-drops-lost-pack.md). A restore's first save found no change, and trusted the head. So did `advance --force`.
 
-**Not fixed.** There was no time for an attempt. The same check could run after that save. Each restore would then send a call for each pack, and a mount with a lost pack could not be rolled back.
+**Fix.** Both run that check between their save and their intent. It leaves out each file and directory that the target has with the same content, since those stay in the mount.
+A loss gives `unsaved_changes`, and nothing is restored. The save of the repeated call stores the layer again, so the mount can still be rolled back, and its earlier files are in that new checkpoint.
 
-**Test.** `TestRestoreKeepsTheLastCopyOfALostPack` is expected to fail.
+**Cost.** A restore downloads the saved files that it replaces, unless its own save has just uploaded them. While the store hangs, it waits 5 s.
+
+**Tests.** `TestRestoreKeepsTheLastCopyOfALostPack` and `TestAdvanceKeepsTheLastCopyOfALostPack`.

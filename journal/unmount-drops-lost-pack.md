@@ -4,15 +4,27 @@ A model tester suspected this from reading the code. It needs a store that loses
 
 **Cause.** [The check of the head](unmount-drops-lost-checkpoint.md) ran only for a fenced mount. A lease proves that the catalog has the head, but says nothing of the store.
 
-**Fix.** The last check of an unmount lists the packs that the head has beyond the mount's base, and has the leader look for each. The leader knows which are only staged, and under which key the others are.
-A missing one gives `unsaved_changes`. `tine import` of the mount's path then saves the files.
+**First fix.** The last check of an unmount had the leader read one byte of each pack that the head has beyond the base. That missed [a truncated pack](unmount-check-misses-lost-pack.md),
+changed bytes, and a copied-up file that still refers to the base's pack. [A restore](restore-overwrites-lost-pack.md) had no check. The only remedy was an import under a new name.
 
-Only a definite miss rejects the unmount. Every pack was confirmed before, and requiring the store would stop all unmounts in an outage that staging is meant to hide.
+**Fix.** Before an unmount, a restore or an advance removes saved files from the layer, the host reads their objects from the store or the servers' staging files, and compares the digests.
+It lists them from cached nodes and merges neighbours, so a small pack still costs one GET. A loss gives `unsaved_changes`, and the mount's next checkpoint stores the whole layer again, reusing no object.
+`unmount --checkpoint` does both in one call.
 
-**Cost.** An unmount makes a call for each such pack, and the leader a GET for each that is stored. While the store hangs, it waits 5 s for those.
+| Objects of the head | Read | Why |
+|---|---|---|
+| Files that the layer has | Yes | Also with the base's content, since the layer may be the last copy of that |
+| Others in this workspace's packs, unless the base has them | Yes | A checkpoint has moved them there |
+| The rest of the base | No | The layer has no copy, and a fleet's unmounts would all read the same packs |
+| Those that this call has uploaded | No | They were just read back or staged. A job with one `unmount --checkpoint` and only new contents reads nothing |
+| Those that a repair left in older packs | No | The layer cannot replace them, so the rejection would never end |
 
-**What remains.** The check does not see changed bytes in a pack, or a loss while the store does not reply.
+Uploading the lost pack again was not built: a pack also holds bytes that the layer no longer has, and a key is never written with two values.
 
-**Test.** `TestUnmountKeepsTheLastCopyOfALostPack`.
+Only a definite loss rejects the call. Requiring the store would stop all unmounts in an outage that staging is meant to hide.
 
-`TestUnmountKeepsTheLastCopyOfAnOverwrittenPack` shows what remains, and is expected to fail.
+**Cost.** An unmount downloads what earlier checkpoints stored of its layer, and the base's copy of each file that was copied up unchanged. While the store hangs, it waits 5 s.
+The checkpoints between the loss and the repair stay corrupt.
+
+**Tests.** `TestUnmountKeepsTheLastCopyOfALostPack`, `TestUnmountKeepsTheLastCopyOfAnOverwrittenPack`, `TestUnmountRepairsACopiedUpFileWhoseBasePackIsLost`
+and `TestUnmountAndRestoreReadOnlyThePacksThatTheyNeed`.
