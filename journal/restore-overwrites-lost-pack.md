@@ -1,4 +1,4 @@
-# A restore overwrote the last copy of a pack that the store had lost.
+# A restore overwrote the last copy of a pack that the store had lost, and still does in a store outage.
 
 A model tester deleted a pack of `job@1`, whose mount still had the bytes. `unmount` was rejected, but `restore job job@0` succeeded with no warning.
 Once the cache had dropped the pack, a restore of `job@1` gave `corrupt`. Release 0.2.0 does the same.
@@ -10,4 +10,8 @@ A loss gives `unsaved_changes`, and nothing is restored. The save of the repeate
 
 **Cost.** A restore downloads the saved files that it replaces, unless its own save has just uploaded them. While the store hangs, it waits 5 s.
 
-**Tests.** `TestRestoreKeepsTheLastCopyOfALostPack` and `TestAdvanceKeepsTheLastCopyOfALostPack`.
+**What remains.** A store that is down cannot say what it has lost, and a restore during the outage removes the files unchecked. Rejecting a restore whose check is incomplete was built.
+It fails every rollback of a stored file in every outage, although [staging](../docs/staging.md) promises those, to guard against a store that is both down and has lost data. It was taken out again.
+An unmount can keep its layer for a later check. A restore would have to keep the replaced files in the layer, where they count against its quota; that was not built.
+
+**Tests.** `TestRestoreKeepsTheLastCopyOfALostPack` and `TestAdvanceKeepsTheLastCopyOfALostPack`. `TestRestoreInAnOutageKeepsTheLastCopyOfALostPack` shows what remains, and is expected to fail.

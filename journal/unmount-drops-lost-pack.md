@@ -22,9 +22,10 @@ It lists them from cached nodes and merges neighbours, so a small pack still cos
 Uploading the lost pack again was not built: a pack also holds bytes that the layer no longer has, and a key is never written with two values.
 
 Only a definite loss rejects the call. Requiring the store would stop all unmounts in an outage that staging is meant to hide.
+So an unmount whose check is incomplete succeeds, but its layer stays until a later check is complete, also across a restart. A loss then keeps it for a rescue.
 
-**Cost.** An unmount downloads what earlier checkpoints stored of its layer, and the base's copy of each file that was copied up unchanged. While the store hangs, it waits 5 s.
+**Cost.** An unmount downloads what earlier checkpoints stored of its layer, and the base's copy of each file that was copied up unchanged. While the store hangs, it waits 5 s, and the layer holds its space.
 The checkpoints between the loss and the repair stay corrupt.
 
-**Tests.** `TestUnmountKeepsTheLastCopyOfALostPack`, `TestUnmountKeepsTheLastCopyOfAnOverwrittenPack`, `TestUnmountRepairsACopiedUpFileWhoseBasePackIsLost`
-and `TestUnmountAndRestoreReadOnlyThePacksThatTheyNeed`.
+**Tests.** `TestUnmountKeepsTheLastCopyOfALostPack`, `TestUnmountKeepsTheLastCopyOfAnOverwrittenPack`, `TestUnmountRepairsACopiedUpFileWhoseBasePackIsLost`,
+`TestLayerOfAnUnmountInAnOutageIsKeptAfterALoss`, `TestLayerOfAnUnmountInAnOutageIsDeletedAfterIt` and `TestUnmountAndRestoreReadOnlyThePacksThatTheyNeed`.

@@ -17,12 +17,15 @@ import (
 const repairWarning = "The checkpoint stored all of the mount's changed files again, because the store has lost data " +
 	"of an earlier checkpoint. `tine verify --all` lists the checkpoints that remain corrupt."
 
-// storeState is what a mount knows of the store's copy of its layer. It needs the operation lock.
+// storeState is what a mount knows of the store's copy of its layer. It needs the operation lock, or in the phase
+// lifecycle.Unmounted belongs to runCleanup.
 type storeState struct {
 	// needsRepair is true from a check that found a loss until a checkpoint has stored the whole layer again.
 	needsRepair bool
 	// repair is the last such checkpoint.
 	repair publishedAttempt
+	// checkedHead is the head of which the last check of an unmount has read all that it needed, or nil.
+	checkedHead *controlv1.Checkpoint
 	// uploads are the publications of uploadingCall, which has confirmed their packs.
 	uploadingCall *call.Call
 	uploads       []publishedAttempt
@@ -65,7 +68,7 @@ func (s *storeState) needsCheck(c *call.Call, head *controlv1.Checkpoint, id pac
 
 // checkNoPackLost returns errcode.UnsavedChanges if the store has lost data of head whose last copy may be in the
 // layer. The next checkpoint then stores the layer again. target is nil for an unmount, and for a restore has the
-// files that stay in the mount.
+// files that stay in the mount. Each pack was confirmed when it was saved, so an outage of the store is no error.
 func (m *Mount) checkNoPackLost(ctx context.Context, c *call.Call, head, target *controlv1.Checkpoint) error {
 	root, rootErr := checkpoint.DecodeRoot(head)
 	kept, keptErr := checkpoint.DecodeRoot(target)
@@ -81,7 +84,11 @@ func (m *Mount) checkNoPackLost(ctx context.Context, c *call.Call, head, target 
 		}
 		return isChecked && m.storeState.needsCheck(c, head, object.Ref.Locator.Pack), descends
 	}
-	err := m.manager.LossChecker.CheckSelected(ctx, c, root.Ref, selectObject)
+	isComplete, err := m.manager.LossChecker.CheckSelected(ctx, c, root.Ref, selectObject)
+	m.storeState.checkedHead = nil
+	if isComplete && target == nil {
+		m.storeState.checkedHead = head
+	}
 	if !errors.Is(err, errcode.Corrupt) {
 		return err
 	}
@@ -93,6 +100,20 @@ func (m *Mount) checkNoPackLost(ctx context.Context, c *call.Call, head, target 
 	return errcode.UnsavedChanges.Errorf(
 		"the store has lost data of checkpoint %s (%s), so this mount may hold its last copy: %s",
 		checkpoint.FormatRef(head), err.Error(), remediation)
+}
+
+// finishPackCheck repeats the check of an unmount that an outage or a restart has left open. It returns
+// errcode.Unavailable while the layer must stay for another try.
+func (m *Mount) finishPackCheck(c *call.Call, head *controlv1.Checkpoint) error {
+	if head == nil || m.record.IsReadOnly || checkpoint.IsSame(head, m.storeState.checkedHead) {
+		return nil
+	}
+	err := m.checkNoPackLost(m.lifetime, c, head, nil)
+	if err == nil && m.storeState.checkedHead == nil {
+		return errcode.Unavailable.Errorf("the store does not return all data of checkpoint %s",
+			checkpoint.FormatRef(head))
+	}
+	return err
 }
 
 // selectLayerObject selects the objects of head that the layer has, and those of the base that a checkpoint has moved

@@ -15,7 +15,9 @@ import (
 	"github.com/nuvola-labs/tine/api/tinev1"
 	"github.com/nuvola-labs/tine/internal/errcode"
 	"github.com/nuvola-labs/tine/internal/host/call"
+	"github.com/nuvola-labs/tine/internal/host/mount/lifecycle"
 	"github.com/nuvola-labs/tine/internal/host/verify"
+	"github.com/nuvola-labs/tine/internal/knownbug"
 	"github.com/nuvola-labs/tine/internal/server/servertest"
 	"github.com/nuvola-labs/tine/internal/store"
 	"github.com/nuvola-labs/tine/internal/store/memory"
@@ -111,4 +113,59 @@ func TestUnmountAndRestoreReadOnlyThePacksThatTheyNeed(t *testing.T) {
 	_, err = f.Restore(t.Context(), c, &tinev1.RestoreRequest{RequestId: c.RequestID, Mount: "long", Ref: "long@3"})
 	require.NoError(t, err)
 	require.EqualValues(t, 1, readCount.Load(), "the restore removes the file of one pack")
+}
+
+// startOutageAfterSave saves a file in the mount "job", and then fails each read of a pack until failWith sets another result.
+func startOutageAfterSave(t *testing.T) (f *fixture, failWith func(error)) {
+	objects := &packReadInterceptor{Store: memory.New()}
+	f = startFixtureWithServers(t, servertest.Options{Store: objects})
+	f.forkWithWork("job")
+	require.NoError(t, f.saveMount("job"))
+	failWith = func(err error) {
+		beforeRead := func(context.Context) error { return err }
+		objects.beforeRead.Store(&beforeRead)
+	}
+	failWith(errcode.Unavailable.Errorf("injected outage"))
+	return f, failWith
+}
+
+func unmountInAnOutage(t *testing.T) (f *fixture, m *Mount, failWith func(error)) {
+	f, failWith = startOutageAfterSave(t)
+	m = f.mounts.list()[0]
+	c := f.newCall(rand.Text())
+	_, err := f.Unmount(t.Context(), c, &tinev1.UnmountRequest{RequestId: c.RequestID, Mount: "job"})
+	require.NoError(t, err)
+	return f, m, failWith
+}
+
+func TestLayerOfAnUnmountInAnOutageIsDeletedAfterIt(t *testing.T) {
+	t.Parallel()
+	f, m, failWith := unmountInAnOutage(t)
+	require.Equal(t, lifecycle.Unmounted, m.getLifecycle().Phase)
+	failWith(nil)
+	f.waitUntil("the layer is deleted", func() bool { return m.getLifecycle().Phase == lifecycle.Removed })
+}
+
+func TestLayerOfAnUnmountInAnOutageIsKeptAfterALoss(t *testing.T) {
+	t.Parallel()
+	f, m, failWith := unmountInAnOutage(t)
+	failWith(errcode.NotFound.Errorf("injected loss of a pack"))
+	f.waitUntil("the check ends", func() bool { return m.getLifecycle().Phase != lifecycle.Unmounted })
+	require.Equal(t, lifecycle.Kept, m.getLifecycle().Phase)
+	c := f.newCall(rand.Text())
+	rescued, err := f.Rescue(t.Context(), c, &tinev1.RescueRequest{RequestId: c.RequestID, Mount: "job", Name: "rescued"})
+	require.NoError(t, err)
+	require.NotZero(t, rescued.UploadedBytes)
+	require.Equal(t, f.readHead("job"), f.readHead("rescued"))
+}
+
+func TestRestoreInAnOutageKeepsTheLastCopyOfALostPack(t *testing.T) {
+	t.Parallel()
+	if knownbug.ExpectFailure(t, "restore-overwrites-lost-pack", "the restore removed a file that it could not check") {
+		return
+	}
+	f, _ := startOutageAfterSave(t)
+	c := f.newCall(rand.Text())
+	_, err := f.Restore(t.Context(), c, &tinev1.RestoreRequest{RequestId: c.RequestID, Mount: "job", Ref: "job@0"})
+	require.Error(t, err, "the restore removed a file that it could not check")
 }

@@ -160,7 +160,7 @@ func (g *Manager) registerMetrics() {
 	}
 	factory.NewGaugeFunc(prometheus.GaugeOpts{
 		Name: "tine_host_unmounted_layers",
-		Help: "Layers that wait for a copy of their mount in another namespace to go.",
+		Help: "Layers that wait for a copy of their mount in another namespace to go, or for the store.",
 	}, func() float64 {
 		return float64(len(slices.DeleteFunc(g.mounts.list(), func(m *Mount) bool {
 			return m.getLifecycle().Phase != lifecycle.Unmounted

@@ -76,7 +76,11 @@ func (m *Mount) scanUnmounted() (isSaved bool, err error) {
 	// The unmount has checked the excluded files, or was told to give them up.
 	c := call.New(caller.Identity{})
 	head := m.lease.GetState().Head
-	unsaved, err := m.findUnsaved(m.lifetime, c, firstChangePage, true)
+	var unsaved unsavedChanges
+	err = m.finishPackCheck(c, head)
+	if err == nil {
+		unsaved, err = m.findUnsaved(m.lifetime, c, firstChangePage, true)
+	}
 	if err == nil && len(unsaved.changes) > 0 {
 		err = errcode.UnsavedChanges.Errorf("%q differs from the head", unsaved.changes[0].Path)
 	} else if err == nil {

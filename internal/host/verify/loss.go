@@ -56,9 +56,12 @@ func NewLossChecker(reader *snapshot.Reader, stored cache.Upstream, getStoreProg
 type SelectFunc func(ctx context.Context, object snapshot.Object) (isChecked, descends bool)
 
 // CheckSelected returns errcode.Corrupt if a selected object below root is missing or does not match its digest.
-// Each object was confirmed when it was saved, so one that cannot be read for any other reason passes.
-func (l *LossChecker) CheckSelected(parent context.Context, c *call.Call, root tree.Ref, selects SelectFunc) error {
+// isComplete is false if an object could not be listed or read for any other reason.
+func (l *LossChecker) CheckSelected(
+	parent context.Context, c *call.Call, root tree.Ref, selects SelectFunc,
+) (isComplete bool, err error) {
 	var progressCount atomic.Uint64
+	var hasSkipped atomic.Bool
 	subcall := c.NewSubcall()
 	subcall.IdleTimeout = min(LossCheckTimeout, c.IdleTimeout/2)
 	ctx, cancel := subcall.WithSharedProgress(parent, func() uint64 {
@@ -75,6 +78,7 @@ func (l *LossChecker) CheckSelected(parent context.Context, c *call.Call, root t
 				if err == nil {
 					progressCount.Add(1)
 				} else if !errors.Is(err, errcode.Corrupt) {
+					hasSkipped.Store(true)
 					return nil // Such an error is neither a loss nor progress.
 				}
 				return err
@@ -93,11 +97,18 @@ func (l *LossChecker) CheckSelected(parent context.Context, c *call.Call, root t
 		}
 		return descends, nil
 	}
-	_ = l.reader.Trace(ctx, snapshot.Object{Type: tree.Directory, Ref: root}, snapshot.TraceConfig{
-		Visit: visitObject, HandleUnreadable: func(snapshot.Object, error) error { return nil },
-	}) // Only the end of ctx fails it. A selected node that it cannot read is in pending.
+	skipNode := func(_ snapshot.Object, err error) error {
+		if !errors.Is(err, errcode.Corrupt) { // A corrupt node is in pending if it was selected.
+			hasSkipped.Store(true)
+		}
+		return nil
+	}
+	traceErr := l.reader.Trace(ctx, snapshot.Object{Type: tree.Directory, Ref: root}, snapshot.TraceConfig{
+		Visit: visitObject, HandleUnreadable: skipNode,
+	}) // Only the end of ctx fails it.
 	startReads()
-	return cmp.Or(reads.Wait(), parent.Err()) // A canceled call has not finished its check.
+	err = cmp.Or(reads.Wait(), parent.Err())
+	return err == nil && traceErr == nil && !hasSkipped.Load(), err
 }
 
 // objectRange is an extent, and the objects whose frames lie in it, in order.
