@@ -180,6 +180,7 @@ func (s *server) guardDeletion(ctx context.Context, operation store.Operation, k
 // checkStoreIsUnused stops the service of a catalog that has no marker and needs no pack, if the store has the packs or
 // the backups of another catalog.
 func (s *server) checkStoreIsUnused(ctx context.Context) error {
+	ctx = store.WithConfirmedListing(ctx)
 	evidence, err := s.findForeignPack(ctx)
 	if err == nil && evidence == "" {
 		evidence, err = s.findForeignBackup(ctx)

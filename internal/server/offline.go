@@ -11,6 +11,7 @@ import (
 	"github.com/nuvola-labs/tine/internal/catalog/catalogv1"
 	"github.com/nuvola-labs/tine/internal/consensus"
 	"github.com/nuvola-labs/tine/internal/errcode"
+	"github.com/nuvola-labs/tine/internal/store"
 	"github.com/nuvola-labs/tine/internal/storeid"
 )
 
@@ -86,6 +87,7 @@ func Restore(ctx context.Context, config Config, backupName string, members []co
 	if err := config.requireStopped(ctx, members, hasReplica); err != nil {
 		return err
 	}
+	ctx = store.WithConfirmedListing(ctx)
 	clusterID := config.Credentials.Identity().ClusterID
 	manifest, contents, err := config.getBackups().Open(ctx, backupName)
 	if err != nil {

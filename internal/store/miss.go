@@ -19,3 +19,14 @@ func WithEarlyMiss(ctx context.Context) context.Context {
 
 // AllowsEarlyMiss reports whether ctx is from WithEarlyMiss.
 func AllowsEarlyMiss(ctx context.Context) bool { return ctx.Value(earlyMissKey{}) != nil }
+
+type confirmedListingKey struct{}
+
+// WithConfirmedListing returns a context whose List is empty only if a second endpoint agrees, where there is one.
+// It is for a caller that acts on the absence of objects, and cannot test the store's marker.
+func WithConfirmedListing(ctx context.Context) context.Context {
+	return context.WithValue(ctx, confirmedListingKey{}, true)
+}
+
+// NeedsConfirmedListing reports whether ctx is from WithConfirmedListing.
+func NeedsConfirmedListing(ctx context.Context) bool { return ctx.Value(confirmedListingKey{}) != nil }

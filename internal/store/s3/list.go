@@ -10,11 +10,17 @@ import (
 	"strconv"
 	"time"
 
+	"github.com/nuvola-labs/tine/internal/errcode"
 	"github.com/nuvola-labs/tine/internal/store"
 )
 
 // pageSize is S3's limit.
 const pageSize = 1000
+
+// errEmptyListing has the class of a missing object, so that execute asks a second endpoint.
+var errEmptyListing = &responseError{
+	StatusCode: http.StatusNotFound, Code: codeNoSuchKey, Message: "the listing is empty",
+}
 
 // List implements store.Store. Each page starts after the last key of the one before, so any endpoint can serve it.
 func (s *Store) List(ctx context.Context, prefix, startAfter string) iter.Seq2[store.Object, error] {
@@ -73,6 +79,9 @@ func (c *client) listObjects(ctx context.Context, prefix string, last store.Obje
 		err := c.receiveDocument(ctx, message{method: http.MethodGet, query: query}, "ListBucketResult", &result)
 		if err != nil {
 			return page[store.Object]{}, err
+		}
+		if len(result.Contents) == 0 && !result.IsTruncated && last.Key == "" && store.NeedsConfirmedListing(ctx) {
+			return page[store.Object]{}, errEmptyListing
 		}
 		if len(result.Contents) > 0 || !result.IsTruncated {
 			return decodeObjects(result.listing, result.Contents, last)
@@ -145,7 +154,9 @@ func listPages[Item any](ctx context.Context, s *Store, prefix string, start Ite
 					return getPage(c, ctx, prefix, previous)
 				},
 			})
-			if err != nil {
+			if errors.Is(err, errEmptyListing) && errcode.Classify(err) == errcode.NotFound {
+				return
+			} else if err != nil {
 				yield(*new(Item), err)
 				return
 			}
