@@ -73,7 +73,17 @@ func openFile(identity caller.Identity, directory int, name string, expected sig
 }
 
 func (c *fileContent) ReadAt(buffer []byte, offset int64) (int, error) {
-	return fd.ReadAt(c.descriptor, buffer, offset)
+	count, err := fd.ReadAt(c.descriptor, buffer, offset)
+	return count, explainReadError(err)
+}
+
+// explainReadError gives EIO from the source a class and its likely causes. It returns any other err unchanged.
+func explainReadError(err error) error {
+	if !errors.Is(err, unix.EIO) {
+		return err
+	}
+	return errcode.FailedPrecondition.Errorf("%w; the source's disk is failing or, if it is a Tine mount, the store "+
+		"is down or has lost data of its snapshot, which `tine verify` shows", err)
 }
 
 func (c *fileContent) FindData(offset int64) (int64, error) {

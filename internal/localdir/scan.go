@@ -88,7 +88,7 @@ func (s *Scan) initDirectoryChange(change *snapshot.Change, path string, open fu
 			changes, err = s.listDirectory(directory, path)
 			return err
 		})
-		return changes, err
+		return changes, explainReadError(err)
 	})
 	change.List = func() ([]snapshot.Change, error) { return s.lookahead.take(entries) }
 	change.Done = func() {
@@ -169,6 +169,6 @@ func (s *Scan) checkFileAttributes(directory *os.File, path string, change *snap
 		if err == nil {
 			s.Losses.AddLoss(path, metadata.CheckAttributes(content.(*fileContent).descriptor))
 		}
-		return content, err
+		return content, explainReadError(err)
 	}
 }
