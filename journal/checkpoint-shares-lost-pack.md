@@ -11,6 +11,11 @@ After any error, or 10 s in which the store serves nothing, it is built again wi
 **Cost.** Sharing now downloads what it saves from being uploaded. In a store outage nothing is shared, so a large checkpoint that sharing would have made small enough to stage is `unavailable`.
 
 **What remains.** A checkpoint does not test its own head, its base, or the target of a restore. It inherits what the store has lost of those, as any fork does.
+So does an advance, which keeps the checkout's unchanged files: one to a repaired trunk is still corrupt, or fails as `corrupt`. Fork the repaired trunk instead.
+
+**Attempt.** [The check of an unmount](unmount-drops-lost-pack.md), with its repair, was put before every checkpoint. The test below then passed. But 100 checkpoints of one new file each sent 2,500 reads in place of none,
+and the number grows with the layer. A store that limits Tine to about 220 checkpoints a second cannot take that, so it was taken out. No checkpoint can learn of a loss without reading the store.
+The layer keeps the bytes meanwhile, and the unmount or restore that would remove them finds the loss.
 
 **Tests.** `TestCheckpointSharesNoLostPackOfAnotherWorkspace` and `TestRescueSharesNoLostPackOfItsHead`.
 

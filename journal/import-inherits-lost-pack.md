@@ -23,6 +23,9 @@ A repair stores the whole source again, and from git gives every file a new mtim
 
 **What remains.** Without `--force`, an import from git does not notice changed bytes in a pack of the right length; its source stays in git. `--detached` tests nothing for a commit that is already imported.
 
+**Attempt.** The test of `--force` finds those bytes, so it was measured as the test of every push, on a trunk of 20,000 files and 200 MB in a local store. Three one-file pushes took 1.0 to 1.3 s,
+4,400 to 4,800 reads and about 600 MB each, against 0.13 to 0.17 s and about 50 reads of one byte. That cost grows with the trunk and is paid by every push, while the bug loses nothing that git does not have. So it stays with `--force`.
+
 **Tests.** `TestImportOntoAHeadWithALostPackIsIntact` and `TestGitImportOntoAHeadWithALostPackIsIntact` delete, truncate and overwrite packs. The first began as the test that was expected to fail.
 
 `TestGitImportOntoAHeadWithAnOverwrittenPackIsIntact` shows what remains, and is expected to fail.

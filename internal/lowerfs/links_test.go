@@ -10,6 +10,7 @@ import (
 
 	"github.com/nuvola-labs/tine/internal/caller"
 	"github.com/nuvola-labs/tine/internal/errcode"
+	"github.com/nuvola-labs/tine/internal/knownbug"
 	"github.com/nuvola-labs/tine/internal/localdir"
 	"github.com/nuvola-labs/tine/internal/pack"
 	"github.com/nuvola-labs/tine/internal/snapshot"
@@ -69,4 +70,16 @@ func TestUncountedHardLinkIsListedButNotLookedUp(t *testing.T) {
 	m.restart() // The new worker has no attachment.
 	source.isDown.Store(false)
 	require.Equal(t, "2\n", runShell(t, path, "stat -c %h warm/a"))
+}
+
+func TestCachedHardLinkIsReadInAnOutage(t *testing.T) {
+	if knownbug.ExpectFailure(t, "hard-link-lookup-needs-store", "input/output error") {
+		return
+	}
+	root, source := buildPartialLink(t)
+	source.isDown.Store(true)
+	path := startMount(t, source, Config{}).fork(root)
+	var status unix.Stat_t
+	require.NoError(t, unix.Stat(path+"/warm/a", &status))
+	require.EqualValues(t, 2, status.Nlink)
 }
