@@ -1,9 +1,15 @@
-# After an import has repaired a workspace, its digest still selects the corrupt checkpoint
+# After an import had repaired a workspace, its digest still selected the corrupt checkpoint
 
-A model tester lost a pack of `main@1`, and imported the same files as `main@2`. Reads by the digest give `corrupt` or `EIO`, and a restore from one to the other changes nothing. No wrong byte is returned. Use `NAME@SEQUENCE`.
+A model tester lost a pack of `main@1`, and imported the same files as `main@2`. Reads by the digest gave `corrupt` or `EIO`. No wrong byte was returned.
 
-**Cause.** A digest resolves to the oldest checkpoint that has it, and the catalog does not know that this one is corrupt.
+**Cause.** A digest resolved to the oldest checkpoint that has it, and the catalog does not know that this one is corrupt.
 
-**Open, and not tried.** A publication that reuses nothing could take precedence in the index of digests.
+**Fix.** A host marks a publication that stores its files again after a loss: an import's, or [a mount's](unmount-drops-lost-pack.md). The catalog has an index of those, and a digest selects the newest that is retained.
+Older commands lack the mark, so their replay is unchanged.
 
-**Test**, expected to fail: `TestDigestOfARepairedImportSelectsTheIntactCheckpoint`.
+Preferring every import that reuses nothing was rejected. A fork by digest takes the options of the workspace that it selects, so an unrelated first import would change later forks.
+An import under a new name without `--base` has seen no loss and is no repair: delete the corrupt workspace then.
+
+**Cost.** One more seek for each resolved digest.
+
+**Tests.** `TestDigestOfARepairedImportSelectsTheIntactCheckpoint` and `TestDigestSelectsTheNewestRetainedRepair`.

@@ -7,7 +7,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/nuvola-labs/tine/internal/devcluster"
-	"github.com/nuvola-labs/tine/internal/knownbug"
 )
 
 // These scripts run in the embedded store.
@@ -141,9 +140,6 @@ func TestAncestorOfARepairedTrunkIsIntact(t *testing.T) {
 
 func TestDigestOfARepairedImportSelectsTheIntactCheckpoint(t *testing.T) {
 	t.Parallel()
-	if knownbug.ExpectFailure(t, "digest-selects-corrupt-copy", "the digest selects the corrupt checkpoint") {
-		return
-	}
 	h, _ := startHosts(t, devcluster.Options{ServerCount: 1})
 	source := h.importScript("main", smallFilesScript)
 	h.runScript(h.getStoreDirectory(), deleteAllPacks)

@@ -104,6 +104,9 @@ func (p *Publication) GetSource() Source {
 	return SourceImport
 }
 
+// isRepair reports whether the publication replaces data that the store has lost.
+func (p *Publication) isRepair() bool { return p.ReusesNothing || p.StoresAllChanges }
+
 // getRequest returns nil unless the publication is the result of its call. It may only precede that, or finish another
 // call.
 func (p *Publication) getRequest() *requestlog.Request {

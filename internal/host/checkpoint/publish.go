@@ -54,7 +54,7 @@ func (l *leasePublisher) Publish(ctx context.Context, p *Publication) (Outcome, 
 	if err := errors.Join(err, syncs.Wait()); err != nil {
 		return Outcome{}, l.explainFailedBuild(ctx, p, err)
 	}
-	if p.Attempt.Head != nil && !p.ReusesNothing && !p.StoresAllChanges &&
+	if p.Attempt.Head != nil && !p.isRepair() &&
 		(result.Root.IsEquivalent(head) || l.isOnlyGitRecordChanged(ctx, p, *head, result)) {
 		return ConfirmHead(ctx, p.Call, p.Lease, p.RequestID)
 	}
@@ -113,7 +113,7 @@ func newPublishRequest(p *Publication, result *snapshot.BuildResult) *controlv1.
 	digest := tree.HashRoot(result.Root)
 	request := &controlv1.PublishRequest{
 		RequestId: p.RequestID, Root: tree.EncodeRoot(result.Root), Digest: digest[:], Message: p.Message,
-		GitCommit: p.GitCommit,
+		GitCommit: p.GitCommit, IsRepair: p.isRepair(),
 	}
 	// The path of a directory need not be valid UTF-8, and the checkpoint matters more.
 	if p.GetMountPath != nil && catalog.CheckMountPath(p.GetMountPath()) == nil {
