@@ -6,7 +6,8 @@ Once the cache had dropped the pack, a restore of `job@1` gave `corrupt`. Releas
 **Cause.** Only an unmount ran [the check of the head's packs](unmount-drops-lost-pack.md). A restore's first save found no change, and trusted the head. So did `advance --force`.
 
 **Fix.** Both run that check between their save and their intent. It leaves out each file and directory that the target has with the same content, since those stay in the mount.
-A loss gives `unsaved_changes`, and nothing is restored. The save of the repeated call stores the layer again, so the mount can still be rolled back, and its earlier files are in that new checkpoint.
+A loss gives `unsaved_changes`, and nothing is restored. The save of the repeated call stores the layer again, so the mount can still be rolled back, and its earlier files are in that new checkpoint, which a warning names.
+The checkpoint that lost the pack stays corrupt. So the tester's script, which restores `job@1` at the end, still fails after a rejected unmount; with `job@2` it gets the file back.
 
 **Cost.** A restore downloads the saved files that it replaces, unless its own save has just uploaded them. While the store hangs, it waits 5 s.
 

@@ -17,7 +17,7 @@ func TestRestoreKeepsTheLastCopyOfALostPack(t *testing.T) {
 	require.NotZero(t, h.tryTine("restore", "job", "job@0").exitStatus, "the restore removed the last copy")
 	h.runScript(path, "test $(wc -c < saved) = 150000")
 
-	h.requireWarning("stored all of the mount's changed files again", "restore", "job", "job@0")
+	h.requireWarning("job@2 stored all of the mount's changed files again", "restore", "job", "job@0")
 	h.runScript(path, "test ! -e saved")
 	h.runTine("verify", "job@2")
 	h.runScript(h.runTine("fork", "job@2").Path, "test $(wc -c < saved) = 150000")

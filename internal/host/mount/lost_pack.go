@@ -3,6 +3,7 @@ package mount
 import (
 	"context"
 	"errors"
+	"fmt"
 
 	"github.com/nuvola-labs/tine/api/controlv1"
 	"github.com/nuvola-labs/tine/internal/errcode"
@@ -13,9 +14,6 @@ import (
 	"github.com/nuvola-labs/tine/internal/snapshot"
 	"github.com/nuvola-labs/tine/internal/tree"
 )
-
-const repairWarning = "The checkpoint stored all of the mount's changed files again, because the store has lost data " +
-	"of an earlier checkpoint. `tine verify --all` lists the checkpoints that remain corrupt."
 
 // storeState is what a mount knows of the store's copy of its layer. It needs the operation lock, or in the phase
 // lifecycle.Unmounted belongs to runCleanup.
@@ -51,7 +49,9 @@ func (s *storeState) recordPublication(p *checkpoint.Publication, published *con
 	if p.StoresAllChanges {
 		s.needsRepair = false
 		s.repair = attempt
-		p.Call.AddWarnings(repairWarning)
+		p.Call.AddWarnings(fmt.Sprintf("Checkpoint %s stored all of the mount's changed files again, because the "+
+			"store has lost data of earlier ones. Use it in their place; `tine verify --all` lists them.",
+			checkpoint.FormatRef(published)))
 	}
 }
 
