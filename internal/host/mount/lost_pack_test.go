@@ -99,7 +99,8 @@ func TestUnmountAndRestoreReadOnlyThePacksThatTheyNeed(t *testing.T) {
 	f.forkWithWork("short")
 	writeFile("short", 0)
 	c := f.newCall(rand.Text())
-	_, err := f.Unmount(t.Context(), c, &tinev1.UnmountRequest{RequestId: c.RequestID, Mount: "short", Checkpoint: true})
+	request := &tinev1.UnmountRequest{RequestId: c.RequestID, Mount: "short", Checkpoint: true}
+	_, err := f.Unmount(t.Context(), c, request)
 	require.NoError(t, err)
 	require.Zero(t, readCount.Load(), "the unmount read its own upload again")
 
@@ -115,7 +116,8 @@ func TestUnmountAndRestoreReadOnlyThePacksThatTheyNeed(t *testing.T) {
 	require.EqualValues(t, 1, readCount.Load(), "the restore removes the file of one pack")
 }
 
-// startOutageAfterSave saves a file in the mount "job", and then fails each read of a pack until failWith sets another result.
+// startOutageAfterSave saves a file in the mount "job", and then fails each read of a pack until failWith
+// sets another result.
 func startOutageAfterSave(t *testing.T) (f *fixture, failWith func(error)) {
 	objects := &packReadInterceptor{Store: memory.New()}
 	f = startFixtureWithServers(t, servertest.Options{Store: objects})
@@ -153,7 +155,8 @@ func TestLayerOfAnUnmountInAnOutageIsKeptAfterALoss(t *testing.T) {
 	f.waitUntil("the check ends", func() bool { return m.getLifecycle().Phase != lifecycle.Unmounted })
 	require.Equal(t, lifecycle.Kept, m.getLifecycle().Phase)
 	c := f.newCall(rand.Text())
-	rescued, err := f.Rescue(t.Context(), c, &tinev1.RescueRequest{RequestId: c.RequestID, Mount: "job", Name: "rescued"})
+	request := &tinev1.RescueRequest{RequestId: c.RequestID, Mount: "job", Name: "rescued"}
+	rescued, err := f.Rescue(t.Context(), c, request)
 	require.NoError(t, err)
 	require.NotZero(t, rescued.UploadedBytes)
 	require.Equal(t, f.readHead("job"), f.readHead("rescued"))
