@@ -69,10 +69,12 @@ func TestFreezeDoesNotWaitForSpliceFromEmptyPipe(t *testing.T) {
 }
 
 // startStalledWrite returns once a write to the layer is blocked. It stays so until endWrite, or a long timeout.
-func (f *fixture) startStalledWrite() (endWrite func()) {
+func (f *fixture) startStalledWrite() (endWrite func()) { return f.startStalledWriteTo("copy") }
+
+func (f *fixture) startStalledWriteTo(name string) (endWrite func()) {
 	const setAPI, register, apiVersion, missingMode = 0xc018aa3f, 0xc020aa00, 0xaa, 1 // From linux/userfaultfd.h.
 	t := f.TB
-	file := f.openFile("copy", os.O_WRONLY|os.O_CREATE)
+	file := f.openFile(name, os.O_WRONLY|os.O_CREATE)
 	// A fault in buffer waits until faults is closed, as one in a mapped file of the snapshot waits for the store.
 	buffer, err := unix.Mmap(-1, 0, os.Getpagesize(), unix.PROT_READ|unix.PROT_WRITE, unix.MAP_PRIVATE|unix.MAP_ANON)
 	require.NoError(t, err)

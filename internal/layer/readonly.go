@@ -31,6 +31,8 @@ const (
 	superblockTimeout = 25 * time.Millisecond
 	// markerTimeout is how long a Sealer waits for setFlagMarker, before it flags the open files.
 	markerTimeout = 25 * time.Millisecond
+	// openFilesTimeout is how long the other files of a large layer wait for the open ones, which a write can block.
+	openFilesTimeout = 500 * time.Millisecond
 )
 
 var errVolumeStopped = errors.New("ext4 has stopped, and rejects every change")
@@ -197,18 +199,25 @@ func (l *Layer) setFlags(ctx context.Context, mount *overlay.Mount) error {
 		defer l.startTask(func(context.Context) { admitWrites() })
 		return errors.Join(err, setEntryFlags(ctx, flags, kept), <-openErr)
 	}
-	err = <-openErr
-	if hasAdmitted {
-		err = errors.Join(err, flags.SetOpenFiles())
-	}
+	openFilesDone := make(chan struct{})
+	defer close(openFilesDone)
 	l.startTask(func(ctx context.Context) {
 		defer admitWrites()
+		defer func() { <-openFilesDone }()
+		select {
+		case <-openFilesDone:
+		case <-time.After(openFilesTimeout):
+		}
 		// Setting a file's flag waits for its writeback, which is far cheaper for all files at once.
 		if err := errors.Join(l.volume.Sync(), setEntryFlags(ctx, flags, kept)); err != nil && ctx.Err() == nil {
 			l.manager.config.Logger.Error("cannot flag every file of a read-only layer", "layer", l.id, "error", err)
 			<-ctx.Done() // The gate goes on rejecting opens.
 		}
 	})
+	err = <-openErr
+	if hasAdmitted {
+		err = errors.Join(err, flags.SetOpenFiles())
+	}
 	return err
 }
 

@@ -18,12 +18,13 @@ const (
 
 // setEntryFlags flags the files and symlinks of a layer whose directories are flagged. mount may be nil.
 func setEntryFlags(ctx context.Context, flags immutable.Layer, mount *overlay.Mount) error {
-	fileErr := flags.SetFiles(ctx)
+	fileErr := make(chan error, 1)
+	go func() { fileErr <- flags.SetFiles(ctx) }() // It waits for every running write.
 	hasSymlinks, err := flags.SetSymlinks(ctx)
 	if hasSymlinks && mount.IsOpen() {
 		_ = mount.EvictInodes() // It fails for a mount that is a subdirectory's, or on a volume that has stopped.
 	}
-	return errors.Join(fileErr, err)
+	return errors.Join(<-fileErr, err)
 }
 
 // clearSymlinkFlags needs mountMutex. isComplete is false while a process holds an immutable symlink, as with O_PATH.

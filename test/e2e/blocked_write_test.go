@@ -12,7 +12,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/nuvola-labs/tine/internal/devcluster"
-	"github.com/nuvola-labs/tine/internal/knownbug"
 )
 
 // mappingWriter prints its process id, and after a line of input writes from a mapping that it has not read yet.
@@ -26,9 +25,6 @@ os.write(output, mapping)`
 
 func TestWatchdogStopsChangesBesideABlockedWrite(t *testing.T) {
 	t.Parallel()
-	if knownbug.ExpectFailure(t, "blocked-write-delays-watchdog-seal", "lchown succeeded") {
-		return
-	}
 	const grace = 8 * time.Second
 	h, _ := startHosts(t, devcluster.Options{ServerCount: 1, Grace: grace})
 	h.importScript("main", "head -c 4M /dev/urandom > source")

@@ -85,7 +85,8 @@ func (l Layer) SetDirectories(ctx context.Context) (int64, error) {
 // cannot be such come first, so that their writers stop without a wait for the scan of /proc.
 func (l Layer) SetFiles(ctx context.Context) error {
 	var needsScan atomic.Bool
-	err := l.flagFiles(ctx, func(file int, entry fd.Entry, directory string) bool {
+	var changes stallGroup
+	err := l.flagFiles(ctx, &changes, func(file int, entry fd.Entry, directory string) bool {
 		// A file with one name is mapped under that name, unless it is in the overlay's index.
 		var stat unix.Stat_t
 		mayBeMapped := directory == overlay.WorkDirectory || lockFilePath.MatchString("/"+entry.Name) ||
@@ -96,8 +97,16 @@ func (l Layer) SetFiles(ctx context.Context) error {
 		return mayBeMapped
 	})
 	if !needsScan.Load() {
-		return err
+		_ = changes.Wait() // A stalled change may set needsScan. The last Wait has the error too.
 	}
+	if needsScan.Load() {
+		err = errors.Join(err, l.flagUnmappedFiles(ctx, &changes))
+	}
+	return errors.Join(err, changes.Wait())
+}
+
+// flagUnmappedFiles flags every file but the mapped ones that are isSharedMemory.
+func (l Layer) flagUnmappedFiles(ctx context.Context, changes *stallGroup) error {
 	var mapped sync.Map // It has the inodes of the mapped files, and the names of those whose inode is unknown.
 	scanErr := l.visitOpenFiles(handles.FindMappings, func(file openFile) error {
 		if !file.keepsMapping {
@@ -110,20 +119,22 @@ func (l Layer) SetFiles(ctx context.Context) error {
 		return nil
 	})
 	if scanErr != nil {
-		return errors.Join(err, scanErr) // A flag on an unknown mapping would turn its stores into SIGBUS.
+		return scanErr // A flag on an unknown mapping would turn its stores into SIGBUS.
 	}
-	return errors.Join(err, l.flagFiles(ctx, func(_ int, entry fd.Entry, _ string) bool {
+	return l.flagFiles(ctx, changes, func(_ int, entry fd.Entry, _ string) bool {
 		_, isMapped := mapped.Load(entry.Inode)
 		_, mayBeMapped := mapped.Load(entry.Name)
 		return isMapped || mayBeMapped
-	}))
+	})
 }
 
 // flagFiles flags every file, except those with a writer for which isSkipped returns true.
-func (l Layer) flagFiles(ctx context.Context, isSkipped func(file int, entry fd.Entry, directory string) bool) error {
+func (l Layer) flagFiles(
+	ctx context.Context, changes *stallGroup, isSkipped func(file int, entry fd.Entry, directory string) bool,
+) error {
 	flagDirectory := func(directory string) error {
 		walker := fd.Walker{HelperCount: helperCount}
-		walker.Visit = l.visitFile(func(file int, entry fd.Entry, hasWriter bool) error {
+		walker.Visit = l.visitFile(changes.runFileChange, func(file int, entry fd.Entry, hasWriter bool) error {
 			// A closed file of the overlay's index can be written only after it gets a name in a flagged directory.
 			// Clear would have no name by which to reach its overlay inode.
 			if directory == overlay.WorkDirectory && !hasWriter || hasWriter && isSkipped(file, entry, directory) {
@@ -136,7 +147,10 @@ func (l Layer) flagFiles(ctx context.Context, isSkipped func(file int, entry fd.
 	return errors.Join(flagDirectory(overlay.WorkDirectory), flagDirectory(overlay.UpperDirectory))
 }
 
-func (l Layer) visitFile(change func(file int, entry fd.Entry, hasWriter bool) error) func(fd.Entry) error {
+// visitFile passes each regular file's change to run, which must call it once, and may return before it has ended.
+func (l Layer) visitFile(
+	run func(int, func() error) error, change func(file int, entry fd.Entry, hasWriter bool) error,
+) func(fd.Entry) error {
 	return func(entry fd.Entry) error {
 		if entry.Type != unix.DT_REG {
 			return nil
@@ -145,8 +159,10 @@ func (l Layer) visitFile(change func(file int, entry fd.Entry, hasWriter bool) e
 		if err != nil {
 			return err
 		}
-		defer fd.Close(file)
-		return l.ChangeFlags(file, func(hasWriter bool) error { return change(file, entry, hasWriter) })
+		return run(file, func() error {
+			defer fd.Close(file)
+			return l.ChangeFlags(file, func(hasWriter bool) error { return change(file, entry, hasWriter) })
+		})
 	}
 }
 
@@ -167,12 +183,13 @@ func (l Layer) Clear(ctx context.Context, overlayRoot int) error {
 		defer fd.Close(mergedFile)
 		return ClearFlags(upper, mergedFile)
 	}
+	runInWalk := func(_ int, change func() error) error { return change() }
 	err := l.walk(ctx, fd.Walker{
 		Enter: func(directory int, entry fd.Entry) error {
 			merged.Store(directory, openMerged(entry))
 			return nil
 		},
-		Visit: l.visitFile(func(file int, entry fd.Entry, _ bool) error {
+		Visit: l.visitFile(runInWalk, func(file int, entry fd.Entry, _ bool) error {
 			return clearAndClose(file, openMerged(entry))
 		}),
 		Leave: func(directory int, _ fd.Entry) error {

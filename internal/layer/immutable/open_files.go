@@ -159,6 +159,7 @@ func (l Layer) visitOpenFiles(find func(device uint64) ([]handles.Handle, error)
 			byInode[handle.Inode] = append(byInode[handle.Inode], handle)
 		}
 	}
+	var changes stallGroup
 	var group errgroup.Group
 	group.SetLimit(64)
 	for _, fileHandles := range byInode {
@@ -166,7 +167,7 @@ func (l Layer) visitOpenFiles(find func(device uint64) ([]handles.Handle, error)
 		if file.merged < 0 {
 			continue
 		}
-		group.Go(func() (err error) {
+		change := func() (err error) {
 			defer fd.Close(file.merged)
 			if file.inode != 0 {
 				file.upper, err = l.Subscription.OpenInode(file.inode)
@@ -176,9 +177,11 @@ func (l Layer) visitOpenFiles(find func(device uint64) ([]handles.Handle, error)
 				defer fd.Close(file.upper)
 			}
 			return visit(file)
-		})
+		}
+		group.Go(func() error { return changes.runChange(change) })
 	}
-	return group.Wait()
+	err = group.Wait()
+	return errors.Join(err, changes.Wait())
 }
 
 // openAnyHandle opens one file by the first of fileHandles that still exists, and leaves upper at -1. A child process

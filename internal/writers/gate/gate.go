@@ -27,8 +27,8 @@ type Gate struct {
 	// Probes then need no other.
 	ProbeGroup interface{ GetDescriptor() int }
 
-	// leaseLocks has, by inode number, a lock that is held while a file has a lease or a probe. It precedes mutex.
-	leaseLocks [256]sync.Mutex
+	// leaseLocks has a channel for each file that has a lease or a probe; see lockFile. Such a lock precedes mutex.
+	leaseLocks sync.Map
 	// rejections has the argument getErrno of RejectWrites for each overlay's device number.
 	rejections sync.Map
 	// databaseWatches has the *DatabaseWatch for each overlay's device number.
@@ -141,8 +141,21 @@ func (g *Gate) respond(group *os.File, event unix.FanotifyEventMetadata) {
 	_ = sendResponse(unix.FAN_ALLOW) // It fails only if the job was killed.
 }
 
-func (g *Gate) getLeaseLock(inode uint64) *sync.Mutex {
-	return &g.leaseLocks[inode%uint64(len(g.leaseLocks))]
+// lockFile shares no lock between files, because a change of flags can hold it for as long as a write is blocked.
+func (g *Gate) lockFile(file int) (unlock func()) {
+	device, inode := fd.GetIdentity(file)
+	key := [2]uint64{device, inode}
+	released := make(chan struct{})
+	for {
+		held, isHeld := g.leaseLocks.LoadOrStore(key, released)
+		if !isHeld {
+			return func() {
+				g.leaseLocks.Delete(key)
+				close(released)
+			}
+		}
+		<-held.(chan struct{})
+	}
 }
 
 // TestWriters calls use with whether a regular file is open for writing, or mapped from such a descriptor. If it is
@@ -152,10 +165,7 @@ func (g *Gate) getLeaseLock(inode uint64) *sync.Mutex {
 // The lease fails an open for writing with EAGAIN if that has O_NONBLOCK. The flag was or is about to be set, so that
 // open could have failed anyway.
 func (g *Gate) TestWriters(file int, use func(hasWriter bool) error) error {
-	_, inode := fd.GetIdentity(file)
-	lock := g.getLeaseLock(inode)
-	lock.Lock()
-	defer lock.Unlock()
+	defer g.lockFile(file)()
 	if _, err := unix.FcntlInt(uintptr(file), unix.F_SETLEASE, unix.F_RDLCK); err != nil {
 		return use(true)
 	}

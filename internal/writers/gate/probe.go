@@ -7,7 +7,6 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/nuvola-labs/tine/internal/errcode"
-	"github.com/nuvola-labs/tine/internal/fd"
 )
 
 // probeMask is an event that no group of the daemon receives, so that ignoring it has no effect.
@@ -17,10 +16,7 @@ const probeMask = unix.FAN_ACCESS
 // such a descriptor. A job can neither wait for that function nor fail because of it. If it fails, its result is true.
 // No TestWriters for the file runs until use returns.
 func (g *Gate) ProbeWriters(file int, use func(hasWriter func() (bool, error)) error) error {
-	_, inode := fd.GetIdentity(file)
-	lock := g.getLeaseLock(inode)
-	lock.Lock()
-	defer lock.Unlock()
+	defer g.lockFile(file)()
 	return use(func() (bool, error) {
 		if g.ProbeGroup != nil {
 			return probeWriters(g.ProbeGroup.GetDescriptor(), file)
