@@ -12,6 +12,9 @@ To the mounts, the restart is then the replacement of a worker. The fault suite'
 - A killed worker with a thread inside its own mount cannot exit, and keeps the ports. A temporary worker with no listeners serves it until it has gone.
 - The connection is not adopted if it was aborted or unmounted, if the data directory or the layers were replaced, or if the first worker cannot start on it, as with another format of the table.
 
+On an overloaded machine the suite's restart of a host can take over 30 s, and the validator then reported reads that had failed as documented. Excusing those would have weakened it. Instead a failpoint
+suspends that timeout during the suite's restarts, so every failed read is still a violation.
+
 **Options that lost, by reasoning.** systemd's descriptor store serves only hosts with systemd, and bounds no wait. If the watchdog held the listeners too, no temporary worker would be needed,
 but a stopped watchdog would keep the next daemon from starting. Failing only the dead worker's own requests misses a thread that waits for a page which a job's read has locked.
 

@@ -47,7 +47,7 @@ func ListHostFaults() []Fault {
 		{Name: "worker-kill", Weight: 6, inject: func(i *injection) error { return i.record(i.killWorker, i.node) }},
 		{Name: "worker-pause", Weight: 1, inject: func(i *injection) error { return i.record(i.pauseWorker, i.node) }},
 		{Name: "host-kill", Weight: 3, inject: func(i *injection) error {
-			return i.restartNodes(i.drawShortDuration(), i.node)
+			return i.holdConnectionDuring(func() error { return i.restartNodes(i.drawShortDuration(), i.node) })
 		}},
 		{Name: "host-pause", Weight: 2, inject: func(i *injection) error {
 			return i.pauseNodes(i.drawShortDuration(), i.node)
@@ -116,11 +116,24 @@ func (i *injection) crashAtStep(crash Crash, step string, timeout time.Duration)
 			return errors.Join(err, i.powerOn("", i.node))
 		}, i.node)
 	}
-	return true, i.record(func() error {
-		err := i.killNodes(i.node)
-		release()
-		return errors.Join(err, i.startNodes(i.node))
-	}, i.node)
+	return true, i.holdConnectionDuring(func() error {
+		return i.record(func() error {
+			err := i.killNodes(i.node)
+			release()
+			return errors.Join(err, i.startNodes(i.node))
+		}, i.node)
+	})
+}
+
+// holdConnectionDuring suspends the watchdog's timeout of 30 s, after which a crashed host fails its reads by design.
+// restart stands for one within that time, which an overloaded machine cannot ensure. So no read may fail under it.
+func (i *injection) holdConnectionDuring(restart func() error) error {
+	pausePath := i.node.getFailpointPath("connection-timeout.pause")
+	if err := os.WriteFile(pausePath, nil, 0o600); err != nil {
+		return err
+	}
+	err := restart()
+	return errors.Join(err, os.Remove(pausePath))
 }
 
 // listServices returns the servers, the store nodes, or both.
