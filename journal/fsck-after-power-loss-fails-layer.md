@@ -9,4 +9,6 @@ On a kernel that hides unwritten blocks, it affects every layer with data. The u
 of its journal. After `e2fsck -f -p`, `dumpe2fs -h` of the two differed only in the time of the check, the time of the last write, and the checksum. A record outside the volume, by the daemon or its watchdog, is missing both after
 a power loss and when both were dead at the failure, so trusting its absence would trade this rejection for saved zeros. No data is lost: `rescue` saves the layer.
 
+The fix that causes this stays, because the fault that it fixed was worse: a checkpoint saved zeros as a file's data.
+
 Test: `TestFsckWithoutASealFailsNoLayer`, marked as expected to fail.

@@ -17,4 +17,7 @@ A model tester watched symlinks with `IN_DONT_FOLLOW` in a control outage, with 
 | Remove the job's watch through `pidfd_getfd` | By reasoning, the same for a watcher that does not add it again |
 | Flag no symlink | Every symlink would again change past the grace window |
 
+**The flag stays**, although it causes the second effect, because the fault that it fixed was worse. That one let any `touch -h` or `lchown` succeed past the grace window, silently, in every mount with a writer.
+This one needs a watch of the symlink itself that begins during an outage, gives an error, loses nothing, and ends with the watch.
+
 **Tests**, expected to fail: `TestWatchedSymlinkCannotChangeAfterTheGraceWindow` and `TestSymlinkWatchedDuringAnOutageCanBeRemovedAfterIt`.

@@ -59,6 +59,7 @@ var notificationTests = []string{
 	"TestNeighbourCostsNoScan",
 	"TestRenamedDirectoryCostsNoContent",
 	"TestScanCostFollowsChanges",
+	"TestSwitchStopsOtherChangesBesideStalledWrites",
 	"TestUnlinkedFilesTakeNoWrite",
 	"TestVerificationFindsLostHint",
 }
