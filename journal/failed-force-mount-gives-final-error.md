@@ -16,7 +16,7 @@ A `mount --force` that found no holder keeps its final error.
 
 ## Cost
 
-While the cause lasts, each repetition is `outcome_unknown` too, so a client must bound its repetitions.
+While the cause lasts, each repetition is `outcome_unknown` too. So [a cause that cannot end](repeated-fork-stays-outcome-unknown.md) keeps its code.
 
 ## Tests
 

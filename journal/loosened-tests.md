@@ -62,7 +62,7 @@ A third model, which wrote none of these changes, read each of them up to 93644c
 | `TestCachedNamesOfAHardLinkAreListedWithoutTheStore` counts the links before the outage | Its first form would still fail. A snapshot that is first mounted in an outage needs every directory with a hard link, which is a [recorded cost](hard-link-checkpoint-needs-store.md) in availability |
 | `TestNoSessionStartsUntilItsFlushBasesAreSaved` injects another error than a full disk | A fix requires that. `TestFullDiskDelaysOnlyTheSaveOfFlushBases` has the full disk |
 | `TestRunningCloneReleasesOnlyItsOwnMounts` and `TestCloneReleasesNoBaseThatOnlyItsOriginalHolds` let the workspace go (7fef932) | That fault is [open](clone-releases-trimmed-base.md), with a marked test. The pins are still checked |
-| `TestRemovedHostIDStaysRejectedAfterARestore` waits for the store's record | The wait skips a [recorded gap](restore-readmits-removed-host.md): a removal is acknowledged after 2 s without that record |
+| `TestRemovedHostIDStaysRejectedAfterARestore` waits for the store's record | The wait skips a [recorded gap](restore-readmits-removed-host.md): a removal was acknowledged after 2 s without that record. The gap and the wait are gone |
 | `TestRemovalByIDRejectsANameThatOnlyAnOlderLapsedIDShares` gives all ids one address | A fix requires that, and another test has two addresses |
 | `TestBusyWriterOutsideThePIDNamespaceOfTheDaemonIsSaved` takes 10 checkpoints, not 100 | It passed with 100 too, in one run |
 | `TestWritersResumeAfterWorkerDiesInPause` lost its case of inode locks (b79d0c0) | That case passed 5 of 5 runs, outside a guest. `TestInodeLocksEndWithTheirWorker` replaces it, without a busy writer |

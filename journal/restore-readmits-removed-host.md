@@ -7,6 +7,9 @@ A model tester removed a host and restored an earlier backup. The host joined by
 **Fix.** The leader writes one object under `backups/removed-hosts/` for each rejected name, in the call, or within 10 s of the store's return. A restore or
 recovery applies those right after its fence, before anything is served. After a recovery in a store outage the leader applies them later.
 
-**Cost.** One PUT for each name. `remove-host` waits up to 2 s for the store. A removal in a store outage that lasts until the catalog is lost is still lost.
+The first version waited 2 s for the record, and then reported success without it, so a restore could still undo an acknowledged removal. `remove-host` now succeeds only with the record.
+Otherwise it is `outcome_unknown`, and says that the host is already rejected.
 
-**Test.** `TestRemovedHostStaysRejectedAfterARestore`. The tester's reproduction passes.
+**Cost.** One PUT for each name. In an outage of the store, `remove-host HOST` fails after up to 20 s, and must be repeated. `--lapsed-for` rejects nothing, and needs no store.
+
+**Tests.** `TestRemovedHostStaysRejectedAfterARestore` and `TestRemovalSucceedsOnlyWithItsRecordInTheStore`. The tester's reproduction passes.

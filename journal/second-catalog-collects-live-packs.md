@@ -18,7 +18,15 @@ Writing the record in the offline command: a recovery that is never started woul
 
 **Open.** For up to 5 s, or while it cannot list the store, an old majority still serves hosts that have not met the new catalog. Those checkpoints
 are lost with it, as all after the backup are; their sequences are not reused. It deletes nothing without a listing.
-Servers that reach neither the store nor the new catalog see exactly what they would in an outage of the store, where they must fork and stage. So no fix exists that keeps that promise.
+No fix exists that keeps forks and staged checkpoints working in an outage of the store. Take two runs that are equal up to a time T. In the first, the store fails at T. In the second,
+a partition at T separates a majority and a host from the store and from the other machines, where an operator restores.
+
+1. The majority and the host receive the same messages in both runs, so they give the same replies.
+2. In the first run they must acknowledge a fork at any time after T, since the promise sets no limit on the outage. So they do in the second.
+3. The restore cannot wait until they stop: to it they look as if they had been destroyed, which is the case that it is for.
+
+A lease in the store breaks step 2: a catalog serves for only D after its last listing, and a restore waits for D. Every outage of the store that outlasts D then stops the control service, and
+a grace window later all writes of all jobs. A shorter D makes that common, and a longer one delays each restore. A check at each server's start has that cost for a restart in an outage.
 A listing before each acknowledgement would close only the 5 s, and save nothing: the restore has already dropped all that came before them.
 
 **Cost.** One listing for each batch of 250 deleted packs, and one every 5 s. A call waits up to 1 s after a server's start for the first.

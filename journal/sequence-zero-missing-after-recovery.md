@@ -10,8 +10,14 @@ after `resume-gc`, `NAME@0` is another spelling of the first checkpoint.
 
 **Open.** The two requirements conflict for this one ref: `NAME@0` of a lost fork selects the start of a new fork of that name. It held only its source's files, and no reply
 gives the new checkpoint that sequence. No checkpoint that a job or an import saved has its ref reused.
-Both choices were built, and the strict one broke every script that uses `NAME@0`, for good. No rule can meet both: a history in which the lost log forked that name and one in which it did not leave the same backup and the same store.
-Only a write to the store before each named fork would separate them, and forks must work in an outage of the store. The digest in the fork's reply is an exact name for that checkpoint.
+Both choices were built, and the strict one broke every script that uses `NAME@0`, for good. No rule can meet both. Take two runs with one backup, in which the store then fails, and the servers lose their disks.
+
+1. In the first, a host forks `job` with `--no-mount` during the outage, as it must be able to, and is then lost too. In the second, nothing is forked.
+2. The restore finds the same backup, the same store and the same hosts in both, so it answers `job@0` of a new fork `job` in the same way.
+3. The first run needs `not_found`, and the second needs the new fork's start.
+
+A record in the store, before or after each fork, does not help: its absence proves nothing, since no catalog can record that it went on forking in an outage.
+The digest in the fork's reply is an exact name for that checkpoint.
 
 **Tests.** `TestRecoveryThatAnEarlierReleaseFinishedStaysFinished`, `TestNoRefGetsASecondMeaning`. The tester's reproduction passes.
 `TestStartOfALostForkHasNoSecondMeaning` is expected to fail.

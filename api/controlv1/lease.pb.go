@@ -141,8 +141,10 @@ type RenewRequest struct {
 	InstanceId string `protobuf:"bytes,3,opt,name=instance_id,json=instanceId,proto3" json:"instance_id,omitempty"`
 	// How much later than usual the next renewal will come, because the service is slow.
 	BackoffNanoseconds int64 `protobuf:"varint,4,opt,name=backoff_nanoseconds,json=backoffNanoseconds,proto3" json:"backoff_nanoseconds,omitempty"`
-	unknownFields      protoimpl.UnknownFields
-	sizeCache          protoimpl.SizeCache
+	// One more than the number of replies to its renewals that the process has received; 0 if it does not count them.
+	ReplyNumber   uint64 `protobuf:"varint,5,opt,name=reply_number,json=replyNumber,proto3" json:"reply_number,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *RenewRequest) Reset() {
@@ -199,6 +201,13 @@ func (x *RenewRequest) GetInstanceId() string {
 func (x *RenewRequest) GetBackoffNanoseconds() int64 {
 	if x != nil {
 		return x.BackoffNanoseconds
+	}
+	return 0
+}
+
+func (x *RenewRequest) GetReplyNumber() uint64 {
+	if x != nil {
+		return x.ReplyNumber
 	}
 	return 0
 }
@@ -367,7 +376,7 @@ func (x *RenewResponse) GetMissingPacks() []*Pack {
 type SessionHolder struct {
 	state       protoimpl.MessageState `protogen:"open.v1"`
 	PeerAddress string                 `protobuf:"bytes,1,opt,name=peer_address,json=peerAddress,proto3" json:"peer_address,omitempty"`
-	// The number of its renewals that this leader has seen.
+	// The number of its renewals that this leader has seen, without those that repeat a reply_number.
 	RenewalCount  uint64 `protobuf:"varint,2,opt,name=renewal_count,json=renewalCount,proto3" json:"renewal_count,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -1577,7 +1586,9 @@ type RetainHeadRequest struct {
 	// The restore has changed no file, so the call undoes the earlier one for sequence.
 	IsRolledBack bool `protobuf:"varint,4,opt,name=is_rolled_back,json=isRolledBack,proto3" json:"is_rolled_back,omitempty"`
 	// Such a call may follow, so the oldest of 17 exemptions stays until the next Publish.
-	MayRollBack   bool `protobuf:"varint,5,opt,name=may_roll_back,json=mayRollBack,proto3" json:"may_roll_back,omitempty"`
+	MayRollBack bool `protobuf:"varint,5,opt,name=may_roll_back,json=mayRollBack,proto3" json:"may_roll_back,omitempty"`
+	// A late try of the call then has no effect. Hosts of release 0.2.0 send none.
+	RequestId     string `protobuf:"bytes,6,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1645,6 +1656,13 @@ func (x *RetainHeadRequest) GetMayRollBack() bool {
 		return x.MayRollBack
 	}
 	return false
+}
+
+func (x *RetainHeadRequest) GetRequestId() string {
+	if x != nil {
+		return x.RequestId
+	}
+	return ""
 }
 
 type RetainHeadResponse struct {
@@ -2313,13 +2331,14 @@ var File_tine_control_v1_lease_proto protoreflect.FileDescriptor
 
 const file_tine_control_v1_lease_proto_rawDesc = "" +
 	"\n" +
-	"\x1btine/control/v1/lease.proto\x12\x0ftine.control.v1\x1a\x1fgoogle/protobuf/timestamp.proto\x1a\x1dtine/control/v1/staging.proto\x1a\x1btine/control/v1/types.proto\"\xa5\x01\n" +
+	"\x1btine/control/v1/lease.proto\x12\x0ftine.control.v1\x1a\x1fgoogle/protobuf/timestamp.proto\x1a\x1dtine/control/v1/staging.proto\x1a\x1btine/control/v1/types.proto\"\xc8\x01\n" +
 	"\fRenewRequest\x12\x17\n" +
 	"\ahost_id\x18\x01 \x01(\tR\x06hostId\x12*\n" +
 	"\x11peer_list_version\x18\x02 \x01(\x04R\x0fpeerListVersion\x12\x1f\n" +
 	"\vinstance_id\x18\x03 \x01(\tR\n" +
 	"instanceId\x12/\n" +
-	"\x13backoff_nanoseconds\x18\x04 \x01(\x03R\x12backoffNanoseconds\"\xf0\x05\n" +
+	"\x13backoff_nanoseconds\x18\x04 \x01(\x03R\x12backoffNanoseconds\x12!\n" +
+	"\freply_number\x18\x05 \x01(\x04R\vreplyNumber\"\xf0\x05\n" +
 	"\rRenewResponse\x12\x18\n" +
 	"\asession\x18\x01 \x01(\x04R\asession\x12%\n" +
 	"\x0emust_reconcile\x18\x02 \x01(\bR\rmustReconcile\x12+\n" +
@@ -2438,13 +2457,15 @@ const file_tine_control_v1_lease_proto_rawDesc = "" +
 	"\x18ConfirmCheckpointRequest\x12-\n" +
 	"\x02id\x18\x01 \x01(\v2\x1d.tine.control.v1.CheckpointIDR\x02id\"8\n" +
 	"\x19ConfirmCheckpointResponse\x12\x1b\n" +
-	"\tis_intact\x18\x01 \x01(\bR\bisIntact\"\xee\x01\n" +
+	"\tis_intact\x18\x01 \x01(\bR\bisIntact\"\x8d\x02\n" +
 	"\x11RetainHeadRequest\x124\n" +
 	"\x05mount\x18\x01 \x01(\v2\x1e.tine.control.v1.MountIdentityR\x05mount\x12\x1a\n" +
 	"\bsequence\x18\x02 \x01(\x04R\bsequence\x12=\n" +
 	"\frestore_time\x18\x03 \x01(\v2\x1a.google.protobuf.TimestampR\vrestoreTime\x12$\n" +
 	"\x0eis_rolled_back\x18\x04 \x01(\bR\fisRolledBack\x12\"\n" +
-	"\rmay_roll_back\x18\x05 \x01(\bR\vmayRollBack\"\x14\n" +
+	"\rmay_roll_back\x18\x05 \x01(\bR\vmayRollBack\x12\x1d\n" +
+	"\n" +
+	"request_id\x18\x06 \x01(\tR\trequestId\"\x14\n" +
 	"\x12RetainHeadResponse\"\xb0\x06\n" +
 	"\x0ePublishRequest\x12\x1d\n" +
 	"\n" +

@@ -16,6 +16,9 @@ import (
 // A change to the effect of an existing command needs a new version, or replicas would diverge.
 const FormatVersion = 3
 
+// revision is the Command.revision that this release writes.
+const revision = 1
+
 // Result is the outcome of a command. A command with a Rejection has had no effect.
 type Result struct {
 	// Response has the type of the reply to the command's request in package controlv1. It is a uint64 count for
@@ -42,6 +45,7 @@ func EncodeCommand(command *catalogv1.Command) ([]byte, error) {
 		return nil, err
 	}
 	command.FormatVersion = FormatVersion
+	command.Revision = revision
 	return proto.Marshal(command)
 }
 
@@ -185,6 +189,9 @@ func (t *transaction) isVersion1() bool { return t.command.GetFormatVersion() < 
 
 // isBeforeVersion3 is isVersion1 for releases 0.1.0 and 0.2.0.
 func (t *transaction) isBeforeVersion3() bool { return t.command.GetFormatVersion() < 3 }
+
+// isBeforeRevision1 is isVersion1 for those releases, and for the first builds that wrote version 3.
+func (t *transaction) isBeforeRevision1() bool { return t.command.GetRevision() < 1 }
 
 func (t *transaction) put(k key, message proto.Message) {
 	value, err := proto.MarshalOptions{Deterministic: true}.Marshal(message)

@@ -28,6 +28,8 @@ type fixture struct {
 	isVersion1 bool
 	// isVersion2 does so for release 0.2.0.
 	isVersion2 bool
+	// isRevision0 does so for the first builds with format version 3.
+	isRevision0 bool
 	// wallClockStep is added to now on the leader's wall clock only. Each leader has its own monotonic clock.
 	wallClockStep time.Duration
 	leaderIndex   uint64
@@ -87,6 +89,9 @@ func (f *fixture) applyCommand(command *catalogv1.Command) (any, error) {
 		if f.isVersion1 {
 			command.FormatVersion = 1
 		}
+	}
+	if f.isVersion1 || f.isVersion2 || f.isRevision0 {
+		command.Revision = 0
 		encoded, err = proto.Marshal(command)
 		require.NoError(f.t, err)
 	}

@@ -117,6 +117,16 @@ func (t *transaction) trimHistory(workspace *catalogv1.Workspace) {
 
 // retainHead exempts the head of a mount's workspace from keep_last.
 func (t *transaction) retainHead(request *controlv1.RetainHeadRequest) (*controlv1.RetainHeadResponse, error) {
+	if request.GetRequestId() == "" || t.isBeforeRevision1() {
+		_, err := t.executeRetainHead(request)
+		return &controlv1.RetainHeadResponse{}, err
+	}
+	c := call{requestID: request.GetRequestId(), kind: "retain_head", subject: request.GetMount().GetMountId()}
+	_, _, err := t.executeOnce(c, func() (*catalogv1.Request, error) { return t.executeRetainHead(request) })
+	return &controlv1.RetainHeadResponse{}, err
+}
+
+func (t *transaction) executeRetainHead(request *controlv1.RetainHeadRequest) (*catalogv1.Request, error) {
 	if _, err := t.checkSession(request.GetMount(), t.command.GetCaller()); err != nil {
 		return nil, err
 	}
@@ -144,7 +154,7 @@ func (t *transaction) retainHead(request *controlv1.RetainHeadRequest) (*control
 		t.dropOldRestores(workspace)
 	}
 	t.putWorkspace(workspace)
-	return &controlv1.RetainHeadResponse{}, nil
+	return &catalogv1.Request{WorkspaceId: workspace.GetId(), Workspace: workspace.GetName()}, nil
 }
 
 func removeSequence(sequences []uint64, removed uint64) []uint64 {

@@ -155,3 +155,18 @@ func TestOldestExemptionIsReleasedToTheCollector(t *testing.T) {
 	require.NoError(t, err)
 	require.Equal(t, m.index, task.GetIndex())
 }
+
+func TestLateRollbackKeepsTheExemptionOfTheNextRestore(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t)
+	m := f.newHost("a").createWorkspace("job")
+	f.requireApplied("", &controlv1.SetOptionsRequest{Name: "job", KeepLast: new(uint64(1))})
+	head := f.newReader().findWorkspace("job").GetHeadSequence()
+	rollback := &controlv1.RetainHeadRequest{Mount: m.getIdentity(), Sequence: head, IsRolledBack: true}
+	for range 2 {
+		m.requireApplied("a", &controlv1.RetainHeadRequest{Mount: m.getIdentity(), Sequence: head, MayRollBack: true})
+		m.requireApplied("a", rollback) // The second is a delayed try of the first.
+	}
+	m.publish(m.startAttempt())
+	require.True(t, isRetained(f.newReader().findWorkspace("job"), head), "keep_last trimmed what was overwritten")
+}

@@ -142,7 +142,7 @@ func (h HostState) hasLapsedBefore(limit int64) bool {
 // needsExpiry reports whether command would change the row of the host.
 func (h HostState) needsExpiry(command *catalogv1.ExpireHosts) bool {
 	if h.GetIsReplacedInstance() {
-		return h.GetSteadyLapsedAt() <= command.GetReplacedBefore()
+		return command.GetReplacedBefore() != 0 && h.GetSteadyLapsedAt() <= command.GetReplacedBefore()
 	}
 	return h.GetIsRemoved() || (!h.IsLive && h.GetLapsedAt() == 0) ||
 		(h.GetMountCount() == 0 && h.hasLapsedBefore(command.GetLapsedBefore()))
@@ -183,7 +183,9 @@ func (t *transaction) expireHosts(command *catalogv1.ExpireHosts) {
 		case host.GetIsRemoved():
 			t.rejectHostID(id, t.command.GetTime())
 		case host.GetIsReplacedInstance():
-			t.deleteHost(host.Host, &catalogv1.Request{})
+			if t.isBeforeRevision1() {
+				t.deleteHost(host.Host, &catalogv1.Request{})
+			}
 		case host.GetLapsedAt() == 0:
 			// A restore, and a lapse in format version 1, record no time.
 			host.LapsedAt = t.command.GetTime()

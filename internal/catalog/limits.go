@@ -154,6 +154,9 @@ func checkCommand(command *catalogv1.Command) error {
 	case *catalogv1.Command_Release:
 		return checkMountIdentity(operation.Release.GetMount())
 	case *catalogv1.Command_RetainHead:
+		if id := operation.RetainHead.GetRequestId(); id != "" {
+			return cmp.Or(CheckRequestID(id), checkMountIdentity(operation.RetainHead.GetMount()))
+		}
 		return checkMountIdentity(operation.RetainHead.GetMount())
 	case *catalogv1.Command_Publish:
 		return checkPublish(operation.Publish)

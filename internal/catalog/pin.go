@@ -184,6 +184,9 @@ func (t *transaction) pinCheckpoint(request *controlv1.PinRequest) (*controlv1.P
 			}
 		}
 		mount := t.getOrCreateMount(host, mountID)
+		if mount.GetBase() == nil && mount.GetWorkspaceId() == 0 && !t.isBeforeRevision1() {
+			mount.IsReader = request.GetAllowsStaged() && !request.GetIsMount()
+		}
 		if request.GetIsMount() {
 			mount.IsReadOnlyMount = true
 			t.recordUse(workspace)

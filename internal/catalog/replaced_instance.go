@@ -11,7 +11,7 @@ import (
 
 // A session with a new instance id is that of a rebooted host, of an old disk, or of a clone whose original is only
 // stalled. The catalog cannot tell which, so the mounts that it does not claim may still hold unsaved changes. Their
-// pins move to an expired host id, until the replaced process pins them itself, or the id is removed or expires.
+// pins move to an expired host id, until the replaced process pins them itself, or an operator removes the id.
 
 const replacedInstanceReason = "another daemon with the same host id has replaced its session"
 

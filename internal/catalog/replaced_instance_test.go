@@ -19,14 +19,17 @@ func (h *testHost) startInstance(instanceID string) {
 }
 
 // replaceOriginal returns the trimmed base of a mount of the instance "original", whose session a clone has taken.
-func (f *fixture) replaceOriginal() (base *controlv1.Checkpoint) {
+func (f *fixture) replaceOriginal() (base *controlv1.Checkpoint) { return f.replaceInstance("clone") }
+
+// replaceInstance is replaceOriginal for a clone with the instance id cloneID.
+func (f *fixture) replaceInstance(cloneID string) (base *controlv1.Checkpoint) {
 	host := f.newHost("a")
 	host.startInstance("original")
 	mount := host.mountExpiring()
 	base = mount.workspace.GetHead()
 	f.requireApplied("", &controlv1.SetOptionsRequest{Name: "job", KeepLast: new(uint64(1))})
 	mount.publish(mount.startAttempt())
-	host.startInstance("clone")
+	host.startInstance(cloneID)
 	return base
 }
 
@@ -49,20 +52,52 @@ func TestCloneReleasesNoBaseThatOnlyItsOriginalHolds(t *testing.T) {
 
 func TestWorkspaceOfAStalledOriginalDoesNotExpire(t *testing.T) {
 	t.Parallel()
-	if knownbug.ExpectFailure(t, "clone-releases-trimmed-base", "the workspace has expired") {
-		return
-	}
 	f := newFixture(t)
 	expiry := &catalogv1.ExpireWorkspaces{WorkspaceIds: []uint64{f.replaceOriginal().GetWorkspaceId()}}
 	f.now = f.now.Add(2 * time.Hour)
 	require.Zero(t, requireResponse[uint64](f, "", expiry), "the workspace has expired")
+	require.Equal(t, []string{"job"}, f.deleteOlderThan(time.Minute).GetSkippedNames())
+
+	f.requireApplied("", &controlv1.RemoveHostRequest{Host: getReplacedInstanceID("a", "original")})
+	f.now = f.now.Add(2 * time.Hour)
+	require.EqualValues(t, 1, requireResponse[uint64](f, "", expiry))
+}
+
+func TestExpiryOfRevision0IgnoresAReplacedInstance(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t)
+	f.isRevision0 = true
+	expiry := &catalogv1.ExpireWorkspaces{WorkspaceIds: []uint64{f.replaceOriginal().GetWorkspaceId()}}
+	f.now = f.now.Add(2 * time.Hour)
+	require.EqualValues(t, 1, requireResponse[uint64](f, "", expiry))
+}
+
+func TestOriginalFindsItsBaseAfterAnyStall(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t)
+	base := f.replaceOriginal()
+	f.requireApplied("", &catalogv1.ExpireHosts{
+		HostIds: []string{getReplacedInstanceID("a", "original")}, ReplacedBefore: f.now.UnixNano(),
+	})
+	require.True(t, f.newReader().isRetainedOrPinned(getCheckpointID(base)), "the base has no pin")
+}
+
+func TestRestartedCopyOfARunningMachineReleasesNoBase(t *testing.T) {
+	t.Parallel()
+	if knownbug.ExpectFailure(t, "clone-releases-trimmed-base", "the base has no pin") {
+		return
+	}
+	f := newFixture(t)
+	base := f.replaceInstance("original")
+	require.True(t, f.newReader().isRetainedOrPinned(getCheckpointID(base)), "the base has no pin")
 }
 
 func TestPinsOfAReplacedInstanceEnd(t *testing.T) {
 	t.Parallel()
 	id := getReplacedInstanceID("a", "original")
 	for name, release := range map[string]func(*fixture){
-		"expiry": func(f *fixture) {
+		"expiry in revision 0": func(f *fixture) {
+			f.isRevision0 = true
 			f.requireApplied("", &catalogv1.ExpireHosts{HostIds: []string{id}, ReplacedBefore: f.now.UnixNano()})
 		},
 		"removal": func(f *fixture) {

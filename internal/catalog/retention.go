@@ -108,7 +108,8 @@ func (t *transaction) isExemptFromSelection(workspace *catalogv1.Workspace, f fi
 		return false
 	}
 	isMounted := func(mount *catalogv1.Mount) bool {
-		return isMountOf(mount, workspace) && mount.GetLostReason() != UnmountedReason
+		isReader := mount.GetIsReader() && mount.GetWorkspaceId() == 0
+		return t.isMountOf(mount, workspace) && mount.GetLostReason() != UnmountedReason && !isReader
 	}
 	return (f.minimumAge != 0 && t.isWaitingForStore(workspace)) ||
 		slices.ContainsFunc(t.listPinningMounts(workspace.GetId()), isMounted)
@@ -187,16 +188,17 @@ func (t *transaction) scheduleExpiry(workspace *catalogv1.Workspace, start int64
 }
 
 // isInUse reports whether workspace is protected, mounted read-only, or has a layer that may hold unsaved changes.
-func (r *Reader) isInUse(workspace *catalogv1.Workspace) bool {
+func (t *transaction) isInUse(workspace *catalogv1.Workspace) bool {
 	return workspace.GetOptions().GetProtect() ||
-		slices.ContainsFunc(r.listPinningMounts(workspace.GetId()), func(mount *catalogv1.Mount) bool {
-			return isMountOf(mount, workspace)
+		slices.ContainsFunc(t.listPinningMounts(workspace.GetId()), func(mount *catalogv1.Mount) bool {
+			return t.isMountOf(mount, workspace)
 		})
 }
 
-func isMountOf(mount *catalogv1.Mount, workspace *catalogv1.Workspace) bool {
-	// The copy for a replaced instance keeps only checkpoints. Far more often than not, its mount no longer exists.
-	return getMountedID(mount) == workspace.GetId() && mount.GetLostReason() != replacedInstanceReason
+// isMountOf counts the copy for a replaced instance, whose original may still have the mount.
+func (t *transaction) isMountOf(mount *catalogv1.Mount, workspace *catalogv1.Workspace) bool {
+	isIgnored := t.isBeforeRevision1() && mount.GetLostReason() == replacedInstanceReason
+	return getMountedID(mount) == workspace.GetId() && !isIgnored
 }
 
 // getMountedID returns the id of the workspace that mount shows.

@@ -121,6 +121,26 @@ func TestSelectionSkipsAMountWhoseLeaseHasExpired(t *testing.T) {
 	require.Equal(t, []string{"mounted", "read"}, f.deleteOlderThan(time.Minute).GetDeletedNames())
 }
 
+func TestSelectionTakesAWorkspaceThatIsOnlyBeingRead(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t)
+	a := f.newHost("a")
+	pin := func(name string, allowsStaged bool) *controlv1.Checkpoint {
+		a.createWorkspace(name).release()
+		request := &controlv1.PinRequest{Mount: a.newMount().getIdentity(), Ref: name, AllowsStaged: allowsStaged}
+		return requireResponse[*controlv1.PinResponse](f, "a", request).GetCheckpoint()
+	}
+	exported := pin("exported", true)
+	pin("mounted", false) // A host of release 0.2.0 does not set is_mount.
+	f.isRevision0 = true
+	pin("replayed", true)
+	f.now = f.now.Add(time.Hour)
+	requireEqualMessage(t, &controlv1.DeleteMatchingResponse{
+		DeletedNames: []string{"exported"}, SkippedNames: []string{"mounted", "replayed"},
+	}, f.deleteOlderThan(time.Minute))
+	require.True(t, f.newReader().isRetainedOrPinned(getCheckpointID(exported)))
+}
+
 func TestSelectorWithAMistakeOfSyntaxSelectsNothing(t *testing.T) {
 	f := newFixture(t)
 	for _, selector := range []string{"tier != keep", "tier!=keep ,a", "tier= keep", "tier!==keep", `tier!="keep"`} {

@@ -76,7 +76,7 @@ func (c *Client) Publish(ctx context.Context, request *controlv1.PublishRequest)
 func (c *Client) RetainHead(
 	ctx context.Context, request *controlv1.RetainHeadRequest,
 ) (*controlv1.RetainHeadResponse, error) {
-	return invoke(ctx, c, policy{name: "RetainHead", isMutating: true}, service.RetainHead, request)
+	return invoke(ctx, c, policy{name: "RetainHead", isMutating: true}, service.RetainHead, ensureRequestID(request))
 }
 
 // FindProbe reports whether the leader's store has an object that this host wrote.
@@ -211,6 +211,7 @@ func (c *Client) RemoveHost(
 	ctx context.Context, request *controlv1.RemoveHostRequest,
 ) (*controlv1.RemoveHostResponse, error) {
 	p := newRepeatablePolicy("RemoveHost", request.GetRequestId())
+	p.isLongRunning = true // The leader waits for the store.
 	return invoke(ctx, c, p, service.RemoveHost, ensureRequestID(request))
 }
 

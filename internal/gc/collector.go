@@ -113,6 +113,12 @@ func New(config Config) (*Collector, error) {
 func (c *Collector) Collect(
 	ctx context.Context, request *controlv1.CollectRequest,
 ) (*controlv1.CollectResponse, error) {
+	// A dry run opens its view after this, because another cycle deletes packs that an earlier view retains.
+	release, err := c.acquireCycleSlot(ctx)
+	if err != nil {
+		return nil, err
+	}
+	defer release()
 	if request.GetDryRun() {
 		return c.simulateCycle(ctx, request.GetFullScan())
 	}
@@ -121,7 +127,12 @@ func (c *Collector) Collect(
 
 // CollectDue is Collect for a schedule with the given interval. It defers traces that would cost much and free little.
 func (c *Collector) CollectDue(ctx context.Context, interval time.Duration) error {
-	_, err := c.runCycle(ctx, &cycle{target: liveTarget{c}, interval: interval})
+	release, err := c.acquireCycleSlot(ctx)
+	if err != nil {
+		return err
+	}
+	defer release()
+	_, err = c.runCycle(ctx, &cycle{target: liveTarget{c}, interval: interval})
 	return err
 }
 
@@ -148,13 +159,17 @@ func (c *Collector) simulateCycle(
 	return c.runCycle(ctx, &cycle{target: target, isFullScan: isFullScan, isDryRun: true})
 }
 
-func (c *Collector) runCycle(ctx context.Context, run *cycle) (*controlv1.CollectResponse, error) {
+func (c *Collector) acquireCycleSlot(ctx context.Context) (release func(), err error) {
 	select {
 	case c.cycleSlot <- struct{}{}:
-		defer func() { <-c.cycleSlot }()
+		return func() { <-c.cycleSlot }, nil
 	case <-ctx.Done():
 		return nil, ctx.Err()
 	}
+}
+
+// runCycle needs cycleSlot.
+func (c *Collector) runCycle(ctx context.Context, run *cycle) (*controlv1.CollectResponse, error) {
 	run.Collector = c
 	run.totals = &controlv1.CollectResponse{}
 	run.startedAt = time.Now()

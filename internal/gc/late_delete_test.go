@@ -3,6 +3,7 @@ package gc_test
 import (
 	"context"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -11,6 +12,7 @@ import (
 	"github.com/nuvola-labs/tine/api/controlv1"
 	"github.com/nuvola-labs/tine/internal/backup"
 	"github.com/nuvola-labs/tine/internal/errcode"
+	"github.com/nuvola-labs/tine/internal/knownbug"
 	"github.com/nuvola-labs/tine/internal/pack"
 	"github.com/nuvola-labs/tine/internal/server"
 	"github.com/nuvola-labs/tine/internal/server/servertest"
@@ -39,6 +41,20 @@ func (f *fixture) countPendingDeletions() (count int) {
 	return count
 }
 
+// restoreBackup ends all faults of the store, and returns once the audit has found no corruption.
+func (f *fixture) restoreBackup(name string) {
+	t := f.t
+	f.cluster.Stop(0)
+	f.interceptor.Store(nil)
+	f.cluster.Directories[0] = t.TempDir()
+	require.NoError(t, server.Restore(t.Context(), f.cluster.BuildConfig(0), name, f.cluster.Members))
+	f.cluster.Restart(0)
+	require.Empty(t, f.waitForAudit().GetCorruptCheckpoints())
+	session, err := f.host.Reconcile(t.Context(), &controlv1.ReconcileRequest{HostId: "reader"})
+	require.NoError(t, err)
+	f.flushBases = session.GetFlushBases()
+}
+
 func TestLateDeleteAfterTheRestoreOfAnOlderBackup(t *testing.T) {
 	f, objects := newMemoryFixture(t, servertest.Options{})
 	trunk := f.importContents("main", generateContents(1, 20, 500))
@@ -53,15 +69,7 @@ func TestLateDeleteAfterTheRestoreOfAnOlderBackup(t *testing.T) {
 		require.Error(t, err)
 		require.Equal(t, 1, f.countPendingDeletions())
 	}
-	f.cluster.Stop(0)
-	f.interceptor.Store(nil)
-	f.cluster.Directories[0] = t.TempDir()
-	require.NoError(t, server.Restore(t.Context(), f.cluster.BuildConfig(0), older.GetName(), f.cluster.Members))
-	f.cluster.Restart(0)
-	require.Empty(t, f.waitForAudit().GetCorruptCheckpoints())
-	session, err := f.host.Reconcile(t.Context(), &controlv1.ReconcileRequest{HostId: "reader"})
-	require.NoError(t, err)
-	f.flushBases = session.GetFlushBases()
+	f.restoreBackup(older.GetName())
 	fork, err := f.host.Fork(t.Context(), &controlv1.ForkRequest{Ref: "main", Name: "fork"})
 	require.NoError(t, err)
 
@@ -81,6 +89,39 @@ func TestLateDeleteAfterTheRestoreOfAnOlderBackup(t *testing.T) {
 	require.Equal(t, 1, f.countPendingDeletions(), "only the DELETE in doubt has a record")
 	require.NoError(t, f.getBackups().PruneDeletions(t.Context(), time.Now().Add(2*backup.DeletionRetention)))
 	require.Zero(t, f.countPendingDeletions())
+}
+
+func TestLateDeleteFromAStoreThatAcceptedNoWrite(t *testing.T) {
+	if knownbug.ExpectFailure(t, "late-delete-after-restore", "the fork has lost its packs") {
+		return
+	}
+	f, objects := newMemoryFixture(t, servertest.Options{})
+	trunk := f.importContents("main", generateContents(1, 20, 500))
+	older, err := f.host.Backup(t.Context(), &controlv1.BackupRequest{})
+	require.NoError(t, err)
+	trunk.releaseAndDelete()
+	f.backUpCatalog()
+	keys, _ := f.listPacks()
+	var isSent atomic.Bool
+	f.setInterceptor(func(_ context.Context, operation store.Operation, key string, proceed func() error) error {
+		isPack := strings.HasPrefix(key, pack.GetKeyPrefix(f.cluster.ClusterID))
+		if operation == store.OperationDelete && isPack {
+			isSent.Store(true) // The request is delayed.
+		} else if operation != store.OperationPut {
+			return proceed()
+		}
+		return errcode.Unavailable
+	})
+	_, err = f.host.Collect(t.Context(), &controlv1.CollectRequest{})
+	require.Error(t, err)
+	f.restoreBackup(older.GetName())
+	fork, err := f.host.Fork(t.Context(), &controlv1.ForkRequest{Ref: "main", Name: "fork"})
+	require.NoError(t, err)
+	if isSent.Load() {
+		require.NoError(t, objects.Delete(t.Context(), keys))
+	}
+	_, err = f.readContents(fork.GetWorkspace().GetHead())
+	require.NoError(t, err, "the fork has lost its packs")
 }
 
 func TestStoreThatAcceptsNoWriteIsStillCollected(t *testing.T) {

@@ -20,7 +20,7 @@ import (
 // that instance has shown that it is. So it is the copy that is fenced, not the host on which jobs run.
 
 const (
-	// The renewals of a dead process may still arrive, but not over this many separate intervals.
+	// The renewals of a dead process may still arrive, but the service counts only those that follow a new reply.
 	provingRenewalCount    = 4
 	provingRenewalInterval = time.Second
 )

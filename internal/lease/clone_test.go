@@ -306,3 +306,52 @@ func TestRunningCloneReleasesOnlyItsOwnMounts(t *testing.T) {
 	require.Len(t, pinned.GetCheckpoints(), 1)
 	require.Equal(t, "original", pinned.GetCheckpoints()[0].GetWorkspace())
 }
+
+// cutOffService keeps the renewals that a Keeper sends while their replies are lost.
+type cutOffService struct {
+	lease.Service
+	isCutOff atomic.Bool
+	delayed  chan *controlv1.RenewRequest
+}
+
+func (s *cutOffService) Renew(
+	ctx context.Context, request *controlv1.RenewRequest,
+) (*controlv1.RenewResponse, error) {
+	if !s.isCutOff.Load() {
+		return s.Service.Renew(ctx, request)
+	}
+	select {
+	case s.delayed <- request:
+	case <-ctx.Done():
+	}
+	return nil, errcode.Unavailable
+}
+
+func TestDelayedRenewalsOfADeadProcessDoNotShowThatItRuns(t *testing.T) {
+	t.Parallel()
+	cluster := servertest.Start(t, servertest.Options{
+		Grace:     time.Hour,
+		Configure: func(_ int, config *server.Config) { config.TakeoverDelay = time.Hour },
+	})
+	service := &cutOffService{Service: cluster.NewClient(t, "a"), delayed: make(chan *controlv1.RenewRequest)}
+	keeper := lease.NewKeeper(lease.Config{Service: service, HostID: "a", InstanceID: "dead", CallTimeout: waitTimeout})
+	runKeeper(t, keeper)
+	require.NoError(t, keeper.WaitForSession(t.Context()))
+	getRenewalCount := func() uint64 {
+		request := &controlv1.RenewRequest{HostId: "a", InstanceId: "rebooted"}
+		response, err := service.Service.Renew(t.Context(), request)
+		require.NoError(t, err)
+		return response.GetOtherInstance().GetRenewalCount()
+	}
+	require.Eventually(t, func() bool { return getRenewalCount() >= 2 }, waitTimeout, pollInterval,
+		"the renewals of a running process count")
+
+	service.isCutOff.Store(true)
+	var counts []uint64
+	for range 5 {
+		_, err := service.Service.Renew(t.Context(), <-service.delayed)
+		require.NoError(t, err)
+		counts = append(counts, getRenewalCount())
+	}
+	require.Equal(t, counts[0], counts[4])
+}

@@ -9,6 +9,7 @@ import (
 	"log/slog"
 	"math/rand/v2"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/semaphore"
@@ -99,6 +100,8 @@ type Keeper struct {
 	// sessionToken is in every Reconcile since the one that started session. It is empty if there has been none.
 	sessionToken string
 	duplicates   duplicateDetector
+	// renewalReplyCount needs no mutex.
+	renewalReplyCount atomic.Uint64
 	// duplicateError is set while the first session waits for another instance to end. cloneError is final.
 	duplicateError error
 	cloneError     error

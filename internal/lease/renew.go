@@ -58,7 +58,7 @@ func (k *Keeper) isClone() bool {
 func (k *Keeper) newRenewRequest(peerListVersion uint64, backoff time.Duration) *controlv1.RenewRequest {
 	return &controlv1.RenewRequest{
 		HostId: k.config.HostID, InstanceId: k.config.InstanceID, PeerListVersion: peerListVersion,
-		BackoffNanoseconds: int64(backoff),
+		BackoffNanoseconds: int64(backoff), ReplyNumber: k.renewalReplyCount.Load() + 1,
 	}
 }
 
@@ -88,6 +88,9 @@ func (k *Keeper) renew(ctx context.Context, peerListVersion uint64, backoff time
 	defer cancel()
 	sentAt := Now()
 	response, err := k.config.Service.Renew(ctx, k.newRenewRequest(peerListVersion, backoff))
+	if err == nil {
+		k.renewalReplyCount.Add(1)
+	}
 
 	k.mutex.Lock()
 	k.setRenewalError(err)

@@ -14,8 +14,8 @@ const (
 	// removedHostRetention is how long the id of a removed host is rejected. Its certificate name is rejected
 	// permanently.
 	removedHostRetention = 30 * 24 * time.Hour
-	// replacedInstanceRetention is how long the original of a clone may stall, and still find its mounts pinned.
-	replacedInstanceRetention = 30 * 24 * time.Hour
+	// replacedInstanceAlertAge is how long the metrics omit the pins of a replaced instance, which any crash may leave.
+	replacedInstanceAlertAge = 30 * 24 * time.Hour
 )
 
 // runHostExpiry deletes the rows of hosts that have left with no mount, as those of an autoscaled fleet do.
@@ -28,8 +28,6 @@ func (s *server) runHostExpiry(ctx context.Context) {
 		}
 		for {
 			ids, err := readLatest(ctx, s, func(reader *catalog.Reader) ([]string, error) {
-				steadyTime := reader.GetSteadyTime(s.readClock())
-				expiry.ReplacedBefore = steadyTime.Add(-replacedInstanceRetention).UnixNano()
 				return reader.ListExpiredHosts(expiry, hostExpiryBatchSize)
 			})
 			if err != nil || len(ids) == 0 {
@@ -50,4 +48,10 @@ func getLapsedDuration(host catalog.HostState, now time.Time) time.Duration {
 		return 0
 	}
 	return max(now.Sub(time.Unix(0, host.GetLapsedAt())), 0)
+}
+
+// needsRemoval reports whether host, which is not live, has pins of which the metrics must tell an operator.
+func needsRemoval(host catalog.HostState, now time.Time) bool {
+	isRecent := host.GetIsReplacedInstance() && getLapsedDuration(host, now) < replacedInstanceAlertAge
+	return host.GetMountCount() > 0 && !isRecent
 }

@@ -14,11 +14,12 @@ import (
 	"github.com/nuvola-labs/tine/api/controlv1"
 	"github.com/nuvola-labs/tine/internal/catalog"
 	"github.com/nuvola-labs/tine/internal/catalog/catalogv1"
+	"github.com/nuvola-labs/tine/internal/errcode"
 	"github.com/nuvola-labs/tine/internal/pki"
 )
 
 const (
-	removalRecordTimeout  = 2 * time.Second
+	removalRecordTimeout  = 20 * time.Second
 	removalRecordInterval = 10 * time.Second
 )
 
@@ -40,10 +41,17 @@ func (s *server) RemoveHost(
 				host.GetName()))
 		}
 	}
+	if request.Msg.GetLapsedFor() != nil {
+		return response, nil // It rejects no id and no name.
+	}
 	// The caller may have removed itself.
 	recordCtx, cancel := context.WithTimeout(context.WithValue(ctx, identityKey{}, nil), removalRecordTimeout)
 	defer cancel()
-	_ = s.syncRemovals(recordCtx) // runRemovalRecording repeats it.
+	if err := s.syncRemovals(recordCtx); err != nil { // runRemovalRecording repeats it.
+		return nil, errcode.OutcomeUnknown.Errorf("host %q is removed, but a restore of the catalog would undo that "+
+			"until the store has its record; repeat the call with the same request id: %w: %s",
+			request.Msg.GetHost(), errStoreFailure, err.Error())
+	}
 	return response, nil
 }
 

@@ -1,7 +1,9 @@
 package server_test
 
 import (
+	"context"
 	"errors"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -10,7 +12,9 @@ import (
 	"github.com/nuvola-labs/tine/api/controlv1"
 	"github.com/nuvola-labs/tine/internal/catalog"
 	"github.com/nuvola-labs/tine/internal/errcode"
+	"github.com/nuvola-labs/tine/internal/server"
 	"github.com/nuvola-labs/tine/internal/server/servertest"
+	"github.com/nuvola-labs/tine/internal/store"
 )
 
 func TestRemovalByIDRejectsANameThatOnlyAnOlderLapsedIDShares(t *testing.T) {
@@ -65,4 +69,35 @@ func TestRemovalByIDKeepsTheNameOfALapsedIDWithMounts(t *testing.T) {
 	_, err = older.StartSession(t.Context())
 	require.NoError(t, err)
 	require.Len(t, response.GetWarnings(), 1)
+}
+
+func TestRemovalSucceedsOnlyWithItsRecordInTheStore(t *testing.T) {
+	var isStoreFull atomic.Bool
+	cluster, host := startParallel(t, servertest.Options{Configure: func(_ int, config *server.Config) {
+		config.Store = store.WithInterceptor(config.Store,
+			func(_ context.Context, operation store.Operation, _ string, proceed func() error) error {
+				if operation == store.OperationPut && isStoreFull.Load() {
+					return errcode.NoSpace
+				}
+				return proceed()
+			})
+	}})
+	removed := cluster.NewHost(t, "removed-host")
+	r := restorer{t, cluster, host}
+	name := r.createBackup()
+	isStoreFull.Store(true)
+	request := &controlv1.RemoveHostRequest{RequestId: "removal", Host: "removed-host"}
+	_, err := host.RemoveHost(t.Context(), request)
+	require.Equal(t, errcode.OutcomeUnknown, errcode.Classify(err), "%v", err)
+	require.ErrorContains(t, err, `host "removed-host" is removed`)
+	_, err = removed.StartSession(t.Context())
+	require.ErrorIs(t, err, catalog.ErrHostRemoved)
+
+	isStoreFull.Store(false)
+	response, err := host.RemoveHost(t.Context(), request)
+	require.NoError(t, err)
+	require.Equal(t, []string{removed.ID}, response.GetHostIds())
+	r.restoreBackup(name)
+	_, err = removed.StartSession(t.Context())
+	require.ErrorIs(t, err, catalog.ErrHostRemoved)
 }

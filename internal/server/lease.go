@@ -88,7 +88,7 @@ func (s *server) buildRenewal(
 func (s *server) findOtherInstance(host catalog.HostState, request *controlv1.RenewRequest) *controlv1.SessionHolder {
 	if host.GetInstanceId() == "" || host.GetInstanceId() == request.GetInstanceId() {
 		backoff := min(max(time.Duration(request.GetBackoffNanoseconds()), 0), s.config.Grace/8)
-		s.leases.recordHolderRenewal(host.GetId(), host.GetName(), time.Now().Add(backoff))
+		s.leases.recordHolderRenewal(host.GetId(), host.GetName(), request.GetReplyNumber(), time.Now().Add(backoff))
 		return nil
 	}
 	renewalCount, idleTime := s.leases.getHolderActivity(host.GetId(), time.Now())
@@ -103,7 +103,7 @@ func (s *server) Reconcile(
 ) (*connect.Response[controlv1.ReconcileResponse], error) {
 	// Before the commit, or the new session could be lapsed for the old one's idle time.
 	s.leases.recordContact(request.Msg.GetHostId(), getHostName(ctx), time.Now())
-	s.leases.recordHolderRenewal(request.Msg.GetHostId(), getHostName(ctx), time.Now())
+	s.leases.recordHolderRenewal(request.Msg.GetHostId(), getHostName(ctx), 0, time.Now())
 	command := &catalogv1.Command{Operation: &catalogv1.Command_Reconcile{Reconcile: request.Msg}}
 	response, err := executeCall[controlv1.ReconcileResponse](ctx, s, request.Header(), command)
 	if err != nil || request.Msg.GetIsPinOnly() {

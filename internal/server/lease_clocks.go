@@ -30,6 +30,7 @@ type leaseClock struct {
 	// holderIdleFrom is the time of its last renewal, plus the backoff that this announced.
 	holderRenewalCount uint64
 	holderIdleFrom     time.Time
+	holderReplyNumber  uint64
 }
 
 func (c *leaseClocks) resetAll() {
@@ -53,11 +54,16 @@ func (c *leaseClocks) recordContact(hostID, hostName string, now time.Time) (lap
 	return clock.lapsingSession
 }
 
-func (c *leaseClocks) recordHolderRenewal(hostID, hostName string, idleFrom time.Time) {
+// recordHolderRenewal does not count a renewal that repeats a replyNumber other than 0. Its sender has received
+// nothing in between, so it may have died long before the first of them arrived.
+func (c *leaseClocks) recordHolderRenewal(hostID, hostName string, replyNumber uint64, idleFrom time.Time) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	if clock := c.hosts[hostID]; clock != nil && clock.hostName == hostName {
-		clock.holderRenewalCount++
+		if replyNumber == 0 || replyNumber != clock.holderReplyNumber {
+			clock.holderRenewalCount++
+		}
+		clock.holderReplyNumber = replyNumber
 		clock.holderIdleFrom = idleFrom
 	}
 }

@@ -104,7 +104,7 @@ func (c stateCollector) Collect(samples chan<- prometheus.Metric) {
 		mountCount += host.GetMountCount()
 		if host.IsLive {
 			liveCount++
-		} else if host.GetMountCount() > 0 && !host.GetIsReplacedInstance() { // Those pins end by themselves.
+		} else if needsRemoval(host, time.Now()) {
 			lapsedMountCount += host.GetMountCount()
 			oldestLapse = max(oldestLapse, getLapsedDuration(host, time.Now()))
 		}

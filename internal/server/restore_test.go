@@ -1,6 +1,7 @@
 package server_test
 
 import (
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -44,6 +45,15 @@ func (r restorer) listRestoreRecords() (keys []string) {
 	return keys
 }
 
+// countRecordedRestores counts a restore once, although concurrent tasks may each write a record of it.
+func (r restorer) countRecordedRestores() int {
+	prefixes := map[string]bool{}
+	for _, key := range r.listRestoreRecords() {
+		prefixes[key[:strings.LastIndexByte(key, '-')]] = true
+	}
+	return len(prefixes)
+}
+
 // The indexes in a backup that follows a restore are ahead of the clock.
 func TestRestoringOneBackupTwiceRepeatsNoID(t *testing.T) {
 	cluster, host := startParallel(t, servertest.Options{})
@@ -62,8 +72,8 @@ func TestIDsGrowWhicheverBackupIsRestored(t *testing.T) {
 	r := restorer{t, cluster, host}
 	oldest := r.createBackup()
 	r.restoreBackup(oldest)
-	require.Eventually(t, func() bool { return len(r.listRestoreRecords()) == 1 }, waitTimeout, pollInterval)
+	require.Eventually(t, func() bool { return r.countRecordedRestores() == 1 }, waitTimeout, pollInterval)
 	secondID := r.restoreBackup(r.createBackup())
-	require.Eventually(t, func() bool { return len(r.listRestoreRecords()) == 2 }, waitTimeout, pollInterval)
+	require.Eventually(t, func() bool { return r.countRecordedRestores() == 2 }, waitTimeout, pollInterval)
 	require.Greater(t, r.restoreBackup(oldest), secondID)
 }

@@ -6,7 +6,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/nuvola-labs/tine/api/controlv1"
-	"github.com/nuvola-labs/tine/internal/backup"
 	"github.com/nuvola-labs/tine/internal/catalog"
 	"github.com/nuvola-labs/tine/internal/server/servertest"
 )
@@ -26,13 +25,6 @@ func TestRemovedHostIDStaysRejectedAfterARestore(t *testing.T) {
 		_, err := host.RemoveHost(t.Context(), &controlv1.RemoveHostRequest{Host: removed.ID})
 		require.NoError(t, err)
 	}
-	// The call waits only briefly for the store.
-	backups := backup.Repository{Store: cluster.Store, ClusterID: cluster.ClusterID}
-	require.Eventually(t, func() bool {
-		removalTimes, _ := backups.ListRemovedIDs(t.Context())
-		return len(removalTimes) == 2
-	}, waitTimeout, pollInterval)
-
 	r.restoreBackup(name)
 	for _, removed := range []*servertest.Host{inBackup, afterBackup} {
 		_, err := removed.StartSession(t.Context())

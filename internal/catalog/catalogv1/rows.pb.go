@@ -587,7 +587,9 @@ type Mount struct {
 	// A claim created the row, for its pins alone.
 	IsFromClaim bool `protobuf:"varint,11,opt,name=is_from_claim,json=isFromClaim,proto3" json:"is_from_claim,omitempty"`
 	// Its lease had PURPOSE_IMPORT. It is false before format version 3.
-	IsImport      bool `protobuf:"varint,12,opt,name=is_import,json=isImport,proto3" json:"is_import,omitempty"`
+	IsImport bool `protobuf:"varint,12,opt,name=is_import,json=isImport,proto3" json:"is_import,omitempty"`
+	// A call that only reads, such as an export, created the row. It is false before revision 1.
+	IsReader      bool `protobuf:"varint,13,opt,name=is_reader,json=isReader,proto3" json:"is_reader,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -702,6 +704,13 @@ func (x *Mount) GetIsFromClaim() bool {
 func (x *Mount) GetIsImport() bool {
 	if x != nil {
 		return x.IsImport
+	}
+	return false
+}
+
+func (x *Mount) GetIsReader() bool {
+	if x != nil {
+		return x.IsReader
 	}
 	return false
 }
@@ -1957,7 +1966,7 @@ const file_tine_catalog_v1_rows_proto_rawDesc = "" +
 	"\vaudit_index\x18\x01 \x01(\x04R\n" +
 	"auditIndex\x12\x1d\n" +
 	"\n" +
-	"is_corrupt\x18\x02 \x01(\bR\tisCorrupt\"\xe0\x03\n" +
+	"is_corrupt\x18\x02 \x01(\bR\tisCorrupt\"\xfd\x03\n" +
 	"\x05Mount\x12\x17\n" +
 	"\ahost_id\x18\x01 \x01(\tR\x06hostId\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\tR\x02id\x12!\n" +
@@ -1973,7 +1982,8 @@ const file_tine_catalog_v1_rows_proto_rawDesc = "" +
 	"\x12is_read_only_mount\x18\n" +
 	" \x01(\bR\x0fisReadOnlyMount\x12\"\n" +
 	"\ris_from_claim\x18\v \x01(\bR\visFromClaim\x12\x1b\n" +
-	"\tis_import\x18\f \x01(\bR\bisImport\"\x85\x01\n" +
+	"\tis_import\x18\f \x01(\bR\bisImport\x12\x1b\n" +
+	"\tis_reader\x18\r \x01(\bR\bisReader\"\x85\x01\n" +
 	"\x05Lease\x12\x17\n" +
 	"\ahost_id\x18\x01 \x01(\tR\x06hostId\x12\x19\n" +
 	"\bmount_id\x18\x02 \x01(\tR\amountId\x122\n" +

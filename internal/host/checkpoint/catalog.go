@@ -81,9 +81,12 @@ func (t *Catalog) acquireAfterImports(
 		resolved, _ := call.Control(ctx, c, t.Control.Resolve, &controlv1.ResolveRequest{
 			Ref: request.GetName(),
 		}) // A first import has no head to resolve.
-		if resolved.GetWorkspace().GetHolder().GetPurpose() == controlv1.Purpose_PURPOSE_MOUNT ||
-			time.Until(deadline) < 2*importPollInterval || !call.Sleep(ctx, importPollInterval) {
+		if resolved.GetWorkspace().GetHolder().GetPurpose() == controlv1.Purpose_PURPOSE_MOUNT {
 			return nil, err
+		}
+		if time.Until(deadline) < 2*importPollInterval || !call.Sleep(ctx, importPollInterval) {
+			// The holder may be an earlier try of this request, so the error must not be final.
+			return nil, errcode.Unavailable.Errorf("%s", err.Error())
 		}
 	}
 }

@@ -129,17 +129,24 @@ func (g *Manager) openMount(ctx context.Context, c *call.Call, request openReque
 	return Info{}, o.addLastingEffects(err)
 }
 
-// addLastingEffects makes err an errcode.OutcomeUnknown if the failed opening leaves an effect that no undo removes.
+// addLastingEffects adds to err each effect of the failed opening that no undo removes. The result is an
+// errcode.OutcomeUnknown, unless the request itself causes err: each repetition would then get the same reply.
 func (o *opening) addLastingEffects(err error) error {
+	var effect string
 	switch {
 	case o.hasFenced:
-		return errcode.OutcomeUnknown.Errorf(
-			"the workspace's earlier mount is fenced, but the new one has failed: %w", err)
-	case o.origin == replayedWorkspace && errcode.Classify(err) != errcode.InvalidArgument:
-		return errcode.OutcomeUnknown.Errorf(
-			"the workspace that an earlier try has forked stays, but its new mount has failed: %w", err)
+		effect = "the workspace's earlier mount is fenced, but the new one has failed"
+	case o.origin == replayedWorkspace:
+		effect = "the workspace that an earlier try has forked stays, but its new mount has failed"
 	default:
 		return err
+	}
+	switch errcode.Classify(err) {
+	case errcode.InvalidArgument, errcode.FailedPrecondition, errcode.NotFound, errcode.AlreadyExists,
+		errcode.PermissionDenied, errcode.Unsupported:
+		return fmt.Errorf("%s: %w", effect, err)
+	default:
+		return errcode.OutcomeUnknown.Errorf("%s: %w", effect, err)
 	}
 }
 

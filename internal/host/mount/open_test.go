@@ -94,3 +94,16 @@ func TestOwnerExitDeletesTheWorkspaceOfALostReply(t *testing.T) {
 	require.False(t, f.hasWorkspace("unused"))
 	require.True(t, f.hasWorkspace("taken"))
 }
+
+func TestRepeatedForkThatCannotBeMountedGetsAFinalError(t *testing.T) {
+	t.Parallel()
+	f := startFixture(t)
+	f.faults.cause = errcode.FailedPrecondition
+	require.Equal(t, errcode.OutcomeUnknown, f.runFork("job", "ForkReply#1", 0))
+	f.abandonedForks.remove("job", f.abandonedForks.get("job")) // A restart loses this entry.
+	f.faults.start("Mount#1")
+	request := &tinev1.ForkRequest{RequestId: "job", Ref: "main", Name: "job"}
+	_, err := f.Fork(f.Context(), f.newCall("job"), request, nil)
+	require.Equal(t, errcode.FailedPrecondition, errcode.Classify(err), "%v", err)
+	require.ErrorContains(t, err, "the workspace that an earlier try has forked stays")
+}

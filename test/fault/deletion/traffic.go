@@ -38,7 +38,7 @@ type Config struct {
 	Faults scenario.Schedule
 	// Directory is empty, and gets the mounts.
 	Directory string
-	// LosesDisks says that a host may forget a fork, and then never deletes its workspace.
+	// LosesDisks says that a host may forget a fork, whose workspace then stays until an operator acts.
 	LosesDisks bool
 }
 
@@ -82,6 +82,9 @@ func NewSchedule(config Config) scenario.Schedule {
 		err := config.Faults(ctx, cluster, seed)
 		endFaults()
 		workers.Wait()
+		if config.LosesDisks {
+			err = errors.Join(err, scenario.RemoveReplacedInstances(ctx, cluster))
+		}
 		time.Sleep(settleDuration)
 		return errors.Join(err, errors.Join(t.violations...), t.checkWorkspaces(ctx), t.removeAll(ctx))
 	}

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"os/exec"
+	"strings"
 	"time"
 
 	"google.golang.org/protobuf/types/known/durationpb"
@@ -98,6 +99,20 @@ func (s *leftoverSearch) findPins(ctx context.Context) error {
 					"%s still has the pins of %d mounts after the traffic's end", node.Name, host.MountCount,
 				))
 			}
+		}
+	}
+	return err
+}
+
+// RemoveReplacedInstances does what the manual asks after a host has returned on an old disk. Until then the mounts
+// that the disk lacks may be those of a stalled original, and keep their workspaces.
+func RemoveReplacedInstances(ctx context.Context, cluster *inject.Cluster) error {
+	s := &leftoverSearch{cluster: cluster}
+	status, err := s.getStatus(ctx)
+	for _, host := range status.Hosts {
+		if strings.HasPrefix(host.ID, "replaced-") {
+			_, removeErr := s.runClusterCommand(ctx, "remove-host", host.ID)
+			err = errors.Join(err, removeErr)
 		}
 	}
 	return err
