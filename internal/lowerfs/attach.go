@@ -7,6 +7,7 @@ import (
 	"path/filepath"
 	"slices"
 	"sync"
+	"sync/atomic"
 
 	"github.com/hanwen/go-fuse/v2/fuse"
 
@@ -29,6 +30,8 @@ type attachment struct {
 	useCount int
 	// dropped is set while the dentries are being dropped, and closed afterwards.
 	dropped chan struct{}
+	// singleNameLinks has the node ids of the hard links with one name, once isSingleNameLink has needed them.
+	singleNameLinks atomic.Pointer[map[inode.ID]bool]
 }
 
 func (a *attachment) getHolderKey() *inode.Key {
@@ -146,6 +149,18 @@ func (s *attachments) remove(evicted *attachment) {
 	defer s.mutex.Unlock()
 	delete(s.byName, evicted.name)
 	close(evicted.dropped)
+}
+
+// listWithLinks returns the attachments in use that have hard links.
+func (s *attachments) listWithLinks() (listed []*attachment) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	for _, attached := range s.byName {
+		if attached.useCount > 0 && attached.root.HasLinks() {
+			listed = append(listed, attached)
+		}
+	}
+	return listed
 }
 
 func (s *attachments) find(name string) *attachment {

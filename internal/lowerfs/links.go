@@ -74,3 +74,37 @@ func (f *Filesystem) setCachedLinkCount(parent inode.ID, key *inode.Key) bool {
 func correctLinkCount(counts *snapshot.LinkCounts, key *inode.Key) {
 	key.LinkCount = counts.GetCount(tree.FileID(key.Path), key.LinkCount)
 }
+
+// isSingleNameLink reports whether id is known to be a hard link that has only one name in an attached snapshot.
+// Overlayfs copies such a file up like any other, with no entry in its index, so LoadLinks never gets its id.
+func (f *Filesystem) isSingleNameLink(ctx context.Context, id inode.ID) bool {
+	// An outage of the store must not delay a snapshot whose counts are cached.
+	withoutFetching, cancel := context.WithCancel(ctx)
+	cancel()
+	for _, ctx := range []context.Context{withoutFetching, ctx} {
+		for _, attached := range f.attachments.listWithLinks() {
+			if f.loadSingleNameLinks(ctx, attached)[id] {
+				return true
+			}
+		}
+	}
+	return false
+}
+
+// loadSingleNameLinks returns attached.singleNameLinks, or nil if its hard links cannot be counted.
+func (f *Filesystem) loadSingleNameLinks(ctx context.Context, attached *attachment) map[inode.ID]bool {
+	if ids := attached.singleNameLinks.Load(); ids != nil {
+		return *ids
+	}
+	counts, err := f.reader.WithRetryTimeout(0).CountLinks(ctx, attached.root.Ref)
+	if err != nil {
+		return nil
+	}
+	ids := map[inode.ID]bool{}
+	for _, fileID := range counts.ListSingleNameFiles() {
+		key := inode.Key{Snapshot: attached.key.Snapshot, Path: inode.PathHash(fileID)}
+		ids[key.ComputeLinkID()] = true
+	}
+	attached.singleNameLinks.Store(&ids)
+	return ids
+}

@@ -35,6 +35,16 @@ func (c *LinkCounts) GetCount(id tree.FileID, storedCount uint32) uint32 {
 	return storedCount
 }
 
+// ListSingleNameFiles returns the hard links that have only one name in the snapshot.
+func (c *LinkCounts) ListSingleNameFiles() (ids []tree.FileID) {
+	for id, count := range c.corrected {
+		if count == 1 {
+			ids = append(ids, id)
+		}
+	}
+	return ids
+}
+
 // CountLinks counts the names of the hard links below the directory root. The first call for a root reads every
 // directory that has a hard link, and the result is cached. Concurrent calls share that work, and one that fails leaves
 // its progress to the next.

@@ -82,3 +82,17 @@ func TestOnlyRemainingNameOfAHardLinkKeepsAWrite(t *testing.T) {
 	h.runScript(path, "echo edit >> cache/b; ln cache/b cache/c; tine checkpoint")
 	require.Equal(t, "2\n2\nbase\nedit\nbase\nedit\n", h.runScript(h.runTine("fork", "job").Path, script))
 }
+
+// The stored count of both files is 2, and overlayfs copies them up with no entry in its index.
+func TestOnlyRemainingNameOfAHardLinkSurvivesARestart(t *testing.T) {
+	t.Parallel()
+	h, _ := startHosts(t, devcluster.Options{ServerCount: 1})
+	h.importScript("main", "mkdir cache; echo a > a; echo b > b; ln a b cache")
+	h.runScript(h.runTine("fork", "main", "--name", "parent", "--exclude", "cache/").Path, "rm a b; tine checkpoint")
+	path := h.runTine("fork", "parent", "--name", "job").Path
+	h.runScript(path, "echo edit >> cache/a; mv cache/b moved")
+	h.restartHost("job")
+	const script = "ls . cache > /dev/null; echo again >> moved; cat cache/a moved; tine checkpoint > /dev/null"
+	require.Equal(t, "a\nedit\nb\nagain\n", h.runScript(path, script))
+	require.Equal(t, "b\nagain\n", h.runScript(h.runTine("fork", "job").Path, "cat moved"))
+}

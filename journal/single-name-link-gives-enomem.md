@@ -1,0 +1,16 @@
+# After a restart of its host, a changed file that had been a hard link gave `ENOMEM`, and so did a listing of its directory.
+
+A model developer found it with a random test of operations, exclusions and restarts, in 1 of 6 seeds. That seed failed every time. The first guess, a shortage of memory on the loaded machine, was wrong.
+
+## Cause
+
+An excluded name keeps its entry when the file's other names are removed, so a snapshot can have a hard link with one name. The mount shows it with `st_nlink` 1, and with the node id of a hard link.
+Overlayfs records that id at the copy-up, but makes no entry in its index. After a restart the host loads only the ids of the index, and it answers any other hard link's id [with `ENOMEM`](hard-links.md#one-inode-in-the-mount), so that the kernel never separates a file's names.
+
+## Fix
+
+The handle of a hard link that has one name in its snapshot is stale, like that of an ordinary file. Those ids come from the snapshot's link counts, at the first unknown handle. If the counts are not cached and the store is down, the answer is still `ENOMEM` until it returns.
+
+Giving such a file an ordinary id would not have helped existing layers. Loading the ids before each mount would have made every such mount wait for the store.
+
+`TestOnlyRemainingNameOfAHardLinkSurvivesARestart` failed without the fix, and the seed passes.
