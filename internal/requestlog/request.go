@@ -77,6 +77,15 @@ func (l *Log) FindTarget(id string) (Target, error) {
 	return earlier.target, nil
 }
 
+// FindResponse returns the response of a call with the request id that succeeded, or nil.
+func (l *Log) FindResponse(id string) ([]byte, error) {
+	earlier, err := l.find(hashID(id))
+	if earlier == nil || earlier.state != stateDone {
+		return nil, err
+	}
+	return earlier.result, nil
+}
+
 func (e *entry) accepts(repeated Binding) bool {
 	if repeated.Fingerprint != e.binding.Fingerprint || (repeated.UID != e.binding.UID && repeated.UID != 0) {
 		return false

@@ -53,3 +53,18 @@ func TestCorruptCheckpointIsNotAcknowledgedAgain(t *testing.T) {
 		h.requireError("failed_precondition", "before a restore or recovery", save...)
 	})
 }
+
+func TestRepeatedRunDoesNotCreateItsLostWorkspaceAgain(t *testing.T) {
+	runWithEachRollback(t, func(t *testing.T, first, _ host, method string) {
+		getCommand := func(name string) string {
+			return "tine run main --name " + name + " --request-id " + name + " -- touch output 2>&1"
+		}
+		first.runScript("", getCommand("kept"))
+		rollBack := first.saveCatalog(method)
+		first.runScript("", getCommand("lost"))
+		rollBack()
+		require.Contains(t, first.runScript("", "! "+getCommand("lost")), "which has lost its result")
+		require.Contains(t, first.runScript("", "! "+getCommand("kept")), "has started the command")
+		first.waitForNames([]string{"kept", "main"})
+	})
+}

@@ -88,11 +88,14 @@ check_mounts() {
   done
 }
 
+# run_job HOST ARGUMENT... uses the command line of the release that HOST runs.
+run_job() { TINE_SOCKET=$(get_socket "$1") "/proc/${process_ids[$1]}/exe" run "${@:2}"; }
+
 # check_exchange WRITER READER saves a new workspace on one host, and reads it on the other.
 check_exchange() {
   local name=exchange-$((++exchange_count))
-  call_host "$1" run main --name "$name" -- sh -c 'echo "$0" > new' "$name" 2>&1
-  [[ $(call_host "$2" run "$name" --rm -- cat new) == "$name" ]]
+  run_job "$1" main --name "$name" -- sh -c 'echo "$0" > new' "$name" 2>&1
+  [[ $(run_job "$2" "$name" --rm -- cat new) == "$name" ]]
 }
 
 edit_files() (
@@ -111,7 +114,8 @@ report_step "Write a cluster with the old release"
 install_binary "$old_binary"
 tine dev up --dir cluster --servers 3 --hosts 2 2>&1
 tine dev down --dir cluster
-echo 'max_layer_reserve = "1GiB"' >>cluster/nodes/host1/host.toml
+is_first_release() { [[ $("$old_binary" host --help) == *--max-layer-reserve* ]]; }
+if is_first_release; then echo 'max_layer_reserve = "1GiB"' >>cluster/nodes/host1/host.toml; fi
 for node in "${servers[@]}" host0 host1; do start_node "$node"; done
 for host in host0 host1; do wait_until is_connected "$host"; done
 exchange_count=0
@@ -178,8 +182,13 @@ ps -o pid= --ppid "${process_ids[host0]}" | xargs kill -KILL
 wait_until is_connected host0
 check_mounts
 
-report_step "Replace only a worker, which must be rejected and harm nothing"
-if call_host host0 host upgrade --binary /mnt/bin/tine 2>&3; then false; fi
+if is_first_release; then
+  report_step "Replace only a worker, which must be rejected and harm nothing"
+  if call_host host0 host upgrade --binary /mnt/bin/tine 2>&3; then false; fi
+else
+  report_step "Replace only a worker"
+  call_host host1 host upgrade --binary /mnt/bin/tine
+fi
 check_mounts
 kill -0 "$writer_id"
 
@@ -240,7 +249,10 @@ call_host host1 verify --all
 for name in plain limited owned restored git rescued other busy; do
   for host in host0 host1; do
     call_host "$host" fork "$name" jobs/copy --name "copy-$host-$name"
-    describe_files jobs/copy | diff "expected/$name" - >&2
+    # Since 0.2.0 a restored file has a new mtime in its workspace's mounts, and the saved one in a fork.
+    filter=''
+    if [[ $name == restored ]] && ! is_first_release; then filter='s/ [0-9]+\.[0-9]+ / /'; fi
+    describe_files jobs/copy | sed -E "$filter" | diff <(sed -E "$filter" "expected/$name") - >&2
     if [[ $name == git ]]; then [[ $(git -C jobs/copy fsck >&2 && git -C jobs/copy log -1 --format=%s) == Unsaved ]]; fi
     call_host "$host" discard /mnt/jobs/copy
   done

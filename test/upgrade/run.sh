@@ -13,7 +13,8 @@ directory=$(mktemp -d)
 trap 'rm -rf "$directory"' EXIT
 chmod 755 "$directory"
 mkdir "$directory"/{source,old,new}
-git archive "$revision" | tar -x -C "$directory/source"
+git clone -q --no-checkout . "$directory/source" # A recipe's test uses the history.
+git -C "$directory/source" checkout -q --detach "$(git rev-parse "$revision")"
 go -C "$directory/source" build -tags failpoint -trimpath -buildvcs=false -o "$directory/old" ./cmd/tine
 go build -o "$directory/new" ./cmd/tine
 

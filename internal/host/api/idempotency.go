@@ -14,6 +14,7 @@ import (
 
 	"github.com/nuvola-labs/tine/api/tinev1"
 	"github.com/nuvola-labs/tine/internal/caller"
+	"github.com/nuvola-labs/tine/internal/catalog"
 	"github.com/nuvola-labs/tine/internal/errcode"
 	"github.com/nuvola-labs/tine/internal/host/call"
 	"github.com/nuvola-labs/tine/internal/requestlog"
@@ -58,6 +59,11 @@ func (i *interceptor) runOnce(
 		}
 		return connect.NewResponse(response), proto.UnmarshalOptions{DiscardUnknown: true}.Unmarshal(stored, response)
 	}
+	if _, isFork := request.Any().(*tinev1.ForkRequest); isFork && c.Request.IsRepeated() {
+		if err := i.checkStartedRun(ctx, c); err != nil {
+			return nil, err
+		}
+	}
 	generation := i.service.getCatalogGeneration()
 	c.MayHaveCommitted = c.Request.IsRepeated()
 	response, err := run()
@@ -89,6 +95,16 @@ func (i *interceptor) runOnce(
 		}
 	}
 	return response, nil
+}
+
+// checkStartedRun fails if a restore of the catalog has lost a fork in which `tine run` had started its command.
+// The repetition would create the workspace again, and then not run the command.
+func (i *interceptor) checkStartedRun(ctx context.Context, c *call.Call) error {
+	claim, err := i.requests.FindResponse(catalog.GetRunClaimID(c.RequestID))
+	if claim == nil {
+		return err
+	}
+	return i.service.checkStoredResponse(ctx, c, proto.MessageName(&tinev1.UpdateWorkspaceResponse{}), claim)
 }
 
 func newBinding(request proto.Message, identity caller.Identity) (requestlog.Binding, error) {
