@@ -7,6 +7,7 @@ import (
 	"strconv"
 	"syscall"
 
+	"github.com/prometheus/procfs"
 	"github.com/stretchr/testify/require"
 
 	"github.com/nuvola-labs/tine/internal/supervisor"
@@ -43,11 +44,14 @@ func (h host) stopDaemon() {
 	h.waitForDaemonExit(supervisorPID)
 }
 
+// waitForDaemonExit waits for the supervisor's last thread. Until then Start takes the node for a running one, or finds
+// its data directory locked.
 func (h host) waitForDaemonExit(supervisorPID int) {
 	h.Helper()
 	h.waitUntil("the daemon's exit", func() bool {
-		_, err := os.Readlink(fmt.Sprintf("/proc/%d/exe", supervisorPID))
-		return err != nil
+		process, _ := procfs.NewProc(supervisorPID) // Stat fails too.
+		stat, err := process.Stat()
+		return err != nil || stat.State == "Z" && stat.NumThreads == 1
 	})
 }
 
