@@ -85,9 +85,9 @@ func Open(config Config) (_ *Directory, err error) {
 		return nil, err
 	}
 	stateNames := slices.DeleteFunc(names, func(name string) bool { return !strings.HasPrefix(name, statePrefix) })
-	d.Log, err = openLog(d.join(logName), d.buildLogOptions())
+	d.Log, err = openLog(health, d.join(logName), d.buildLogOptions())
 	if err != nil {
-		return nil, fmt.Errorf("open the log (is another server running on it?): %w", err)
+		return nil, err
 	}
 	stateName, err := d.checkIdentity(identity{formatVersion, config.ClusterID, config.ServerName}, len(stateNames) > 0)
 	if err != nil {

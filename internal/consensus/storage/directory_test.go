@@ -6,8 +6,12 @@ import (
 	"errors"
 	"math/rand/v2"
 	"slices"
+	"strings"
 	"sync"
+	"sync/atomic"
+	"syscall"
 	"testing"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -183,4 +187,29 @@ func FuzzReadArchive(f *testing.F) {
 		requireOneState(t, directory)
 		requireNoError(t, directory.Close())
 	})
+}
+
+func TestOpenFailsIfTheLogCannotBeFlushed(t *testing.T) {
+	disk := vfs.NewMem()
+	requireNoError(t, mustOpen(t, disk).Close()) // Its identity is only in the log's WAL.
+	var failureCount atomic.Int64
+	hasReturned := make(chan struct{})
+	defer close(hasReturned)
+	_, err := Open(buildConfig(errorfs.Wrap(disk, errorfs.InjectorFunc(func(operation errorfs.Op) error {
+		if operation.Kind != errorfs.OpCreate || !strings.HasSuffix(operation.Path, ".sst") {
+			return nil
+		}
+		if failureCount.Add(1) == 1 {
+			return syscall.ENOSPC
+		}
+		select {
+		case <-hasReturned:
+		case <-time.After(time.Minute):
+			t.Error("Open waits for a flush that has failed")
+		}
+		return nil
+	}))))
+	if !errors.Is(err, syscall.ENOSPC) {
+		t.Fatalf("Open returned %v, expected ENOSPC", err)
+	}
 }

@@ -1,10 +1,12 @@
 package storage
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"math"
 	"sync"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2"
 	"go.etcd.io/raft/v3"
@@ -33,12 +35,42 @@ type logView struct {
 	last record
 }
 
-func openLog(path string, options *pebble.Options) (*Log, error) {
-	database, err := pebble.Open(path, options)
-	if err != nil {
-		return nil, err
+// flushRetryTimeout lets a retry succeed after Pebble has deleted obsolete files, which frees space for the next start.
+const flushRetryTimeout = 2 * time.Second
+
+// openLog returns the cause of health if that ends first, because pebble.Open retries the flush of its WAL forever.
+// It cannot be canceled, so it then goes on until the disk works or the process exits.
+func openLog(health context.Context, path string, options *pebble.Options) (*Log, error) {
+	type openResult struct {
+		database *pebble.DB
+		err      error
 	}
-	return &Log{database: database}, nil
+	opened := make(chan openResult)
+	closed := make(chan struct{})
+	go func() {
+		defer close(closed)
+		database, err := pebble.Open(path, options)
+		select {
+		case opened <- openResult{database, err}:
+		case <-health.Done():
+			if err == nil {
+				_ = database.Close() // The caller reports the cause of health.
+			}
+		}
+	}()
+	select {
+	case result := <-opened:
+		if result.err != nil {
+			return nil, fmt.Errorf("open the log (is another server running on it?): %w", result.err)
+		}
+		return &Log{database: result.database}, nil
+	case <-health.Done():
+		select {
+		case <-closed:
+		case <-time.After(flushRetryTimeout):
+		}
+	}
+	return nil, fmt.Errorf("open the log: %w", context.Cause(health))
 }
 
 func buildMarker(position replica.Position, endOffset uint64) record {
