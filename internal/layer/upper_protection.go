@@ -58,3 +58,26 @@ func (l *Layer) ClearUpperProtection(path string, merged *os.File) error {
 	}
 	return release()
 }
+
+// SealAfterUnlink calls unlink, which removes the layer's own regular file at path, and makes the file immutable if
+// that was its last name. An open for writing that had resolved the name earlier then fails with EPERM, where it would
+// have returned a file whose data is lost.
+func (l *Layer) SealAfterUnlink(path string, unlink func() error) error {
+	var upper int
+	err := l.useVolume(func() (err error) {
+		upper, err = fd.OpenBeneath(l.root, overlay.UpperDirectory+"/"+path)
+		return err
+	})
+	if err != nil {
+		return err
+	}
+	defer fd.Close(upper)
+	if err := unlink(); err != nil {
+		return err
+	}
+	var status unix.Stat_t
+	if err := unix.Fstat(upper, &status); err != nil || status.Nlink > 0 {
+		return err
+	}
+	return immutable.SetFlags(upper, immutable.Flag, true)
+}

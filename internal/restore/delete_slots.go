@@ -253,37 +253,56 @@ func formatVerifiedName(status *unix.Stat_t) string {
 func (d slotDeleter) deleteVerifiedFile(at location, verifiedStatus *unix.Stat_t) error {
 	if at.directory == d.staging.directory {
 		failpoint.Reach("restore-before-deletion")
-		return unlinkAt(at.directory, at.name, 0)
+		return d.deleteUnlessChanged(at.name, formatVerifiedName(verifiedStatus))
 	}
 	name := formatVerifiedName(verifiedStatus) + rand.Text()
 	if err := renameAt(at.directory, at.name, d.staging.directory, name, unix.RENAME_NOREPLACE); err != nil {
 		return err
 	}
 	failpoint.Reach("restore-before-deletion")
-	if err := d.deleteUnlessChanged(name); !isConflict(err) {
+	if err := d.deleteUnlessChanged(name, name); !isConflict(err) {
 		return err
 	}
 	return renameAt(d.staging.directory, name, at.directory, at.name, unix.RENAME_NOREPLACE)
 }
 
-func (d slotDeleter) deleteUnlessChanged(name string) error {
+// deleteUnlessChanged deletes name from the staging directory if it has no writer, and the status in verifiedName.
+func (d slotDeleter) deleteUnlessChanged(name, verifiedName string) error {
 	at := d.staging.getLocation(name)
 	status, err := readStatus(at.directory, name)
 	if status == nil {
 		return err
 	}
-	if err := d.checkWriters(at, status, name); err != nil {
-		return err
+	isFile := getType(status) == tree.File
+	if isFile {
+		// A job that has resolved the file's former path can still open it. The lease holds that open until the seal.
+		leased, err := openWithLease(at.directory, name)
+		if errors.Is(err, unix.EAGAIN) {
+			return newChangedError(name)
+		} else if err != nil {
+			return err
+		}
+		defer closeLeasedFile(leased)
+		// A mapping outlasts its descriptor, and only the layer's file shows it.
+		if hasWriter, err := d.config.Layer.HasWriter(at.actualPath); err != nil {
+			return err
+		} else if hasWriter {
+			return newChangedError(name)
+		}
 	}
 	// A writer may have closed the file since the first call.
 	status, err = readStatus(at.directory, name)
 	if status == nil {
 		return err
 	}
-	if !strings.HasPrefix(name, formatVerifiedName(status)) {
+	if !strings.HasPrefix(verifiedName, formatVerifiedName(status)) {
 		return newChangedError(name)
 	}
-	return unlinkAt(at.directory, name, 0)
+	unlink := func() error { return unlinkAt(at.directory, name, 0) }
+	if !isFile {
+		return unlink()
+	}
+	return d.config.Layer.SealAfterUnlink(at.actualPath, unlink)
 }
 
 // resolveVerifiedFiles handles the files that deleteVerifiedFile left, by a crash or because their names were taken.
@@ -291,7 +310,7 @@ func (d slotDeleter) resolveVerifiedFiles() error {
 	names, err := d.config.Layer.ListUpper(d.staging.name)
 	for _, name := range names {
 		if err == nil && strings.HasPrefix(name, verifiedPrefix) {
-			err = d.deleteUnlessChanged(name)
+			err = d.deleteUnlessChanged(name, name)
 		}
 		if isConflict(err) {
 			err = renameAt(d.staging.directory, name, d.config.Root, conflictPrefix+rand.Text(), unix.RENAME_NOREPLACE)

@@ -44,6 +44,9 @@ type Layer interface {
 	// is at path, until release is called. ClearUpperProtection does that for a process that has died.
 	ProtectUpperEntries(path string, merged *os.File) (release func() error, err error)
 	ClearUpperProtection(path string, merged *os.File) error
+	// SealAfterUnlink calls unlink, which removes the regular file at path. If that was the file's last name, every
+	// later open for writing fails.
+	SealAfterUnlink(path string, unlink func() error) error
 	// HasWriter reports whether a process can still write to a regular file.
 	HasWriter(path string) (bool, error)
 	// SetResidueMarker marks a directory of the layer that stays only if it holds excluded files.

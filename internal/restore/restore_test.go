@@ -83,6 +83,8 @@ func (f *fixture) ProtectUpperEntries(string, *os.File) (func() error, error) {
 
 func (f *fixture) ClearUpperProtection(string, *os.File) error { return nil }
 
+func (f *fixture) SealAfterUnlink(_ string, unlink func() error) error { return unlink() }
+
 func (f *fixture) HasWriter(path string) (bool, error) { return false, f.onCall("HasWriter " + path) }
 
 func (f *fixture) HasJobFlag(string) (bool, error) { return true, nil }

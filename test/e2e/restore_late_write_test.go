@@ -2,9 +2,12 @@ package e2e
 
 import (
 	"errors"
+	"fmt"
 	"os"
+	"strings"
 	"testing"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sys/unix"
 
@@ -72,6 +75,31 @@ func TestRestoreIsRejectedWhileAnOpenForWritingWaits(t *testing.T) {
 	require.NoError(t, errors.Join(err, reader.Close(), writer.Wait()))
 	require.Equal(t, "new\njob\n", h.runScript(path, "cat log"))
 	require.Equal(t, "unsaved_changes", code)
+}
+
+// An O_PATH descriptor is what a thread holds between the lookup of its open and the open itself.
+func TestOpenThatResolvedItsPathBeforeARestoreLosesNoWrite(t *testing.T) {
+	t.Parallel()
+	h, _ := startHosts(t, devcluster.Options{ServerCount: 1})
+	h.importScript("main", "mkdir out; echo base | tee replaced edited removed out/{base,edited,a}; ln out/a out/b")
+	h.importScript("target", "echo target | tee replaced edited")
+	path := h.runTine("fork", "main", "--name", "job").Path
+	h.runScript(path, "echo layer | tee edited new out/edited out/new out/c; ln out/c out/d")
+	resolvedPaths := map[string]string{}
+	for _, name := range strings.Fields(h.runScript(path, "find -type f")) {
+		resolved, err := os.OpenFile(path+"/"+name, unix.O_PATH, 0)
+		require.NoError(t, err)
+		defer func() { _ = resolved.Close() }()
+		resolvedPaths[name] = fmt.Sprint("/proc/self/fd/", resolved.Fd())
+	}
+	require.Len(t, resolvedPaths, 11)
+
+	h.runTine("restore", "job", "target")
+	for name, resolvedPath := range resolvedPaths {
+		assert.Error(t, os.WriteFile(resolvedPath, []byte("lost"), 0), name)
+	}
+	require.Equal(t, "edited\nreplaced\ntarget\ntarget\n", h.runScript(path, "ls -A; cat *"))
+	h.runScript(path, "echo job | tee edited replaced")
 }
 
 func TestRestoreRejectsAnImmutableFileAndCheckpointsGoOn(t *testing.T) {

@@ -49,6 +49,7 @@ type Layer interface {
 	ListUpper(path string) ([]string, error)
 	ProtectUpperEntries(path string, merged *os.File) (release func() error, err error)
 	ClearUpperProtection(path string, merged *os.File) error
+	SealAfterUnlink(path string, unlink func() error) error
 	SetResidueMarker(path string) error
 	HasResidueMarker(path string) (bool, error)
 	Sync(attempt uint64) error
