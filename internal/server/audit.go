@@ -13,6 +13,7 @@ import (
 	"github.com/nuvola-labs/tine/api/controlv1"
 	"github.com/nuvola-labs/tine/internal/catalog"
 	"github.com/nuvola-labs/tine/internal/catalog/catalogv1"
+	"github.com/nuvola-labs/tine/internal/failpoint"
 	"github.com/nuvola-labs/tine/internal/gc"
 	"github.com/nuvola-labs/tine/internal/store"
 )
@@ -186,6 +187,7 @@ func (s *server) runRequestedAudits(ctx context.Context) {
 }
 
 func (s *server) auditAll(ctx context.Context) error {
+	failpoint.Pause("server-before-audit")
 	for {
 		var cursor *controlv1.CheckpointID
 		page, err := readLatest(ctx, s, func(reader *catalog.Reader) (page []*controlv1.Checkpoint, err error) {

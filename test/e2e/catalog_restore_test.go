@@ -127,6 +127,30 @@ func TestCommitsThatLostTheirPacksAreImportedAgain(t *testing.T) {
 		tine run main@git:$(git rev-parse trimmed) --rm -- cat file`))
 }
 
+func TestDetachedImportBeforeTheAuditReturnsNoLostCheckpoint(t *testing.T) {
+	t.Parallel()
+	h, _ := startHosts(t, devcluster.Options{ServerCount: 1})
+	repository := h.newDirectory()
+	h.runScript(repository, gitIdentity+`git init -q -b main; echo kept > file; git add .; git commit -qm kept
+		tine import --git . main; git switch -qc side; echo proposed > file; git commit -qam proposed
+		tine import --git . main --detached`)
+	rollBack := h.saveCatalog("restore")
+	h.runTine("delete", "--selector", "tine/derived-from")
+	h.waitUntil("the collection of the deleted packs", func() bool {
+		script := collectPastBackupScript +
+			`; find . -path '*/packs/*' -type f -printf '%f\n' | cut -d- -f1 | sort -u | wc -l`
+		return h.runScript(h.getStoreDirectory(), script) == "1\n"
+	})
+	server := h
+	server.node = h.cluster.ListNodes(devcluster.RoleServer)[0]
+	audit := server.pauseAt("server-before-audit")
+	defer audit.resume()
+	rollBack()
+
+	saved := h.runTine("import", "--git", repository, "main", "--detached")
+	require.Equal(t, "proposed\n", h.runScript("", "tine run "+saved.Workspace+" --rm -- cat file"))
+}
+
 func TestNoRefGetsASecondMeaning(t *testing.T) {
 	runWithEachRollback(t, func(t *testing.T, first, second host, method string) {
 		digests := map[string]string{}

@@ -173,13 +173,30 @@ func (i *Importer) importDetached(
 		if err != nil {
 			return checkpoint.Outcome{}, err
 		}
-		if err := i.retainDetached(ctx, c, w, outcome.Checkpoint); !errors.Is(err, errcode.NotFound) {
+		err = i.confirmIntact(ctx, c, outcome.Checkpoint)
+		if err == nil {
+			err = i.retainDetached(ctx, c, w, outcome.Checkpoint)
+		}
+		if !errors.Is(err, errcode.NotFound) {
 			return outcome, err
 		}
 		if time.Now().After(deadline) || !call.Sleep(ctx, maxSharedPollInterval) {
 			return checkpoint.Outcome{}, newSharedTimeoutError(w)
 		}
 	}
+}
+
+// confirmIntact waits for the audit of found after a restore of the catalog, which a ref's resolution does not. The
+// result is errcode.NotFound if found has lost packs or has gone, so that the caller imports its commit again.
+func (i *Importer) confirmIntact(ctx context.Context, c *call.Call, found *controlv1.Checkpoint) error {
+	request := &controlv1.ConfirmCheckpointRequest{Id: &controlv1.CheckpointID{
+		WorkspaceId: found.GetWorkspaceId(), Sequence: found.GetSequence(), Epoch: found.GetEpoch(),
+	}}
+	response, err := call.Control(ctx, c, i.Catalog.Control.ConfirmCheckpoint, request)
+	if err == nil && !response.GetIsIntact() {
+		return errcode.NotFound.Errorf("checkpoint %s was unusable", checkpoint.FormatRef(found))
+	}
+	return err
 }
 
 func getDetachedTTL(request *tinev1.ImportRequest) time.Duration {
