@@ -53,6 +53,25 @@ func TestGitWorksDuringADescriptorShortage(t *testing.T) {
 	require.Equal(t, " D file\n?? new\n", h.runScript(path, "rm file; git status --short"))
 }
 
+func TestControlSocketReturnsAfterADescriptorShortageInAnUnmount(t *testing.T) {
+	t.Parallel()
+	h, _ := startHosts(t, devcluster.Options{ServerCount: 1})
+	h.importScript("main", "true")
+	socket := filepath.Join(h.newDirectory(), "socket")
+	path := h.runTine("fork", "main", "--name", "job", "--control-socket", socket).Path
+	_, stop := h.startShell(path)
+	defer stop()
+	step := h.pauseAt("unmount-before-abort")
+	waitForReply := h.startTine("unmount", "job")
+	step.waitUntilReached()
+	restoreLimit := h.exhaustDescriptors()
+	step.resume()
+	failure := waitForReply().Error
+	restoreLimit()
+	require.Contains(t, failure.Message, "too many open files")
+	h.waitUntil("the control socket", func() bool { return h.withSocket(socket).tryTine("checkpoint").exitStatus == 0 })
+}
+
 func TestForkFailsIfItCannotBeHiddenFromAJob(t *testing.T) {
 	t.Parallel()
 	h, _ := startHosts(t, devcluster.Options{ServerCount: 1})

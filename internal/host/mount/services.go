@@ -10,6 +10,7 @@ import (
 
 	"github.com/nuvola-labs/tine/internal/caller"
 	"github.com/nuvola-labs/tine/internal/errcode"
+	"github.com/nuvola-labs/tine/internal/fd"
 	"github.com/nuvola-labs/tine/internal/host/call"
 )
 
@@ -37,8 +38,9 @@ func (m *Mount) startServices() error {
 		return nil
 	}
 	err := m.startControlSocket(ctx)
-	if err != nil && m.getState() == stateReadOnly {
-		m.manager.background.Go(func() { m.resumeControlSocket(ctx) })
+	isNew := m.manager.mounts.findByID(m.record.ID) == nil // A failure undoes a new mount.
+	if err != nil && !isNew && (m.getState() == stateReadOnly || isResourceShortage(err)) {
+		m.manager.background.Go(func() { m.resumeControlSocket(ctx, err) })
 	}
 	return err
 }
@@ -57,16 +59,21 @@ func (m *Mount) startControlSocket(ctx context.Context) error {
 	return err
 }
 
-// resumeControlSocket creates a socket that lies inside its mount, once that is writable.
-func (m *Mount) resumeControlSocket(ctx context.Context) {
-	for m.waitUntilWritable(ctx) {
-		err := runOwnOperation(ctx, m, func(context.Context, *call.Call) error {
+// resumeControlSocket creates the socket once the cause of err has passed: a shortage, or, for a socket that lies
+// inside its mount, that this is not writable.
+func (m *Mount) resumeControlSocket(ctx context.Context, err error) {
+	for delay := resumeDelay; ; delay = min(2*delay, maxRecoveryDelay) {
+		mayRetry := isResourceShortage(err) && call.Sleep(ctx, delay)
+		if !mayRetry && !m.waitUntilWritable(ctx) {
+			return
+		}
+		err = runOwnOperation(ctx, m, func(context.Context, *call.Call) error {
 			if ctx.Err() != nil { // The services ended before this call had the lock.
 				return nil
 			}
 			return m.startControlSocket(ctx)
 		})
-		if errors.Is(err, errcode.Unavailable) || errors.Is(err, syscall.EROFS) {
+		if errors.Is(err, errcode.Unavailable) || errors.Is(err, syscall.EROFS) || isResourceShortage(err) {
 			continue
 		} else if err != nil && ctx.Err() == nil {
 			m.manager.Logger.Error("cannot restart a mount's control socket", "workspace", m.getName(), "error", err)
@@ -74,6 +81,8 @@ func (m *Mount) resumeControlSocket(ctx context.Context) {
 		return
 	}
 }
+
+func isResourceShortage(err error) bool { return fd.IsExhausted(err) || errors.Is(err, syscall.ENOSPC) }
 
 // endServices does not wait for the goroutines, which may be waiting for the operation lock that the caller holds.
 func (m *Mount) endServices() {

@@ -208,6 +208,7 @@ func (m *Mount) detachAndSeal(ctx context.Context) error {
 }
 
 func (m *Mount) abortUnmount() error {
+	failpoint.Pause("unmount-before-abort")
 	if !m.apply(lifecycle.AbortUnmount) {
 		return nil // A discard has removed the mount.
 	}

@@ -14,6 +14,7 @@ import (
 
 	"github.com/nuvola-labs/tine/internal/caller"
 	"github.com/nuvola-labs/tine/internal/errcode"
+	"github.com/nuvola-labs/tine/internal/fd"
 	"github.com/nuvola-labs/tine/internal/localdir"
 )
 
@@ -70,6 +71,8 @@ func removeStaleSocket(ctx context.Context, path string) error {
 	}
 	if connection, err := (&net.Dialer{}).DialContext(ctx, "unix", path); err == nil {
 		return errors.Join(ErrInUse, connection.Close())
+	} else if fd.IsExhausted(err) {
+		return err
 	}
 	return os.Remove(path)
 }
