@@ -5,6 +5,8 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/nuvola-labs/tine/internal/knownbug"
 )
 
 // terminalFunctions gives a script run_in_terminal, which runs the shell script in its argument on a new terminal. Each
@@ -64,6 +66,33 @@ func TestTerminalReturnsToTheCallerAfterAPrompt(t *testing.T) {
 		TINE run main --rm -- sh -c "head -1 /dev/tty >$SCRATCH/answers" </dev/null
 		TINE run main --rm -- sh -c "head -1 >>$SCRATCH/answers"
 		head -1 >>answers' . $'first\nsecond\nthird\n'; cat answers`, "first\nsecond\nthird")
+}
+
+// pagerScript writes a job that prompts, and then runs until its pager has read the terminal too.
+const pagerScript = `cat >job <<-'END'
+	read -r answer </dev/tty; echo $answer; until test -e $SCRATCH/answers; do sleep 0.01; done
+	END
+	echo 'read -r answer; : >prompted; read -r key </dev/tty; echo $answer $key >answers' >pager
+	`
+
+func TestPagerReadsTheTerminalAfterAPrompt(t *testing.T) {
+	t.Parallel()
+	runWithAndWithoutChildren(t, pagerScript+`run_in_terminal 'set -m +e
+			TINE run main --rm -- sh $SCRATCH/job </dev/null | sh pager
+			echo $? >status; touch answers; fg; :' . $'yes\n' prompted $'q\n'
+		cat status answers`, "0\nyes q")
+}
+
+func TestPagerOfAScriptReadsTheTerminalAfterAPrompt(t *testing.T) {
+	t.Parallel()
+	if knownbug.ExpectFailure(t, "prompt-stops-pager", `actual  : "149"`) {
+		return
+	}
+	output := newSmallFixture(t).runScript(terminalFunctions + pagerScript + `run_in_terminal 'set -m +e
+			sh -c "tine run main --rm -- sh $SCRATCH/job </dev/null | sh pager"
+			echo $? >status; touch answers; fg; :' . $'yes\n' prompted $'q\n'
+		cat status`)
+	require.Equal(t, "0", output)
 }
 
 func TestSuspendedPromptReturnsToTheShell(t *testing.T) {
