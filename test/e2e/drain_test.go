@@ -24,6 +24,7 @@ func TestDrainCountsNewAndUnrecoveredMounts(t *testing.T) {
 	require.NoError(t, h.startAfter("truncate -s 5 mounts/*.json"))
 	require.Equal(t, []string{"unrecovered"}, h.listLocalStates())
 	require.Equal(t, "1\n", h.runScript("", drain))
+	require.Contains(t, h.runScript("", "tine host drain --unmount 2>&1"), "could not be recovered")
 }
 
 func TestDrainTrimsNoCheckpointOfAMountInUse(t *testing.T) {

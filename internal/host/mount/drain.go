@@ -56,6 +56,10 @@ func (g *Manager) UnmountIdle(ctx context.Context, c *call.Call) error {
 		})
 	}
 	_ = group.Wait() // The goroutines report their own errors.
+	for _, value := range g.unrecovered.Range {
+		u := value.(*unrecoveredMount)
+		reasons = append(reasons, fmt.Sprintf("the mount of %q stays, and was not saved: %v", u.getName(), u))
+	}
 	c.AddWarnings(limitReasons(reasons)...)
 	if len(failures) > 0 {
 		return errcode.UnsavedChanges.Errorf("the host is draining, but could not save %d of its mounts: %s",
