@@ -1,0 +1,52 @@
+package gc_test
+
+import (
+	"context"
+	"strings"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/nuvola-labs/tine/api/controlv1"
+	"github.com/nuvola-labs/tine/internal/catalog"
+	"github.com/nuvola-labs/tine/internal/errcode"
+	"github.com/nuvola-labs/tine/internal/knownbug"
+	"github.com/nuvola-labs/tine/internal/store"
+)
+
+func TestFlushedPackIsRecordedBeforeTheRestOfItsBatch(t *testing.T) {
+	t.Parallel()
+	const failure = "the flushed pack waits for the rest of its batch"
+	if knownbug.ExpectFailure(t, "forks-fail-while-store-drains", failure) {
+		return
+	}
+	f := newStagingFixture(t, 1)
+	other := f.job.fork("other")
+	fastKey := catalog.DecodePackID(f.saveStaged(0)).Key(f.cluster.ClusterID)
+	f.job = other
+	slowKey := catalog.DecodePackID(f.saveStaged(0)).Key(f.cluster.ClusterID)
+
+	// The fast pack is written only in the batch of the slow one, whose PUT lasts until the test ends.
+	isSlowRunning := make(chan struct{})
+	reportSlow := sync.OnceFunc(func() { close(isSlowRunning) })
+	f.setInterceptor(func(_ context.Context, operation store.Operation, key string, proceed func() error) error {
+		if operation == store.OperationPut && strings.HasPrefix(key, slowKey) {
+			reportSlow()
+			<-t.Context().Done()
+		} else if operation == store.OperationPut && strings.HasPrefix(key, fastKey) {
+			select {
+			case <-isSlowRunning:
+			case <-time.After(time.Second):
+				return errcode.Unavailable.Errorf("injected failure of a batch with one pack")
+			}
+		}
+		return proceed()
+	})
+	<-isSlowRunning
+	require.Eventually(t, func() bool {
+		response, err := f.host.Resolve(t.Context(), &controlv1.ResolveRequest{Ref: "job"})
+		return err == nil && !response.GetCheckpoint().GetIncomplete()
+	}, 5*time.Second, pollInterval, failure)
+}
