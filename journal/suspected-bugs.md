@@ -1,4 +1,4 @@
-# The journal of 0.2.0 admitted, or left unexplained, about 90 cases of loss, wrong answers, hangs, holes and broken promises
+# The journal of 0.2.0 admitted, or left unexplained, about 100 cases of loss, wrong answers, hangs, holes and broken promises
 
 A model listed them, and another checked each against the code of 0.3.0. Duplicates are merged, and [weakened tests](loosened-tests.md) are apart.
 **Run** means that the verdict rests on a run that was made for it, on a real cluster unless the row says otherwise. **Read** means the code, the manual or the linked entry, whose tests were not run again for this.
@@ -11,6 +11,7 @@ The kinds are loss (L), wrong answer (W), crash or hang (H), security (S) and pr
 | W | A fork of an ancestor is `unavailable` at once, just after a store outage | Was still a bug. [Fixed](read-fails-after-store-returns.md) | Run, on a virtual clock |
 | H | A control socket is not created again after `EMFILE` | Was still a bug. [Fixed](descriptor-shortage-ends-control-socket.md) | Run |
 | P | A drain does not mention an unrecovered mount | Was still a bug. [Fixed](drain-is-silent-on-unrecovered-mount.md) | Run |
+| P | A control socket inside a read-only mount gives `internal` | Was still a bug. [Fixed](socket-in-read-only-mount-is-internal-error.md) | Run |
 | H | A pager after `run` stops after a prompt | Fixed for a typed pipeline. In a script it is a [known issue](prompt-stops-pager.md) | Run |
 | H | The collector reads a workspace's rows into memory whole | No bug at real sizes, but there is no bound. It took 424 bytes for each checkpoint with a pack and a short root, at 200,000 and at 400,000. So the workspaces that are traced at once need over ten million to fill a server of 8 GB | Run, on a catalog alone |
 | L | A step of the leader's clock expires workspaces | [Fixed](clock-step-expires-workspaces.md) | Read |
@@ -22,7 +23,7 @@ The kinds are loss (L), wrong answer (W), crash or hang (H), security (S) and pr
 | L | A job unmounts its workspace in its own namespace, and writes | [Fixed](private-unmount-hides-writes.md) | Read |
 | L | A server returns on a disk from when it was the only voter | [Fixed](known-sole-voter-second-history.md) | Read |
 | L | A server returns on an old disk while a candidate is terms ahead | No bug known. The rule has a unit test, and no search of the model found a history that needs it | Read |
-| L | A block snapshot of the layer volume is put back, and a young mount returns empty | No bug. That is an old disk, which loses later unsaved changes at any age of the mount. A mount with a checkpoint never returns empty: `reopenLayer` reports it as unrecovered | Read |
+| L | A block snapshot of the layer volume is put back, and a young mount returns empty | No bug. It does, but that is an old disk: an older mount lost its later unsaved file too. Mounts that had saved since were `unrecovered` or `fenced`, and their checkpoints were whole | Run |
 | L | A failed disk write drops unsynced changes; a device, or a kernel with `dioread_lock`, then needs the operator | The silence is [fixed](run-saves-rolled-back-layer.md), and the data went with the disk. [One case](reboot-after-disk-failure-saves-zeros.md) is a known issue | Read |
 | L | Fragmented files on a full disk, since `nodelalloc` went; appending writers on Linux 6.1 | No bug known. `internal/layer/extent_test.go` and `TestManyWritersSurviveFullDiskWithStalledAllocator` still test both. The kernel's cause on 6.1 stays unexplained | Read |
 | L | `unmount` succeeded once with a shell in a copy of the mount | No loss: the layer stays until its superblock is gone, and is [compared again](independent-unmount-check.md) then | Read |
@@ -46,7 +47,7 @@ The kinds are loss (L), wrong answer (W), crash or hang (H), security (S) and pr
 | W | `status` counts reads for another mount | No bug in any data. The manual says how the counts are attributed | Read |
 | W | A host of 0.1.0 joins after staging has begun; a restore is in flight during its upgrade | No wrong bytes: the first gives an error, and the second one more file. The upgrade's steps exclude the first and name the second | Read |
 | W | A file stays immutable after a power loss in a seal | Not reproduced, and not excluded. The thread that sets the marker must get no turn until the flags are committed. Writes then fail with `EPERM` until the next switch; nothing is lost | Read |
-| W | One random restore had another digest; one fenced publication gave a store error; a mapped file took writes after an exec | No bug known. Each had a fitting cause fixed in 0.2.0, and its test still runs | Read |
+| W | One random restore had another digest; one fenced publication gave a store error; a mapped file took writes after an exec | No bug known. Each had a fitting cause fixed in 0.2.0; no new attempt was made | Read |
 | S | A removed host joins again; an expired certificate keeps its connection | Fixed: [the first](removed-host-joins-again.md), [the second](invalid-certificate-keeps-connection.md) | Read |
 | S | A token in `.git/config` is saved despite `--exclude` | No bug. `/.git/config` is rejected, and `.*` and `config` save the file, as the manual says: a wildcard that matched `.git` would drop commits. The page on security now says so too | Run |
 | S | `..` in the lower FUSE mount leads to another snapshot | No bug. Only root can enter that mount. AppArmor and SELinux remain untested | Run |
@@ -57,15 +58,16 @@ The kinds are loss (L), wrong answer (W), crash or hang (H), security (S) and pr
 | P | A clone fences its stalled original | No bug: one of two equal hosts must lose, and its mounts can be rescued. [Its pins](clone-releases-pins-of-original.md) are fixed; see also [its trimmed bases](clone-releases-trimmed-base.md) | Read |
 | P | In a store outage a large checkpoint fails, a staged one cannot be mounted, and an uncached node or `status` waits | No bug. These are rejections and bounded waits, and the changes stay. [Rewrites](rewrite-defeats-staging.md) and [hard links](hard-link-checkpoint-needs-store.md) had caused needless ones | Read |
 | P | A dead host keeps its pins and its `--rm` workspace; a versioned bucket; orphans after two recoveries | No loss. The host may return with unsaved changes, and `TineLapsedHostsHoldMounts` reports it. The others keep garbage | Read |
-| P | The daemon dies between the fork of `run --rm` and its record | [Fixed](crashed-fork-keeps-owned-workspace.md) | Read |
-| P | The request log runs out on a full disk; a layer reaches `max_layer_inodes` | No bug. Both reject with the cause, and keep the changes. Only another program can take the disk's margin, and discards and unmounts have a reserve of their own | Read |
+| P | The daemon dies between the fork of `run --rm` and its record | [Fixed](crashed-fork-keeps-owned-workspace.md). A restart during a `run` can still leave the empty directory of its job path | Read |
+| P | The request log runs out on a full disk; a layer reaches `max_layer_inodes` | No bug. Both reject with the cause, and keep the changes. Discards and unmounts have a reserve of their own | Read |
 | H | A staged pack has used all 32 flush numbers | [Fixed](read-outage-exhausts-flush-numbers.md) | Read |
 | H | `remove-server` fails after the retirement, or counts a dead voter | The second is [fixed](remove-server-counts-dead-voter.md). The first is no bug: its error says to repeat the removal, and staging only gets stricter | Read |
 | H | Three servers need all three for a restart; a split vote or a spinning worker pauses for seconds; a command of many MiB | No bug. The first is the price of tolerating an old disk, and no command is that large | Read |
 | H | A worker dies before Linux 6.9, during a resend, or inside its own mount together with its supervisor | [Limits of the kernel](../docs/kernels.md#a-dead-worker-before-linux-69), with errors and no wrong data. A [crashed daemon](reads-fail-after-daemon-restart.md) no longer ends its mounts. Whether systemd waits for such a worker is untested | Read |
 | H | A paused writer gets `EINTR` | [Fixed](pause-truncates-dd-output.md): a pause stops no process | Read |
 | H | A control socket inside its mount, or a plain HTTP client, meets a restart | No bug. The call fails or has no reply, and its request id makes a repetition safe. [A leak](rejected-unmount-leaks-control-socket.md) is fixed | Read |
-| H | Large checkpoints wait for the memory budget; a capture's copy is outside it | No bug. The copy is at most 8 MiB for each mount | Read |
+| H | Large checkpoints wait for the memory budget; a capture's copy is outside it | No bug. The wait ends with the store's outage or the timeout, and the copy is at most 8 MiB for each mount | Read |
 | H | A guest with two processors locks up | Not settled; see [the tests](loosened-tests.md) | Read |
+| P | A small checkpoint just after a lapse is not staged; a mount flips between `writable` and `read_only` | Fixed: [the first](first-checkpoint-after-lapse-not-staged.md), [the second](late-renewal-flips-access.md) | Read |
 | H | A new host's first import fails on a slow store | [Fixed](first-import-fails-on-slow-store.md) | Read |
 | H, P | Failures, elections and slow forks under overload: 600 hosts, 1,000 lapsed ones, a backlog of 20,000, servers with one core, the design target; Amazon S3 | Not settled. None of those runs lost data, and [smaller ones](store-runs.md) had no error. This version has run neither on 600 hosts nor on Amazon S3 | Read |

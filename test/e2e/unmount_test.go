@@ -41,6 +41,16 @@ func (h host) getMountID(path string) string {
 	return h.runScript(path, "findmnt -no SOURCE . | tail -1 | cut -d: -f2 | tr -d '\n'")
 }
 
+func TestControlSocketInsideAReadOnlyMountIsRejected(t *testing.T) {
+	t.Parallel()
+	h, _ := startHosts(t, devcluster.Options{ServerCount: 1})
+	h.importScript("main", "true")
+	path := h.newDirectory()
+	h.requireError("invalid_argument", "inside a read-only mount",
+		"mount", "main", path, "--read-only", "--control-socket", path+"/socket")
+	h.runTine("mount", "main", path, "--read-only", "--control-socket", path+".socket")
+}
+
 func TestTakeoverThatFailsLocallyFencesNobody(t *testing.T) {
 	t.Parallel()
 	first, second := startHosts(t, devcluster.Options{ServerCount: 1})

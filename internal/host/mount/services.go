@@ -46,7 +46,11 @@ func (m *Mount) startServices() error {
 }
 
 func (m *Mount) startControlSocket(ctx context.Context) error {
-	if !m.getLifecycle().IsAttached && strings.HasPrefix(m.record.ControlSocket, m.record.Path+"/") {
+	isInside := strings.HasPrefix(m.record.ControlSocket, m.record.Path+"/")
+	if isInside && m.record.IsReadOnly {
+		return errcode.InvalidArgument.Errorf(
+			"control socket %q is inside a read-only mount: choose a path outside it", m.record.ControlSocket)
+	} else if isInside && !m.getLifecycle().IsAttached {
 		return errcode.Unavailable.Errorf("socket %q is inside a workspace that is not mounted", m.record.ControlSocket)
 	}
 	closeSocket, err := m.serveControlSocket(ctx)
