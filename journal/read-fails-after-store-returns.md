@@ -6,7 +6,9 @@ A tester's reproduction of [another bug](ancestor-fork-wrong-error-in-outage.md)
 In the outage git had read its pack file until it gave up, and the next git needed the same file.
 
 **Fix.** Waiting requests follow each other at once. So a request waits at least as long as the time since the last failure, and after a gap of 1 s it has the whole timeout.
-The failure of the other bug's reproduction was not repeated, so the cause rests on the code and on the test.
+
+**On a real cluster,** with MinIO paused and 100 ms of latency, four reads of one file failed. A fifth, 1 s after the store's return, got `EIO` without the fix and succeeded with it, in one run each.
+The failed fork itself was not repeated.
 
 **Not chosen.** Forgetting a failure once any read succeeds: cached reads succeed in an outage too. A job that retries with no gap can still get `EIO` for the rest of those 3 s, as it did just before.
 

@@ -8,7 +8,7 @@ The kinds are loss (L), wrong answer (W), crash or hang (H), security (S) and pr
 |---|---|---|---|
 | L | An open resolves its path before a restore, and writes to the deleted file | Was still a bug. [Fixed](restore-loses-write-of-resolved-open.md), as is [an open that waits](restore-loses-write-of-pending-open.md) | Run |
 | W | A detached import is repeated before the audit of a restored catalog | Was still a bug. [Fixed](detached-import-precedes-audit.md) | Run |
-| W | A fork of an ancestor is `unavailable` at once, just after a store outage | Was still a bug. [Fixed](read-fails-after-store-returns.md) | Run, on a virtual clock |
+| W | A fork of an ancestor is `unavailable` at once, just after a store outage | Was still a bug, of any read. [Fixed](read-fails-after-store-returns.md) | Run, with a plain read |
 | H | A control socket is not created again after `EMFILE` | Was still a bug. [Fixed](descriptor-shortage-ends-control-socket.md) | Run |
 | P | A drain does not mention an unrecovered mount | Was still a bug. [Fixed](drain-is-silent-on-unrecovered-mount.md) | Run |
 | P | A control socket inside a read-only mount gives `internal` | Was still a bug. [Fixed](socket-in-read-only-mount-is-internal-error.md) | Run |
