@@ -14,5 +14,6 @@ The checkpoint that lost the pack stays corrupt. So the tester's script, which r
 **What remains.** A store that is down cannot say what it has lost, and a restore during the outage removes the files unchecked. Rejecting a restore whose check is incomplete was built.
 It fails every rollback of a stored file in every outage, although [staging](../docs/staging.md) promises those, to guard against a store that is both down and has lost data. It was taken out again.
 An unmount can keep its layer for a later check. A restore would have to keep the replaced files in the layer, where they count against its quota; that was not built.
+The same holds for [a pack that fails with an error](unreadable-pack-rereads-layer.md) in place of "not found".
 
 **Tests.** `TestRestoreKeepsTheLastCopyOfALostPack` and `TestAdvanceKeepsTheLastCopyOfALostPack`. `TestRestoreInAnOutageKeepsTheLastCopyOfALostPack` shows what remains, and is expected to fail.

@@ -24,6 +24,8 @@ Uploading the lost pack again was not built: a pack also holds bytes that the la
 Only a definite loss rejects the call. Requiring the store would stop all unmounts in an outage that staging is meant to hide.
 So an unmount whose check is incomplete succeeds, but its layer stays until a later check is complete, also across a restart. A loss then keeps it for a rescue.
 
+Two faults of this fix have their own files: [every fork read the base](unmount-downloads-base.md), and [an unreadable pack](unreadable-pack-rereads-layer.md) held a layer for good.
+
 **Cost.** An unmount downloads what earlier checkpoints stored of its layer, and the base's copy of each file that was copied up unchanged. While the store hangs, it waits 5 s, and the layer holds its space.
 The checkpoints between the loss and the repair stay corrupt.
 

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"time"
 
 	"github.com/nuvola-labs/tine/api/controlv1"
 	"github.com/nuvola-labs/tine/internal/errcode"
@@ -15,6 +16,10 @@ import (
 	"github.com/nuvola-labs/tine/internal/tree"
 )
 
+// maxUnreadableDuration is for how long data may be unreadable in a store that serves other requests, before it counts
+// as lost. Garage keeps an object whose block is gone, and only cuts its GET short.
+const maxUnreadableDuration = 10 * time.Minute
+
 // storeState is what a mount knows of the store's copy of its layer. It needs the operation lock, or in the phase
 // lifecycle.Unmounted belongs to runCleanup.
 type storeState struct {
@@ -24,6 +29,9 @@ type storeState struct {
 	repair publishedAttempt
 	// checkedHead is the head of which the last check of an unmount has read all that it needed, or nil.
 	checkedHead *controlv1.Checkpoint
+	// unreadableSince is when the checks of an unmounted layer began to fail in a store that serves other requests, or
+	// zero. nextCheckAt delays the next one.
+	unreadableSince, nextCheckAt time.Time
 	// uploads are the publications of uploadingCall, which has confirmed their packs.
 	uploadingCall *call.Call
 	uploads       []publishedAttempt
@@ -55,6 +63,20 @@ func (s *storeState) recordPublication(p *checkpoint.Publication, published *con
 	}
 }
 
+// recordIncompleteCheck reports whether the data counts as lost. Each check reads the whole layer, so the delay grows.
+func (s *storeState) recordIncompleteCheck(now time.Time, isStoreServing bool) (isLost bool) {
+	if !isStoreServing {
+		s.unreadableSince = time.Time{}
+		return false
+	}
+	if s.unreadableSince.IsZero() {
+		s.unreadableSince = now
+	}
+	elapsed := now.Sub(s.unreadableSince)
+	s.nextCheckAt = now.Add(elapsed / 2)
+	return elapsed >= maxUnreadableDuration
+}
+
 // needsCheck reports whether c must read the pack id of head before it removes files from the layer.
 func (s *storeState) needsCheck(c *call.Call, head *controlv1.Checkpoint, id pack.ID) bool {
 	for _, upload := range s.uploads {
@@ -84,7 +106,7 @@ func (m *Mount) checkNoPackLost(ctx context.Context, c *call.Call, head, target 
 		}
 		return isChecked && m.storeState.needsCheck(c, head, object.Ref.Locator.Pack), descends
 	}
-	isComplete, err := m.manager.LossChecker.CheckSelected(ctx, c, root.Ref, selectObject)
+	isComplete, err := m.manager.LossChecker.CheckSelected(ctx, c, head.GetWorkspaceId(), root.Ref, selectObject)
 	m.storeState.checkedHead = nil
 	if isComplete && target == nil {
 		m.storeState.checkedHead = head
@@ -108,12 +130,18 @@ func (m *Mount) finishPackCheck(c *call.Call, head *controlv1.Checkpoint) error 
 	if head == nil || m.record.IsReadOnly || checkpoint.IsSame(head, m.storeState.checkedHead) {
 		return nil
 	}
-	err := m.checkNoPackLost(m.lifetime, c, head, nil)
-	if err == nil && m.storeState.checkedHead == nil {
-		return errcode.Unavailable.Errorf("the store does not return all data of checkpoint %s",
-			checkpoint.FormatRef(head))
+	if !time.Now().Before(m.storeState.nextCheckAt) {
+		progressCount := m.manager.LossChecker.GetStoreProgress()
+		if err := m.checkNoPackLost(m.lifetime, c, head, nil); err != nil || m.storeState.checkedHead != nil {
+			return err
+		}
+		if m.storeState.recordIncompleteCheck(time.Now(), m.manager.LossChecker.GetStoreProgress() != progressCount) {
+			m.storeState.needsRepair = true
+			return errcode.UnsavedChanges.Errorf("the store serves requests, but for %s not all data of checkpoint %s",
+				maxUnreadableDuration, checkpoint.FormatRef(head))
+		}
 	}
-	return err
+	return errcode.Unavailable.Errorf("the store does not return all data of checkpoint %s", checkpoint.FormatRef(head))
 }
 
 // selectLayerObject selects the objects of head that the layer has, and those of the base that a checkpoint has moved

@@ -9,6 +9,7 @@ import (
 	"strings"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -171,4 +172,40 @@ func TestRestoreInAnOutageKeepsTheLastCopyOfALostPack(t *testing.T) {
 	c := f.newCall(rand.Text())
 	_, err := f.Restore(t.Context(), c, &tinev1.RestoreRequest{RequestId: c.RequestID, Mount: "job", Ref: "job@0"})
 	require.Error(t, err, "the restore removed a file that it could not check")
+}
+
+func TestUnreadableDataCountsAsLostOnlyInAStoreThatServes(t *testing.T) {
+	t.Parallel()
+	var state storeState
+	now := time.Now()
+	require.False(t, state.recordIncompleteCheck(now, true))
+	now = now.Add(time.Hour)
+	require.False(t, state.recordIncompleteCheck(now, false))
+	start := now
+	for checkCount := 1; !state.recordIncompleteCheck(now, true); checkCount++ {
+		require.Less(t, checkCount, 12)
+		now = state.nextCheckAt.Add(lastCleanupInterval)
+	}
+	require.GreaterOrEqual(t, now.Sub(start), maxUnreadableDuration)
+}
+
+func TestForksOfOneBaseReadItsPackOnce(t *testing.T) {
+	t.Parallel()
+	objects := &packReadInterceptor{Store: memory.New()}
+	f := startFixtureWithServers(t, servertest.Options{Store: objects})
+	var readCount atomic.Int64
+	countRead := func(context.Context) error {
+		readCount.Add(1)
+		return nil
+	}
+	objects.beforeRead.Store(&countRead)
+	for _, name := range []string{"first", "second", "third"} {
+		f.forkWithWork(name)
+		f.writeWork(f.getPath(name), "base")
+		c := f.newCall(rand.Text())
+		request := &tinev1.UnmountRequest{RequestId: c.RequestID, Mount: name, Checkpoint: true}
+		_, err := f.Unmount(t.Context(), c, request)
+		require.NoError(t, err)
+		require.EqualValues(t, 1, readCount.Load(), name)
+	}
 }

@@ -8,6 +8,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	lru "github.com/hashicorp/golang-lru/v2"
 	"golang.org/x/sync/errgroup"
 	"golang.org/x/sync/semaphore"
 
@@ -33,6 +34,9 @@ const (
 	maxRangeBytes    = 4 << 20
 	// Reads of more than maxUrgentRangeBytes wait behind the reads of jobs.
 	maxUrgentRangeBytes = 1 << 20
+	// An object in another workspace's pack is read once in sharedResultValidity, since all forks of a base share it.
+	sharedResultValidity = 10 * time.Minute
+	maxSharedResultCount = 1 << 17
 )
 
 // LossChecker finds objects of a checkpoint that the store has lost or changed. It is safe for concurrent use.
@@ -41,24 +45,30 @@ type LossChecker struct {
 	stored           cache.Upstream
 	getStoreProgress func() uint64
 	runningBytes     *semaphore.Weighted
+	// sharedResults has the time at which each such object was found intact.
+	sharedResults *lru.Cache[pack.Locator, time.Time]
 }
 
 // NewLossChecker returns a LossChecker that lists objects with reader, and reads them from stored, which must bypass
 // every cache. getStoreProgress must grow while the store serves this host.
 func NewLossChecker(reader *snapshot.Reader, stored cache.Upstream, getStoreProgress func() uint64) *LossChecker {
+	sharedResults, _ := lru.New[pack.Locator, time.Time](maxSharedResultCount) // It fails only for a size below 1.
 	return &LossChecker{
 		reader: reader.WithRetryTimeout(0), stored: stored, getStoreProgress: getStoreProgress,
-		runningBytes: semaphore.NewWeighted(maxLossCheckBytes),
+		runningBytes: semaphore.NewWeighted(maxLossCheckBytes), sharedResults: sharedResults,
 	}
 }
+
+// GetStoreProgress returns a number that grows while the store serves this host.
+func (l *LossChecker) GetStoreProgress() uint64 { return l.getStoreProgress() }
 
 // SelectFunc reports whether a check reads object from the store, and whether it visits the children of a node.
 type SelectFunc func(ctx context.Context, object snapshot.Object) (isChecked, descends bool)
 
 // CheckSelected returns errcode.Corrupt if a selected object below root is missing or does not match its digest.
-// isComplete is false if an object could not be listed or read for any other reason.
+// isComplete is false if an object could not be listed or read for any other reason. workspaceID is that of root.
 func (l *LossChecker) CheckSelected(
-	parent context.Context, c *call.Call, root tree.Ref, selects SelectFunc,
+	parent context.Context, c *call.Call, workspaceID uint64, root tree.Ref, selects SelectFunc,
 ) (isComplete bool, err error) {
 	var progressCount atomic.Uint64
 	var hasSkipped atomic.Bool
@@ -74,7 +84,7 @@ func (l *LossChecker) CheckSelected(
 	startReads := func() {
 		for _, next := range groupIntoRanges(pending) {
 			reads.Go(func() error {
-				err := l.checkRange(ctx, next)
+				err := l.checkRange(ctx, next, next.extent.Pack.Workspace != workspaceID)
 				if err == nil {
 					progressCount.Add(1)
 				} else if !errors.Is(err, errcode.Corrupt) {
@@ -138,12 +148,21 @@ func groupIntoRanges(objects []snapshot.Object) []*objectRange {
 	return ranges
 }
 
-func (l *LossChecker) checkRange(ctx context.Context, checked *objectRange) error {
+func (l *LossChecker) lacksSharedResult(object snapshot.Object) bool {
+	checkedAt, isKnown := l.sharedResults.Get(object.Ref.Locator)
+	return !isKnown || time.Since(checkedAt) >= sharedResultValidity
+}
+
+func (l *LossChecker) checkRange(ctx context.Context, checked *objectRange, isShared bool) error {
 	byteCount := min(int64(checked.extent.Length), maxLossCheckBytes)
 	if err := l.runningBytes.Acquire(ctx, byteCount); err != nil {
 		return err
 	}
 	defer l.runningBytes.Release(byteCount)
+	// This follows the wait, in which another mount's check may have read the range.
+	if isShared && !slices.ContainsFunc(checked.objects, l.lacksSharedResult) {
+		return nil
+	}
 	if byteCount > maxUrgentRangeBytes {
 		ctx = store.WithClass(ctx, store.ClassLargeUpload)
 	}
@@ -166,6 +185,9 @@ func (l *LossChecker) checkRange(ctx context.Context, checked *objectRange) erro
 				object.Ref.Digest, object.Ref.Locator.Extent)
 		} else if err != nil {
 			return err
+		}
+		if isShared {
+			l.sharedResults.Add(object.Ref.Locator, time.Now())
 		}
 	}
 	return nil
