@@ -120,15 +120,16 @@ func (s *soak) replaceByFork(ctx context.Context, old *writer, source *savedHead
 // requests.
 func runSoak(t *testing.T, checkpointLimit int64) (*soak, error) {
 	s := &soak{fixture: newFixture(t, servertest.Options{Size: 3, Store: memory.New(), Configure: collectContinuously})}
-	s.setInterceptor(func(_ context.Context, _ store.Operation, _ string, proceed func() error) error {
+	loseReplies := func(_ context.Context, _ store.Operation, _ string, proceed func() error) error {
 		if err := proceed(); err != nil || rand.IntN(50) != 0 {
 			return err
 		}
 		return errcode.Unavailable.Errorf("the reply was lost")
-	})
+	}
 	jobs, ctx := errgroup.WithContext(t.Context())
 	for index := range soakJobCount {
 		w := s.importContents(fmt.Sprintf("job%d", index), generateContents(uint64(index), soakFileCount, 100))
+		s.setInterceptor(loseReplies) // The first publication claims the store, and fails if the store does.
 		jobs.Go(func() error { return s.runJob(ctx, index, w, checkpointLimit) })
 	}
 	wait := sync.OnceValue(jobs.Wait)

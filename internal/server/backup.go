@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"math"
 	"time"
 
 	"connectrpc.com/connect"
@@ -12,6 +13,7 @@ import (
 
 	"github.com/nuvola-labs/tine/api/controlv1"
 	"github.com/nuvola-labs/tine/internal/backup"
+	"github.com/nuvola-labs/tine/internal/catalog"
 	"github.com/nuvola-labs/tine/internal/errcode"
 )
 
@@ -19,6 +21,7 @@ const (
 	maxBackupCheckInterval = time.Minute
 	// backupFlushTimeout is below the command line's timeout, so that the error names the store.
 	backupFlushTimeout = 55 * time.Second
+	backupReplyMargin  = 2 * time.Second
 )
 
 func (s *server) Backup(
@@ -27,13 +30,28 @@ func (s *server) Backup(
 	if err := s.checkCaller(ctx); err != nil {
 		return nil, err
 	}
-	manifest, err := s.createBackup(ctx)
+	manifest, err := s.createBackupBeforeDeadline(ctx)
 	if err != nil {
 		return nil, err
 	}
 	return connect.NewResponse(&controlv1.BackupResponse{
 		Name: manifest.Name, Size: uint64(manifest.Size), CreatedAt: timestamppb.New(manifest.CreatedAt),
 	}), nil
+}
+
+// createBackupBeforeDeadline ends just before its caller gives up, so that the reply can say what it was waiting for.
+func (s *server) createBackupBeforeDeadline(ctx context.Context) (*backup.Manifest, error) {
+	if deadline, hasDeadline := ctx.Deadline(); hasDeadline {
+		var cancel context.CancelFunc
+		ctx, cancel = context.WithDeadline(ctx, deadline.Add(-min(time.Until(deadline)/4, backupReplyMargin)))
+		defer cancel()
+	}
+	manifest, err := s.createBackup(ctx)
+	if err != nil && ctx.Err() != nil {
+		return nil, errcode.Unavailable.Errorf("the backup, or an earlier one that it waits for, has not ended within "+
+			"the call's timeout: %w: %s", errStoreFailure, err.Error())
+	}
+	return manifest, err
 }
 
 func (s *server) getBackups() backup.Repository {
@@ -71,7 +89,9 @@ func (s *server) createBackup(ctx context.Context) (*backup.Manifest, error) {
 	if err != nil {
 		return nil, err
 	}
-	manifest, err := s.getBackups().Create(ctx, s.writeBackup)
+	manifest, err := s.getBackups().Create(ctx, func(ctx context.Context, writer io.Writer) error {
+		return s.writeBackup(ctx, writer, beginIndex)
+	})
 	var completeName string
 	if err == nil {
 		completeName = manifest.Name
@@ -95,12 +115,20 @@ func (s *server) createBackup(ctx context.Context) (*backup.Manifest, error) {
 
 // writeBackup returns nil once the store has every pack that the written catalog shows as staged. A backup holds no
 // pack, so its manifest must not be written before that.
-func (s *server) writeBackup(ctx context.Context, writer io.Writer) error {
+func (s *server) writeBackup(ctx context.Context, writer io.Writer, beginIndex uint64) error {
 	if err := s.node.Backup(ctx, writer); err != nil {
 		return err
 	}
 	if err := s.waitForStagedPacks(ctx); err != nil {
 		return err
+	}
+	// Once a later leader has ended this backup, a pack may stop being staged by its deletion instead of its flush.
+	cluster, err := readLocal(ctx, s, (*catalog.Reader).GetCluster)
+	if err != nil {
+		return err
+	}
+	if cluster.GetBackupBeginIndex() != beginIndex || cluster.GetBackupCoveredIndex() != math.MaxUint64 {
+		return errcode.Unavailable.Errorf("another leader has ended the backup that began at index %d", beginIndex)
 	}
 	return s.checkRestores(ctx) // The newest backup is the default of the next restore.
 }

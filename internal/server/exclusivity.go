@@ -132,7 +132,8 @@ func (s *server) checkRestores(ctx context.Context) error {
 			return &consensus.NotLeaderError{Leader: leadership.Leader}
 		}
 		if err := s.getBackups().RecordRestore(ctx, own); err != nil {
-			return err
+			return fmt.Errorf("record the catalog's restore, which must precede each audit and deletion; "+
+				"if the store is full, delete its oldest backups by hand: %w", err)
 		}
 	}
 	s.exclusivity.isRestoreRecorded.Store(true)

@@ -35,7 +35,8 @@ func (s *server) RemoveHost(
 	}
 	removedNames, listErr := readLocal(ctx, s, (*catalog.Reader).ListRemovedNames)
 	for _, host := range hosts {
-		if host.GetId() == request.Msg.GetHost() && listErr == nil && !slices.Contains(removedNames, host.GetName()) {
+		isRemovedMachine := host.GetId() == request.Msg.GetHost() && !host.GetIsPinOnly()
+		if isRemovedMachine && listErr == nil && !slices.Contains(removedNames, host.GetName()) {
 			response.Msg.Warnings = append(response.Msg.Warnings, fmt.Sprintf("the certificate %[1]q is still "+
 				"accepted, because another host id uses it; `tine cluster remove-host %[1]s` rejects it",
 				host.GetName()))

@@ -101,3 +101,12 @@ func TestRemovalSucceedsOnlyWithItsRecordInTheStore(t *testing.T) {
 	_, err = removed.StartSession(t.Context())
 	require.ErrorIs(t, err, catalog.ErrHostRemoved)
 }
+
+func TestRemovalOfPinsDoesNotAdviseRejectingTheirCertificate(t *testing.T) {
+	_, host := startParallel(t, servertest.Options{})
+	_, err := host.Reconcile(t.Context(), &controlv1.ReconcileRequest{HostId: "fenced-1", IsPinOnly: true})
+	require.NoError(t, err)
+	response, err := host.RemoveHost(t.Context(), &controlv1.RemoveHostRequest{Host: "fenced-1"})
+	require.NoError(t, err)
+	require.Empty(t, response.GetWarnings())
+}

@@ -66,3 +66,29 @@ func TestStartOfALostForkHasNoSecondMeaning(t *testing.T) {
 			"job@0 names another checkpoint")
 	}
 }
+
+func TestRestoredCatalogForksOnAFullStore(t *testing.T) {
+	if knownbug.ExpectFailure(t, "recovery-on-full-store", "delete its oldest backups by hand") {
+		return
+	}
+	var isFull atomic.Bool
+	cluster, host := startParallel(t, servertest.Options{Configure: func(_ int, config *server.Config) {
+		config.Store = store.WithInterceptor(config.Store,
+			func(_ context.Context, operation store.Operation, _ string, proceed func() error) error {
+				if operation == store.OperationPut && isFull.Load() {
+					return errcode.NoSpace
+				}
+				return proceed()
+			})
+	}})
+	createWorkspace(t, host, "main")
+	name := restorer{t, cluster, host}.createBackup()
+	cluster.Stop(0)
+	cluster.Directories[0] = t.TempDir()
+	require.NoError(t, server.Restore(t.Context(), cluster.BuildConfig(0), name, cluster.Members))
+	isFull.Store(true)
+	cluster.Restart(0)
+	cluster.WaitForLeader()
+	_, err := host.Fork(t.Context(), &controlv1.ForkRequest{Ref: "main", Name: "job"})
+	require.NoError(t, err)
+}
