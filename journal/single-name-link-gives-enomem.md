@@ -9,8 +9,17 @@ Overlayfs records that id at the copy-up, but makes no entry in its index. After
 
 ## Fix
 
-The handle of a hard link that has one name in its snapshot is stale, like that of an ordinary file. Those ids come from the snapshot's link counts, at the first unknown handle. If the counts are not cached and the store is down, the answer is still `ENOMEM` until it returns.
+The handle of a hard link that has one name in its snapshot is stale, like that of an ordinary file. Those ids come from the snapshot's link counts, at the first unknown handle.
 
 Giving such a file an ordinary id would not have helped existing layers. Loading the ids before each mount would have made every such mount wait for the store.
 
 `TestOnlyRemainingNameOfAHardLinkSurvivesARestart` failed without the fix, and the seed passes.
+
+## With the store down
+
+That fix still gave `ENOMEM` while the counts were not cached and the store was down, although the changed file is whole in the layer. A better error is not possible: the kernel turns every other one into `ESTALE`.
+
+Now any unknown handle is stale while an attached snapshot cannot be counted. That separates no names, because the inode table has every id of a mounted overlay's index: the host loads them before the mount,
+a later copy-up follows a lookup, and the table keeps both across workers. `ENOMEM` was only a second defence, and remains one whenever the counts are known. Each such handle first waits for one attempt to read the counts.
+
+`TestChangedHardLinkWithOneNameIsReadWhileLinksCannotBeCounted` failed without this. `TestChangedHardLinkStaysOneFileWhileLinksCannotBeCounted` shows that a file with two names stays one through an eviction, a new worker and an outage.

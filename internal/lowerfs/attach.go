@@ -30,7 +30,7 @@ type attachment struct {
 	useCount int
 	// dropped is set while the dentries are being dropped, and closed afterwards.
 	dropped chan struct{}
-	// singleNameLinks has the node ids of the hard links with one name, once isSingleNameLink has needed them.
+	// singleNameLinks has the node ids of the hard links with one name, once mayBeSingleNameLink has needed them.
 	singleNameLinks atomic.Pointer[map[inode.ID]bool]
 }
 

@@ -54,7 +54,7 @@ func (h *handler) decodeHandle(header *fuse.InHeader, out *fuse.EntryOut) fuse.S
 	switch {
 	case err == nil:
 		return h.fillKnownEntry(id, out)
-	case errors.Is(err, errUnknownInode) && (!id.IsLink() || h.isSingleNameLink(h.populator.ctx, id)):
+	case errors.Is(err, errUnknownInode) && (!id.IsLink() || h.mayBeSingleNameLink(h.populator.ctx, id)):
 		return fuse.ENOENT
 	case errors.Is(err, context.Canceled):
 		return h.reportError(header, err) // The reply is left to the next worker.

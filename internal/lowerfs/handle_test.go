@@ -28,6 +28,14 @@ func runShell(t *testing.T, directory, script string) string {
 	return string(output)
 }
 
+func createLayerDirectory(t *testing.T) string {
+	layerPath := t.TempDir()
+	require.NoError(t, unix.Mount("tmpfs", layerPath, "tmpfs", 0, ""))
+	t.Cleanup(func() { require.NoError(t, unix.Unmount(layerPath, unix.MNT_DETACH)) })
+	runShell(t, layerPath, "mkdir upper work merged")
+	return layerPath
+}
+
 // mountWithIndex mounts the layer in the directory layerPath at its subdirectory "merged", with a host's options.
 func (m *mount) mountWithIndex(root tree.Entry, layerPath string, shouldLoadLinks bool) error {
 	lower, err := m.Attach(root, 0, 0)
@@ -55,10 +63,7 @@ func TestHandlesOutlastEvictionAndTheConnection(t *testing.T) {
 	packs := &snapshottest.Packs{}
 	root := buildSnapshot(t, packs, scan.Root, nil)
 
-	layerPath := t.TempDir()
-	require.NoError(t, unix.Mount("tmpfs", layerPath, "tmpfs", 0, ""))
-	defer func() { require.NoError(t, unix.Unmount(layerPath, unix.MNT_DETACH)) }()
-	runShell(t, layerPath, "mkdir upper work merged")
+	layerPath := createLayerDirectory(t)
 	merged := layerPath + "/merged"
 	m := startMount(t, packs, Config{})
 	require.NoError(t, m.mountWithIndex(root, layerPath, true))
@@ -92,4 +97,42 @@ func TestOldHandleWithTheIDOfAHolderIsStale(t *testing.T) {
 	require.NoError(t, err)
 	header := &fuse.InHeader{NodeId: uint64(holderID)}
 	require.Equal(t, fuse.ENOENT, (&handler{Filesystem: m.Filesystem}).decodeHandle(header, &fuse.EntryOut{}))
+}
+
+func TestChangedHardLinkWithOneNameIsReadWhileLinksCannotBeCounted(t *testing.T) {
+	root, source := buildWithoutRemovedName(t,
+		"mkdir warm cold; echo base > removed; ln removed warm/a; touch cold/b; ln cold/b cold/c")
+	layerPath := createLayerDirectory(t)
+	merged := layerPath + "/merged"
+	m := startMount(t, source, Config{})
+	require.NoError(t, m.mountWithIndex(root, layerPath, true))
+	runShell(t, merged, "echo edit >> warm/a")
+	require.NoError(t, unix.Unmount(merged, 0))
+	m.close()
+
+	source.isDown.Store(true)
+	require.NoError(t, startMount(t, source, Config{}).mountWithIndex(root, layerPath, true))
+	defer func() { require.NoError(t, unix.Unmount(merged, 0)) }()
+	require.Equal(t, "a\nbase\nedit\n1\n", runShell(t, merged, "ls warm; cat warm/a; stat -c %h warm/a"))
+}
+
+func TestChangedHardLinkStaysOneFileWhileLinksCannotBeCounted(t *testing.T) {
+	root, source := buildPartialLink(t)
+	layerPath := createLayerDirectory(t)
+	merged := layerPath + "/merged"
+	m := startMount(t, source, Config{})
+	require.NoError(t, m.mountWithIndex(root, layerPath, true))
+	defer func() { require.NoError(t, unix.Unmount(merged, 0)) }()
+	runShell(t, merged, "echo first >> warm/a")
+	evictUnusedInodes(t, merged)
+	evictUnusedInodes(t, m.connection.MountPoint)
+
+	source.isDown.Store(true)
+	m.restart()
+	m.sweepRetained()
+	_, err := m.Attach(root, 0, 0)
+	require.NoError(t, err)
+	runShell(t, merged, "echo second >> warm/a")
+	source.isDown.Store(false)
+	require.Equal(t, "base\nfirst\nsecond\n2\n", runShell(t, merged, "cat cold/b; stat -c %h warm/a"))
 }

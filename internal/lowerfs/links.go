@@ -2,6 +2,7 @@ package lowerfs
 
 import (
 	"context"
+	"slices"
 
 	"github.com/nuvola-labs/tine/internal/lowerfs/inode"
 	"github.com/nuvola-labs/tine/internal/snapshot"
@@ -75,20 +76,23 @@ func correctLinkCount(counts *snapshot.LinkCounts, key *inode.Key) {
 	key.LinkCount = counts.GetCount(tree.FileID(key.Path), key.LinkCount)
 }
 
-// isSingleNameLink reports whether id is known to be a hard link that has only one name in an attached snapshot.
-// Overlayfs copies such a file up like any other, with no entry in its index, so LoadLinks never gets its id.
-func (f *Filesystem) isSingleNameLink(ctx context.Context, id inode.ID) bool {
+// mayBeSingleNameLink reports whether id, which the inode table does not have, can be a hard link that has only one
+// name in an attached snapshot. Overlayfs copies such a file up like any other, with no entry in its index, so
+// LoadLinks never gets its id.
+//
+// The result is true for any id while the links of a snapshot cannot be counted. That separates no names: the table has
+// every id of a mounted overlay's index, from LoadLinks or from the lookup before the copy-up.
+func (f *Filesystem) mayBeSingleNameLink(ctx context.Context, id inode.ID) bool {
 	// An outage of the store must not delay a snapshot whose counts are cached.
 	withoutFetching, cancel := context.WithCancel(ctx)
 	cancel()
-	for _, ctx := range []context.Context{withoutFetching, ctx} {
-		for _, attached := range f.attachments.listWithLinks() {
-			if f.loadSingleNameLinks(ctx, attached)[id] {
-				return true
-			}
-		}
-	}
-	return false
+	attachments := f.attachments.listWithLinks()
+	return slices.ContainsFunc(attachments, func(attached *attachment) bool {
+		return f.loadSingleNameLinks(withoutFetching, attached)[id]
+	}) || slices.ContainsFunc(attachments, func(attached *attachment) bool {
+		ids := f.loadSingleNameLinks(ctx, attached)
+		return ids == nil || ids[id]
+	})
 }
 
 // loadSingleNameLinks returns attached.singleNameLinks, or nil if its hard links cannot be counted.

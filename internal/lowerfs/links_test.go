@@ -34,8 +34,14 @@ func (s *coldSource) Read(ctx context.Context, extent pack.Extent) ([]byte, erro
 
 // buildPartialLink returns a snapshot with the names warm/a and cold/b of a hard link whose stored count is 3.
 func buildPartialLink(t *testing.T) (tree.Entry, *coldSource) {
+	return buildWithoutRemovedName(t, "mkdir warm cold; echo base > removed; ln removed warm/a; ln removed cold/b")
+}
+
+// buildWithoutRemovedName returns a snapshot of what script creates, less the name "removed", which the stored counts
+// still include. The source's cold extent is the directory "cold".
+func buildWithoutRemovedName(t *testing.T, script string) (tree.Entry, *coldSource) {
 	directory := t.TempDir()
-	runShell(t, directory, "mkdir warm cold; echo base > removed; ln removed warm/a; ln removed cold/b")
+	runShell(t, directory, script)
 	scan, err := localdir.NewScan(directory, caller.Identity{}, func(string, bool) bool { return false })
 	require.NoError(t, err)
 	defer scan.Close()
