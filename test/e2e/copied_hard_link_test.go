@@ -96,3 +96,18 @@ func TestOnlyRemainingNameOfAHardLinkSurvivesARestart(t *testing.T) {
 	require.Equal(t, "a\nedit\nb\nagain\n", h.runScript(path, script))
 	require.Equal(t, "b\nagain\n", h.runScript(h.runTine("fork", "job").Path, "cat moved"))
 }
+
+// The copy-up separates the saved name from the base's excluded one in the next checkpoint, so status must list it.
+func TestStatusAgreesWithDiffAfterALinkAtAnExcludedPath(t *testing.T) {
+	t.Parallel()
+	h, _ := startHosts(t, devcluster.Options{ServerCount: 1})
+	h.importScript("main", "mkdir cache; echo a > linked; ln linked cache/old; echo b > plain")
+	path := h.runTine("fork", "main", "--name", "job", "--exclude", "cache/").Path
+	h.runScript(path, "ln linked cache/new; ln plain cache/plain")
+	expected := []change{{"linked", "modified"}}
+	require.Equal(t, expected, h.runTine("status", "job").Changes)
+	h.runTine("checkpoint", "job")
+	require.Equal(t, expected, h.runTine("diff", "job").Changes)
+	require.Empty(t, h.runTine("status", "job").Changes)
+	require.Equal(t, "1\n1\n", h.runScript(h.runTine("fork", "job").Path, "stat -c %h linked cache/old"))
+}
