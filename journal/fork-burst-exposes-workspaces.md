@@ -12,7 +12,7 @@ Its timeout of 5 s was meant for a job's stalled mount, but covered all of the w
 ## Fix
 
 The timeout covers only the lookup of the mount point, which is the one step that a job can stall. The host's table is read once for a fork, and four jobs are covered at a time.
-A job's table is read until it has shown the host's mount points and no peer of them. After that the daemon covers by path, and reads the table only if a path does not lead to the placeholder.
+A job's table is read until it has shown its runner's mount points and no peer of them. After that the daemon covers by path, and reads the table only if a path does not lead to the placeholder.
 A mount that is not shared reaches no running job, and costs one table.
 
 ## Failed attempt

@@ -13,3 +13,15 @@ Walking all descendants of `run` at each fork was the alternative for the second
 A killed job's surviving process no longer sees the forks that it makes itself, since `run` is not its ancestor. While one lives, each fork reads one mount table for each namespace on the host.
 
 `TestLaterWorkspaceIsHiddenFromEveryProcessOfAJob` in `test/recipes` shows all three. The tester's reproductions pass.
+
+## Regressions of the first fix
+
+Another model tester found three within ten minutes.
+
+| Case | Cause | Fix |
+|---|---|---|
+| `run` has a bind alias that the host lacks | [Covering by path](fork-burst-exposes-workspaces.md) used the host's mount points | It uses those of the runner's namespace, which are read once for each fork and namespace |
+| `run` is in a PID namespace, with the outer `/proc` | It opened its helper's namespace by a pid that means another process there | The helper passes the descriptor |
+| A `run` of f4357d8 outlasts an upgrade of the daemon | It holds no descriptor | None. Such a job is as unprotected as one of 0.2.0, and the upgrade steps restart the jobs |
+
+The same test has a case for each of the first two.

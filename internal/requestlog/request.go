@@ -77,13 +77,10 @@ func (l *Log) FindTarget(id string) (Target, error) {
 	return earlier.target, nil
 }
 
-// FindResponse returns the response of a call with the request id that succeeded, or nil.
-func (l *Log) FindResponse(id string) ([]byte, error) {
+// HasSucceeded reports whether a call with the request id has recorded its response.
+func (l *Log) HasSucceeded(id string) (bool, error) {
 	earlier, err := l.find(hashID(id))
-	if earlier == nil || earlier.state != stateDone {
-		return nil, err
-	}
-	return earlier.result, nil
+	return earlier != nil && earlier.state == stateDone, err
 }
 
 func (e *entry) accepts(repeated Binding) bool {

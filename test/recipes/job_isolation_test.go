@@ -110,6 +110,15 @@ func TestLaterWorkspaceIsHiddenFromEveryProcessOfAJob(t *testing.T) {
 			touch nested.continue; wait_until test -e nested.ready
 			tine fork main shared/first >&2; tine unmount shared/first >&2
 			tine fork main shared/later >&2; list_names nested; finish_job nested`,
+		"an alias in the runner's namespace": `
+			mkdir shared/jobs private
+			unshare --mount --propagation slave bash -ec 'mount --bind shared/jobs private
+				tine run main --rm --at workspace -- bash $SCRATCH/list private private/other' & job=$!
+			wait_until test -e private.ready; tine fork main shared/later >&2; tine fork main shared/jobs/other >&2
+			list_names private; wait $job; tine unmount shared/jobs/other >&2`,
+		"a runner that has the /proc of another PID namespace": `
+			unshare --pid --fork tine run main --rm --at workspace -- bash $SCRATCH/list inner shared/later & job=$!
+			wait_until test -e inner.ready; tine fork main shared/later >&2; list_names inner; wait $job`,
 		"an alias of the job's path": `
 			mkdir alias; mount --bind shared alias
 			start_job aliased 'bash $SCRATCH/list aliased alias/later' main --at shared/later --rm

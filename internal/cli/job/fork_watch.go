@@ -29,12 +29,26 @@ func sendForkWatch(socket, fork int) error {
 	if err := errors.Join(rootErr, err); err != nil {
 		return fmt.Errorf("open the root directory and the mount table: %w", err)
 	}
-	rights := unix.UnixRights(root, fork, mountinfo)
-	return os.NewSyscallError("sendmsg", unix.Sendmsg(socket, []byte{0}, rights, nil, 0))
+	return sendDescriptors(socket, root, fork, mountinfo)
 }
 
-// receiveForkWatch reads one byte from the helper. Unless sendForkWatch has sent it, it is returned as text.
-func receiveForkWatch(socket int, path string) (watch *forkWatch, text []byte) {
+// receiveForkWatch is receiveDescriptors for those of sendForkWatch.
+func receiveForkWatch(socket int, path string, namespace int) (watch *forkWatch, text []byte) {
+	received, text := receiveDescriptors(socket)
+	if len(received) != 3 {
+		return nil, text
+	}
+	return &forkWatch{
+		path: path, root: received[0], fork: received[1], mountinfo: received[2], namespace: namespace,
+	}, nil
+}
+
+func sendDescriptors(socket int, descriptors ...int) error {
+	return os.NewSyscallError("sendmsg", unix.Sendmsg(socket, []byte{0}, unix.UnixRights(descriptors...), nil, 0))
+}
+
+// receiveDescriptors reads one byte from the helper. Unless sendDescriptors has sent it, it is returned as text.
+func receiveDescriptors(socket int) (descriptors []int, text []byte) {
 	text = make([]byte, 1)
 	control := make([]byte, unix.CmsgSpace(3*4))
 	var textLength, controlLength int
@@ -46,8 +60,8 @@ func receiveForkWatch(socket int, path string) (watch *forkWatch, text []byte) {
 	}
 	messages, _ := unix.ParseSocketControlMessage(control[:controlLength]) // The kernel has written it.
 	for _, message := range messages {
-		if descriptors, _ := unix.ParseUnixRights(&message); len(descriptors) == 3 {
-			return &forkWatch{path: path, root: descriptors[0], fork: descriptors[1], mountinfo: descriptors[2]}, nil
+		if descriptors, _ := unix.ParseUnixRights(&message); len(descriptors) > 0 {
+			return descriptors, nil
 		}
 	}
 	return nil, text[:textLength]

@@ -61,6 +61,15 @@ func ExecIfHelper() {
 // prepareProcess waits for the parent's byte on Socket, and sets the command's working directory and user.
 func (p *helperPlan) prepareProcess(parentID int) error {
 	syscall.CloseOnExec(p.Socket)
+	if p.HasNamespace {
+		namespace, err := unix.Open("/proc/self/ns/mnt", unix.O_RDONLY|unix.O_CLOEXEC, 0)
+		if err == nil {
+			err = sendDescriptors(p.Socket, namespace)
+		}
+		if err != nil {
+			return fmt.Errorf("pass the mount namespace to tine run: %w", err)
+		}
+	}
 	byteCount, err := unix.Read(p.Socket, make([]byte, 1)) // Go's signal handlers have SA_RESTART.
 	switch {
 	case err != nil:

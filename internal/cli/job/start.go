@@ -28,8 +28,8 @@ type helperPlan struct {
 	HasNamespace bool
 	// Tree is the descriptor of a detached copy of the mount, or 0 if the helper can see the mount at MountPath.
 	Tree int
-	// Socket is the descriptor of a connection to the parent. The helper reads one byte from it before anything else,
-	// and writes why it failed. A successful exec closes it.
+	// Socket is the descriptor of a connection to the parent. The helper sends its namespace, if any, waits for one
+	// byte, and writes why it failed. A successful exec closes it.
 	Socket int
 	// Credential is the user that runs the command, if that is not the helper's.
 	Credential *syscall.Credential
@@ -104,20 +104,7 @@ func (j Job) runHelper(command *exec.Cmd, plan helperPlan) (started startedComma
 			fmt.Fprintf(j.Stderr, "tine: if this process is killed, the command's children keep running: %s\n", err)
 		}
 	}
-	namespace := -1
-	if plan.HasNamespace {
-		// The daemon finds the job's namespace among this process's descriptors, to hide later workspaces in it.
-		// The open fails if /proc belongs to another PID namespace, or if a signal has ended the helper.
-		namespace, _ = unix.Open(fmt.Sprintf("/proc/%d/ns/mnt", command.Process.Pid), unix.O_RDONLY|unix.O_CLOEXEC, 0)
-	}
-	// These calls fail only if a signal has ended the helper, which the caller learns from its exit status.
-	_, _ = connection.Write([]byte{0})
-	watch, reason := receiveForkWatch(int(connection.Fd()), plan.Directory)
-	if watch != nil {
-		watch.namespace = namespace
-	} else {
-		fd.Close(namespace)
-	}
+	watch, reason := startPreparation(int(connection.Fd()), plan)
 	rest, _ := io.ReadAll(connection)
 	reason = append(reason, rest...)
 	if len(reason) == 0 {
@@ -127,6 +114,27 @@ func (j Job) runHelper(command *exec.Cmd, plan helperPlan) (started startedComma
 	watch.close()
 	_ = command.Wait() // It failed, and has said why.
 	return started, errors.New(string(reason))
+}
+
+// startPreparation lets the helper go on. It returns the watch of a helper that has a namespace, or else the start of
+// the reason for its failure, if any. A helper that a signal has ended gives neither.
+func startPreparation(socket int, plan helperPlan) (watch *forkWatch, reason []byte) {
+	if !plan.HasNamespace {
+		_ = unix.Send(socket, []byte{0}, unix.MSG_NOSIGNAL)
+		return nil, nil
+	}
+	// The daemon finds the job's namespace among this process's descriptors, to hide later workspaces in it.
+	// The helper lists the earlier ones only after that.
+	namespace, reason := receiveDescriptors(socket)
+	if len(namespace) == 0 {
+		return nil, reason
+	}
+	_ = unix.Send(socket, []byte{0}, unix.MSG_NOSIGNAL)
+	watch, reason = receiveForkWatch(socket, plan.Directory, namespace[0])
+	if watch == nil {
+		fd.Close(namespace[0])
+	}
+	return watch, reason
 }
 
 // startHelper starts the helper in place of command, and returns the other end of helperPlan.Socket.

@@ -100,11 +100,12 @@ func (i *interceptor) runOnce(
 // checkStartedRun fails if a restore of the catalog has lost a fork in which `tine run` had started its command.
 // The repetition would create the workspace again, and then not run the command.
 func (i *interceptor) checkStartedRun(ctx context.Context, c *call.Call) error {
-	claim, err := i.requests.FindResponse(catalog.GetRunClaimID(c.RequestID))
-	if claim == nil {
+	isClaimed, err := i.requests.HasSucceeded(catalog.GetRunClaimID(c.RequestID))
+	if !isClaimed {
 		return err
 	}
-	return i.service.checkStoredResponse(ctx, c, proto.MessageName(&tinev1.UpdateWorkspaceResponse{}), claim)
+	// The generation proves nothing here, since this call may be the first to reach a restored catalog.
+	return i.service.checkCallSurvived(ctx, c, &tinev1.UpdateWorkspaceResponse{})
 }
 
 func newBinding(request proto.Message, identity caller.Identity) (requestlog.Binding, error) {

@@ -28,7 +28,7 @@ import (
 type Job struct {
 	// MountID is that of the fork which the job has at Path.
 	MountID, Path string
-	// slaveNamespace names a namespace whose mount table has shown the host's copies of a mount, and no peer of them.
+	// slaveNamespace names a namespace whose mount table has shown its runner's copies of a mount, and no peer of them.
 	// Later mounts are covered there by their paths, because reading every job's table costs the square of the jobs.
 	slaveNamespace atomic.Value
 	// endedRunner has exited and left no process in a namespace with the fork.
@@ -40,24 +40,30 @@ type Coverer struct {
 	mountID string
 	// lookupTimeout bounds only the lookup of a mount point, which a job's own mounts can stall. Any other step waits
 	// for this host alone, and skipping it would leave the mount visible.
-	lookupTimeout  time.Duration
-	listHostCopies func() ([]*mountinfo.Info, error)
+	lookupTimeout time.Duration
+	// outsideCopies maps the name of the daemon's namespace, and of each runner's, to the function that lists its copies.
+	outsideCopies sync.Map
 }
 
 // New returns the Coverer for the placeholder that mountID has now.
 func New(mountID string, lookupTimeout time.Duration) *Coverer {
-	return &Coverer{
-		mountID: mountID, lookupTimeout: lookupTimeout,
-		listHostCopies: sync.OnceValues(func() ([]*mountinfo.Info, error) {
-			return listCopies(getNamespaceLink("self"), mountID)
-		}),
+	return &Coverer{mountID: mountID, lookupTimeout: lookupTimeout}
+}
+
+// listOutsideCopies reads the mount table of the namespace of process, unless another process in it has done so.
+func (c *Coverer) listOutsideCopies(process string) ([]*mountinfo.Info, error) {
+	list := func() ([]*mountinfo.Info, error) { return listCopies(getNamespaceLink(process), c.mountID) }
+	shared, _ := c.outsideCopies.LoadOrStore(readMountNamespace(process), sync.OnceValues(list))
+	if copies, err := shared.(func() ([]*mountinfo.Info, error))(); err == nil {
+		return copies, nil
 	}
+	return list() // The other process may have exited.
 }
 
 // HideFrom covers the mount in each mount namespace of which runner holds a descriptor. If runner has been killed,
 // it does so for the processes that still have the job's fork.
 func (c *Coverer) HideFrom(job *Job, runner caller.Process) error {
-	hostCopies, err := c.listHostCopies()
+	hostCopies, err := c.listOutsideCopies("self")
 	if err != nil || len(listPeerGroups(hostCopies)) == 0 || job.endedRunner.Load() == runner {
 		return err // A mount that is not shared reaches no running job.
 	}
@@ -77,7 +83,7 @@ func (c *Coverer) HideFrom(job *Job, runner caller.Process) error {
 }
 
 // hideInNamespaces stops waiting for a namespace once a lookup in it has outlasted lookupTimeout.
-// namespaces maps their names to their links, and runner is the name of a directory in /proc.
+// namespaces maps their names to their links, and runner is the name of a directory in /proc, or "self" for orphans.
 func (c *Coverer) hideInNamespaces(job *Job, namespaces map[string]string, runner string) (err error) {
 	for name, link := range namespaces {
 		result := make(chan error, 1)
@@ -111,20 +117,18 @@ func (c *Coverer) hideInNamespace(job *Job, name, link, runner string, reportTim
 		})
 		return isComplete, err
 	}
-	hostCopies, _ := c.listHostCopies() // HideFrom has checked the error.
-	if job.slaveNamespace.Load() == name {
-		if isComplete, err := coverAll(hostCopies); isComplete || fd.IsExhausted(err) {
+	hostCopies, hostErr := c.listOutsideCopies("self")
+	runnerCopies, err := c.listOutsideCopies(runner)
+	if err := errors.Join(hostErr, err); err != nil {
+		return err
+	}
+	// Any alias that the job itself makes is a peer of one of these, and gets the cover from that.
+	if runner != "self" && job.slaveNamespace.Load() == name && len(runnerCopies) > 0 {
+		if isComplete, err := coverAll(runnerCopies); isComplete || fd.IsExhausted(err) {
 			return err
 		}
 	}
-	outsideGroups := listPeerGroups(hostCopies)
-	if readMountNamespace(runner) != readMountNamespace("self") {
-		runnerCopies, err := listCopies(getNamespaceLink(runner), c.mountID)
-		if err != nil {
-			return err
-		}
-		outsideGroups = append(outsideGroups, listPeerGroups(runnerCopies)...)
-	}
+	outsideGroups := listPeerGroups(slices.Concat(hostCopies, runnerCopies))
 	copies, err := listCopies(link, c.mountID)
 	if err != nil {
 		return err
@@ -132,7 +136,8 @@ func (c *Coverer) hideInNamespace(job *Job, name, link, runner string, reportTim
 	// A peer would pass the cover on to the host. Its job is only starting, and will cover it itself.
 	slaves := slices.DeleteFunc(slices.Clone(copies),
 		func(found *mountinfo.Info) bool { return slices.Contains(outsideGroups, getPeerGroup(found)) })
-	if len(slaves) == len(copies) && slices.Equal(listMountPoints(copies), listMountPoints(hostCopies)) {
+	isSlave := len(copies) > 0 && len(slaves) == len(copies)
+	if isSlave && slices.Equal(listMountPoints(copies), listMountPoints(runnerCopies)) {
 		job.slaveNamespace.Store(name)
 	}
 	_, err = coverAll(slaves)
