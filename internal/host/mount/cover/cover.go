@@ -41,7 +41,7 @@ type Coverer struct {
 	// lookupTimeout bounds only the lookup of a mount point, which a job's own mounts can stall. Any other step waits
 	// for this host alone, and skipping it would leave the mount visible.
 	lookupTimeout time.Duration
-	// outsideCopies maps the name of the daemon's namespace, and of each runner's, to the function that lists its copies.
+	// outsideCopies maps the name of the daemon's or a runner's namespace to the function that lists its copies.
 	outsideCopies sync.Map
 }
 
