@@ -21,7 +21,7 @@ The highest command index on the disk would have told a lost release from a newe
 
 **Two versions that lost data.** The first kept the workspace, and `TestDeletions/host-old-disk` failed: a host on an old disk looks exactly like a clone, and the workspaces of its later mounts outlived their TTL.
 So the second let them expire, and with them the history of a stalled original. It also dropped the pins after 30 days. No message tells a stalled machine from one that is gone, so only an operator can decide, as for any lapsed host.
-That round now removes the `replaced-…` ids as the manual says, and then requires the same deletions as before. Commands that were logged under the second version keep their effects, by `Command.revision`.
+That round now removes the `replaced-…` ids as the manual says, and then requires the same deletions as before. Commands that were logged under the second version keep their effects, by [their format version](rolling-upgrade-diverges.md).
 
 **Open.** A copy of a running machine whose daemon restarts on that same boot, before it has reconciled, sends exactly what a restarted original would. It releases the mounts that its disk lacks.
 Keeping the pins of every unclaimed mount was built. It passes the test of this case, and fails `TestOnlyMountsOfAnotherInstanceKeepTheirPins`: each crash of a worker with a fork or a release in flight

@@ -14,10 +14,7 @@ import (
 
 // FormatVersion is the version of the commands and rows that this release writes, and the newest that it reads.
 // A change to the effect of an existing command needs a new version, or replicas would diverge.
-const FormatVersion = 3
-
-// revision is the Command.revision that this release writes.
-const revision = 1
+const FormatVersion = 4
 
 // Result is the outcome of a command. A command with a Rejection has had no effect.
 type Result struct {
@@ -45,7 +42,6 @@ func EncodeCommand(command *catalogv1.Command) ([]byte, error) {
 		return nil, err
 	}
 	command.FormatVersion = FormatVersion
-	command.Revision = revision
 	return proto.Marshal(command)
 }
 
@@ -190,8 +186,8 @@ func (t *transaction) isVersion1() bool { return t.command.GetFormatVersion() < 
 // isBeforeVersion3 is isVersion1 for releases 0.1.0 and 0.2.0.
 func (t *transaction) isBeforeVersion3() bool { return t.command.GetFormatVersion() < 3 }
 
-// isBeforeRevision1 is isVersion1 for those releases, and for the first builds that wrote version 3.
-func (t *transaction) isBeforeRevision1() bool { return t.command.GetRevision() < 1 }
+// isBeforeVersion4 is isVersion1 for those releases, and for the builds of 0.3.0 up to f4357d8c.
+func (t *transaction) isBeforeVersion4() bool { return t.command.GetFormatVersion() < 4 }
 
 func (t *transaction) put(k key, message proto.Message) {
 	value, err := proto.MarshalOptions{Deterministic: true}.Marshal(message)

@@ -28,8 +28,8 @@ type fixture struct {
 	isVersion1 bool
 	// isVersion2 does so for release 0.2.0.
 	isVersion2 bool
-	// isRevision0 does so for the first builds with format version 3.
-	isRevision0 bool
+	// isVersion3 does so for the builds up to f4357d8c.
+	isVersion3 bool
 	// wallClockStep is added to now on the leader's wall clock only. Each leader has its own monotonic clock.
 	wallClockStep time.Duration
 	leaderIndex   uint64
@@ -83,6 +83,9 @@ func (f *fixture) applyCommand(command *catalogv1.Command) (any, error) {
 	if err != nil {
 		return nil, err
 	}
+	if f.isVersion3 {
+		command.FormatVersion = 3
+	}
 	if f.isVersion1 || f.isVersion2 {
 		ClockReading{wallTime: command.GetTime()}.StampCommand(command)
 		command.FormatVersion = 2
@@ -90,8 +93,7 @@ func (f *fixture) applyCommand(command *catalogv1.Command) (any, error) {
 			command.FormatVersion = 1
 		}
 	}
-	if f.isVersion1 || f.isVersion2 || f.isRevision0 {
-		command.Revision = 0
+	if command.GetFormatVersion() != FormatVersion {
 		encoded, err = proto.Marshal(command)
 		require.NoError(f.t, err)
 	}

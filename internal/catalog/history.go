@@ -117,7 +117,7 @@ func (t *transaction) trimHistory(workspace *catalogv1.Workspace) {
 
 // retainHead exempts the head of a mount's workspace from keep_last.
 func (t *transaction) retainHead(request *controlv1.RetainHeadRequest) (*controlv1.RetainHeadResponse, error) {
-	if request.GetRequestId() == "" || t.isBeforeRevision1() {
+	if request.GetRequestId() == "" || t.isBeforeVersion4() {
 		_, err := t.executeRetainHead(request)
 		return &controlv1.RetainHeadResponse{}, err
 	}

@@ -183,7 +183,7 @@ func (t *transaction) expireHosts(command *catalogv1.ExpireHosts) {
 		case host.GetIsRemoved():
 			t.rejectHostID(id, t.command.GetTime())
 		case host.GetIsReplacedInstance():
-			if t.isBeforeRevision1() {
+			if t.isBeforeVersion4() {
 				t.deleteHost(host.Host, &catalogv1.Request{})
 			}
 		case host.GetLapsedAt() == 0:

@@ -184,7 +184,7 @@ func (t *transaction) pinCheckpoint(request *controlv1.PinRequest) (*controlv1.P
 			}
 		}
 		mount := t.getOrCreateMount(host, mountID)
-		if mount.GetBase() == nil && mount.GetWorkspaceId() == 0 && !t.isBeforeRevision1() {
+		if mount.GetBase() == nil && mount.GetWorkspaceId() == 0 && !t.isBeforeVersion4() {
 			mount.IsReader = request.GetAllowsStaged() && !request.GetIsMount()
 		}
 		if request.GetIsMount() {

@@ -127,7 +127,7 @@ func (t *transaction) appendCheckpoint(
 	checkpoint := &controlv1.Checkpoint{
 		Digest: request.GetDigest(), Root: request.GetRoot(), Message: request.GetMessage(),
 		GitCommit: request.GetGitCommit(), MountPath: request.GetMountPath(),
-		CheckoutCommit: request.GetCheckoutCommit(), IsRepair: request.GetIsRepair(),
+		CheckoutCommit: request.GetCheckoutCommit(), IsRepair: request.GetIsRepair() && !t.isBeforeVersion4(),
 	}
 	t.putHead(workspace, checkpoint)
 	result := &catalogv1.Request{

@@ -63,10 +63,10 @@ func TestWorkspaceOfAStalledOriginalDoesNotExpire(t *testing.T) {
 	require.EqualValues(t, 1, requireResponse[uint64](f, "", expiry))
 }
 
-func TestExpiryOfRevision0IgnoresAReplacedInstance(t *testing.T) {
+func TestExpiryOfVersion3IgnoresAReplacedInstance(t *testing.T) {
 	t.Parallel()
 	f := newFixture(t)
-	f.isRevision0 = true
+	f.isVersion3 = true
 	expiry := &catalogv1.ExpireWorkspaces{WorkspaceIds: []uint64{f.replaceOriginal().GetWorkspaceId()}}
 	f.now = f.now.Add(2 * time.Hour)
 	require.EqualValues(t, 1, requireResponse[uint64](f, "", expiry))
@@ -96,8 +96,8 @@ func TestPinsOfAReplacedInstanceEnd(t *testing.T) {
 	t.Parallel()
 	id := getReplacedInstanceID("a", "original")
 	for name, release := range map[string]func(*fixture){
-		"expiry in revision 0": func(f *fixture) {
-			f.isRevision0 = true
+		"expiry in version 3": func(f *fixture) {
+			f.isVersion3 = true
 			f.requireApplied("", &catalogv1.ExpireHosts{HostIds: []string{id}, ReplacedBefore: f.now.UnixNano()})
 		},
 		"removal": func(f *fixture) {

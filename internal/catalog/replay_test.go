@@ -11,7 +11,9 @@ import (
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/stretchr/testify/require"
+	"google.golang.org/protobuf/proto"
 
+	"github.com/nuvola-labs/tine/internal/catalog/catalogv1"
 	"github.com/nuvola-labs/tine/internal/errcode"
 )
 
@@ -41,17 +43,42 @@ func replayLog(t *testing.T, log recordedLog) string {
 	return hex.EncodeToString(hash.Sum(nil))
 }
 
-// The file has logs of versions 1 and 2 that the tests of release 0.2.0, at 8467e9d, applied.
-func TestCommandsOfEarlierVersionsKeepTheirEffects(t *testing.T) {
-	file, err := os.Open("testdata/0.2.0-logs.json.gz")
+func readLogs(t *testing.T, name string) (logs []recordedLog) {
+	file, err := os.Open("testdata/" + name + "-logs.json.gz")
 	require.NoError(t, err)
 	defer func() { require.NoError(t, file.Close()) }()
 	reader, err := gzip.NewReader(file)
 	require.NoError(t, err)
-	var logs []recordedLog
 	require.NoError(t, json.NewDecoder(reader).Decode(&logs))
 	require.NotEmpty(t, logs)
-	for index, log := range logs {
-		require.Equal(t, log.Digest, replayLog(t, log), "log %d", index)
+	return logs
+}
+
+// The first file has logs of versions 1 and 2 that the tests of release 0.2.0, at 8467e9d, applied.
+// The second has the commands of version 4's file as version 3, with the results of f4357d8c.
+func TestCommandsOfEarlierVersionsKeepTheirEffects(t *testing.T) {
+	t.Parallel()
+	for _, name := range []string{"0.2.0", "version-3"} {
+		for index, log := range readLogs(t, name) {
+			require.Equal(t, log.Digest, replayLog(t, log), "log %d of %s", index, name)
+		}
+	}
+}
+
+// A server applies every command whose version it knows, so two builds that write one version must agree on each
+// effect, whatever else EncodeCommand adds. The file has logs that the tests of the version's first build applied.
+func TestEffectsChangeOnlyWithTheFormatVersion(t *testing.T) {
+	t.Parallel()
+	for index, log := range readLogs(t, fmt.Sprint("version-", FormatVersion)) {
+		for position, encoded := range log.Commands {
+			command := &catalogv1.Command{}
+			require.NoError(t, proto.Unmarshal(encoded, command))
+			if command.GetFormatVersion() == FormatVersion {
+				var err error
+				log.Commands[position], err = EncodeCommand(command)
+				require.NoError(t, err)
+			}
+		}
+		require.Equal(t, log.Digest, replayLog(t, log), "log %d has other effects: raise FormatVersion", index)
 	}
 }

@@ -197,7 +197,7 @@ func (t *transaction) isInUse(workspace *catalogv1.Workspace) bool {
 
 // isMountOf counts the copy for a replaced instance, whose original may still have the mount.
 func (t *transaction) isMountOf(mount *catalogv1.Mount, workspace *catalogv1.Workspace) bool {
-	isIgnored := t.isBeforeRevision1() && mount.GetLostReason() == replacedInstanceReason
+	isIgnored := t.isBeforeVersion4() && mount.GetLostReason() == replacedInstanceReason
 	return getMountedID(mount) == workspace.GetId() && !isIgnored
 }
 

@@ -132,7 +132,7 @@ func TestSelectionTakesAWorkspaceThatIsOnlyBeingRead(t *testing.T) {
 	}
 	exported := pin("exported", true)
 	pin("mounted", false) // A host of release 0.2.0 does not set is_mount.
-	f.isRevision0 = true
+	f.isVersion3 = true
 	pin("replayed", true)
 	f.now = f.now.Add(time.Hour)
 	requireEqualMessage(t, &controlv1.DeleteMatchingResponse{

@@ -45,8 +45,6 @@ type Command struct {
 	RejectionIndex *uint64 `protobuf:"varint,9,opt,name=rejection_index,json=rejectionIndex,proto3,oneof" json:"rejection_index,omitempty"`
 	// Random, and the same in all calls of one control client.
 	ClientId uint64 `protobuf:"fixed64,60,opt,name=client_id,json=clientId,proto3" json:"client_id,omitempty"`
-	// Counts the changes to the effects of commands within format version 3.
-	Revision uint32 `protobuf:"varint,61,opt,name=revision,proto3" json:"revision,omitempty"`
 	// Types that are valid to be assigned to Operation:
 	//
 	//	*Command_Reconcile
@@ -183,13 +181,6 @@ func (x *Command) GetRejectionIndex() uint64 {
 func (x *Command) GetClientId() uint64 {
 	if x != nil {
 		return x.ClientId
-	}
-	return 0
-}
-
-func (x *Command) GetRevision() uint32 {
-	if x != nil {
-		return x.Revision
 	}
 	return 0
 }
@@ -923,7 +914,7 @@ type ExpireHosts struct {
 	LapsedBefore int64 `protobuf:"varint,2,opt,name=lapsed_before,json=lapsedBefore,proto3" json:"lapsed_before,omitempty"`
 	// The id of a removed host is accepted again if it was removed before this time.
 	RemovedBefore int64 `protobuf:"varint,3,opt,name=removed_before,json=removedBefore,proto3" json:"removed_before,omitempty"`
-	// Before revision 1, the pins of an instance end if it was replaced before this Cluster.steady_time.
+	// Before format version 4, the pins of an instance end if it was replaced before this Cluster.steady_time.
 	ReplacedBefore int64 `protobuf:"varint,4,opt,name=replaced_before,json=replacedBefore,proto3" json:"replaced_before,omitempty"`
 	unknownFields  protoimpl.UnknownFields
 	sizeCache      protoimpl.SizeCache
@@ -1975,7 +1966,7 @@ var File_tine_catalog_v1_command_proto protoreflect.FileDescriptor
 
 const file_tine_catalog_v1_command_proto_rawDesc = "" +
 	"\n" +
-	"\x1dtine/catalog/v1/command.proto\x12\x0ftine.catalog.v1\x1a\x1atine/catalog/v1/rows.proto\x1a\x1dtine/control/v1/cluster.proto\x1a\x1btine/control/v1/lease.proto\x1a\x1btine/control/v1/types.proto\x1a\x1ftine/control/v1/workspace.proto\"\xa0\x14\n" +
+	"\x1dtine/catalog/v1/command.proto\x12\x0ftine.catalog.v1\x1a\x1atine/catalog/v1/rows.proto\x1a\x1dtine/control/v1/cluster.proto\x1a\x1btine/control/v1/lease.proto\x1a\x1btine/control/v1/types.proto\x1a\x1ftine/control/v1/workspace.proto\"\x8a\x14\n" +
 	"\aCommand\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12\x12\n" +
 	"\x04time\x18\x02 \x01(\x03R\x04time\x12\x16\n" +
@@ -1986,8 +1977,7 @@ const file_tine_catalog_v1_command_proto_rawDesc = "" +
 	"\bclock_id\x18\a \x01(\x06R\aclockId\x12\x16\n" +
 	"\x06uptime\x18\b \x01(\x03R\x06uptime\x12,\n" +
 	"\x0frejection_index\x18\t \x01(\x04H\x01R\x0erejectionIndex\x88\x01\x01\x12\x1b\n" +
-	"\tclient_id\x18< \x01(\x06R\bclientId\x12\x1a\n" +
-	"\brevision\x18= \x01(\rR\brevision\x12A\n" +
+	"\tclient_id\x18< \x01(\x06R\bclientId\x12A\n" +
 	"\treconcile\x18\n" +
 	" \x01(\v2!.tine.control.v1.ReconcileRequestH\x00R\treconcile\x122\n" +
 	"\x04fork\x18\v \x01(\v2\x1c.tine.control.v1.ForkRequestH\x00R\x04fork\x12;\n" +
@@ -2032,7 +2022,7 @@ const file_tine_catalog_v1_command_proto_rawDesc = "" +
 	"\vrecord_copy\x189 \x01(\v2\x1b.tine.catalog.v1.RecordCopyH\x00R\n" +
 	"recordCopyB\v\n" +
 	"\toperationB\x12\n" +
-	"\x10_rejection_index\":\n" +
+	"\x10_rejection_indexJ\x04\b=\x10>\":\n" +
 	"\x05Lapse\x12\x17\n" +
 	"\ahost_id\x18\x01 \x01(\tR\x06hostId\x12\x18\n" +
 	"\asession\x18\x02 \x01(\x04R\asession\"\"\n" +

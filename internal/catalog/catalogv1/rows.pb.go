@@ -588,7 +588,7 @@ type Mount struct {
 	IsFromClaim bool `protobuf:"varint,11,opt,name=is_from_claim,json=isFromClaim,proto3" json:"is_from_claim,omitempty"`
 	// Its lease had PURPOSE_IMPORT. It is false before format version 3.
 	IsImport bool `protobuf:"varint,12,opt,name=is_import,json=isImport,proto3" json:"is_import,omitempty"`
-	// A call that only reads, such as an export, created the row. It is false before revision 1.
+	// A call that only reads, such as an export, created the row. It is false before format version 4.
 	IsReader      bool `protobuf:"varint,13,opt,name=is_reader,json=isReader,proto3" json:"is_reader,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
