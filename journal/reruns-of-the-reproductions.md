@@ -12,3 +12,6 @@ Model testers wrote one script for each bug that they found in 0.2.0. All were r
 | [A killed job in a store outage](killed-lookup-waiter-lingers.md) | It shows | Open |
 | [A directory's mtime](parallel-edit-changes-directory-mtime.md) | It shows | Open at that commit |
 | A fork of an ancestor commit after a store outage | Once `unavailable` just after the store's return | The code is right for a retry. The permanent error that the script was written for did not show |
+
+Another model tester checked the first five verdicts, and wrote a copy of each script that reaches its case. Each copy shows its bug on 8467e9d and passes on a01b30b, twice.
+That of the recovery is less strict: it accepts the documented loss, and fails on a second acknowledgement or a reused sequence. The fork of an ancestor had a cause, [since fixed](suspected-bugs.md).
