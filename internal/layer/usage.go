@@ -104,22 +104,36 @@ func (l *Layer) measure(device uint64, since time.Time, isCurrent func(last *usa
 // UsedBytes returns the space that the layer's data and directories take.
 func (l *Layer) UsedBytes() (usedBytes int64, err error) {
 	err = l.useVolume(func() error {
-		if !l.isShared() {
-			usedBytes = max(l.volume.GetSpace().UsedBytes, 0)
-			return nil
-		}
-		usedBytes = l.measure(0, time.Time{}, func(last *usage, counts watch.Counts) bool {
-			return counts == last.counts && time.Since(last.measuredAt) < time.Second // A mapping causes no event.
-		}).bytes
+		usedBytes = l.getUsage().bytes
 		return nil
 	})
 	return usedBytes, err
 }
 
-// GetFreeBytes returns how much the layer may grow before it reaches its limit.
-func (l *Layer) GetFreeBytes() (int64, error) {
-	usedBytes, err := l.UsedBytes()
-	return l.getLimit().bytes - usedBytes, err
+// getUsage runs inside useVolume.
+func (l *Layer) getUsage() amount {
+	if !l.isShared() {
+		space := l.volume.GetSpace()
+		return amount{max(space.UsedBytes, 0), space.InodeCount}
+	}
+	return l.measure(0, time.Time{}, func(last *usage, counts watch.Counts) bool {
+		return counts == last.counts && time.Since(last.measuredAt) < time.Second // A mapping causes no event.
+	})
+}
+
+// GetFreeSpace returns how much the layer may grow before it reaches a limit.
+func (l *Layer) GetFreeSpace() (byteCount, inodeCount int64, err error) {
+	err = l.useVolume(func() error {
+		used := l.getUsage()
+		limit := l.getLimit()
+		byteCount = limit.bytes - used.bytes
+		inodeCount = l.volume.GetSpace().FreeInodeCount
+		if l.isShared() {
+			inodeCount = min(inodeCount, limit.inodes-used.inodes)
+		}
+		return nil
+	})
+	return byteCount, inodeCount, err
 }
 
 // isOverLimit measures the layer again only if a job may have freed space.

@@ -178,13 +178,14 @@ type orderSearch struct {
 	coversMount bool
 	// excludedPaths has the entries of the target that the search left out because they are excluded.
 	excludedPaths []string
-	// admitted has the candidates for whose copies a newerSearch has reserved admittedBytes.
-	admitted      map[string]*tree.Entry
-	admittedBytes uint64
+	// copies has the candidates whose copies are known to fit.
+	copies *copyCounter
 }
 
 func newOrderSearch(p *plan) *orderSearch {
-	return &orderSearch{plan: p, candidates: map[string]*tree.Entry{}, editedPaths: map[string]bool{}}
+	return &orderSearch{
+		plan: p, candidates: map[string]*tree.Entry{}, editedPaths: map[string]bool{}, copies: newCopyCounter(),
+	}
 }
 
 func (s *orderSearch) run(ctx context.Context, projects []*node) error {

@@ -28,16 +28,17 @@ type newerSearch struct {
 
 	found         map[string]*tree.Entry
 	excludedPaths []string
-	// copiedBytes is the space that found would take in the layer. newestBytes of it are needed by every threshold.
-	copiedBytes, newestBytes uint64
-	getSpareBytes            func() (uint64, error)
+	// copies has those of found that are not edited. Every threshold needs at least newestBytes of their space.
+	copies        *copyCounter
+	newestBytes   uint64
+	getSpareSpace func() (space, error)
 }
 
 // addNewerFiles extends a search of a part of the mount by a newerSearch. roles has the restored mtimes.
 func (s *orderSearch) addNewerFiles(ctx context.Context, roles map[tree.Timestamp]role) error {
 	newer := &newerSearch{
 		plan: s.plan, editedPaths: s.editedPaths, isExact: true, found: map[string]*tree.Entry{},
-		getSpareBytes: sync.OnceValues(s.plan.getSpareBytes),
+		copies: newCopyCounter(), getSpareSpace: sync.OnceValues(s.plan.getSpareSpace),
 	}
 	// A lost pack of an unchanged directory must not prevent a restore.
 	if err := newer.run(ctx, roles); errors.Is(err, errTooManyNewerFiles) || errcode.Classify(err) == errcode.Corrupt {
@@ -53,9 +54,7 @@ func (s *orderSearch) addNewerFiles(ctx context.Context, roles map[tree.Timestam
 	}
 	maps.Copy(s.candidates, newer.found)
 	// An edited file can need a copy after all, if its directory was renamed. selectNewest finds that out.
-	maps.DeleteFunc(newer.found, func(entryPath string, _ *tree.Entry) bool { return s.editedPaths[entryPath] })
-	s.admitted = newer.found
-	s.admittedBytes = newer.copiedBytes
+	s.copies = newer.copies
 	return nil
 }
 
@@ -154,35 +153,30 @@ func (s *newerSearch) addFile(entryPath string, entry *tree.Entry) error {
 		return nil
 	}
 	s.found[entryPath] = entry
-	s.copiedBytes += s.getCopiedBytes(entryPath)
+	if s.editedPaths[entryPath] {
+		return nil
+	}
+	s.copies.addFile(entryPath, entry)
 	if view.CompareTimes(entry.ModTime, s.thresholds[len(s.thresholds)-1]) > 0 {
-		s.newestBytes += s.getCopiedBytes(entryPath)
+		s.newestBytes += entry.Ref.Size + blockBytes
 	}
 	if s.newestBytes > maxExactBytes {
 		return errTooManyNewerFiles
 	}
 	// The factor keeps the sorts of raiseThreshold rare.
-	if s.copiedBytes > 2*maxExactBytes {
+	if s.copies.byteCount > 2*maxExactBytes {
 		return s.raiseThreshold()
 	}
 	return nil
 }
 
-func (s *newerSearch) getCopiedBytes(entryPath string) uint64 {
-	if s.editedPaths[entryPath] {
-		return 0
-	}
-	return s.found[entryPath].Ref.Size + blockBytes
-}
-
 // raiseThreshold drops the oldest thresholds, and the files that only they need, until the copies fit.
 func (s *newerSearch) raiseThreshold() error {
-	if s.copiedBytes == 0 {
+	if s.copies.inodeCount == 0 {
 		return nil
 	}
-	spareBytes, err := s.getSpareBytes()
-	maxBytes := min(maxExactBytes, spareBytes)
-	if err != nil || s.copiedBytes <= maxBytes {
+	spare, err := s.getSpareSpace()
+	if err != nil || s.copies.fitsIn(spare) {
 		return err
 	}
 	s.isExact = false
@@ -191,7 +185,7 @@ func (s *newerSearch) raiseThreshold() error {
 	})
 	for _, entryPath := range oldestFirst {
 		modTime := s.found[entryPath].ModTime
-		if s.copiedBytes <= maxBytes && s.isNewer(modTime) {
+		if s.copies.fitsIn(spare) && s.isNewer(modTime) {
 			break
 		}
 		index, _ := slices.BinarySearchFunc(s.thresholds, modTime, view.CompareTimes)
@@ -199,7 +193,9 @@ func (s *newerSearch) raiseThreshold() error {
 			return errTooManyNewerFiles
 		}
 		s.thresholds = s.thresholds[index:]
-		s.copiedBytes -= s.getCopiedBytes(entryPath)
+		if s.copies.hasFile(entryPath) {
+			s.copies.removeFile(entryPath, s.found[entryPath])
+		}
 		delete(s.found, entryPath)
 	}
 	return nil

@@ -1,6 +1,7 @@
 package restore
 
 import (
+	"maps"
 	"math"
 	"path"
 	"slices"
@@ -42,16 +43,29 @@ func (s *orderSearch) selectNewest(restoredTimes []tree.Timestamp) (selection, e
 		}
 	}
 	slices.SortFunc(all, func(a, b *node) int { return view.CompareTimes(a.New.ModTime, b.New.ModTime) })
-	needsCopy, copiedBytes, err := s.findCopies(all)
-	var spareBytes uint64
-	if err == nil && copiedBytes > 0 {
-		spareBytes, err = s.plan.getSpareBytes()
-		spareBytes -= min(spareBytes, s.admittedBytes)
+	needsCopy, err := s.findCopies(all)
+	var spare space
+	if err == nil && len(needsCopy) > 0 {
+		spare, err = s.plan.getSpareSpace()
 	}
-	if s.isComplete && copiedBytes <= min(maxExactBytes, spareBytes) {
+	if s.isComplete && s.reserveCopies(spare, slices.Collect(maps.Keys(needsCopy))...) {
 		clear(needsCopy)
 	}
-	return limitCopies(all, needsCopy, min(maxTouchBytes, spareBytes)), err
+	return s.limitCopies(all, needsCopy, spare), err
+}
+
+// reserveCopies adds candidates to s.copies if the total then fits in spare, and reports whether it did.
+func (s *orderSearch) reserveCopies(spare space, candidates ...*node) bool {
+	for _, candidate := range candidates {
+		s.copies.addFile(candidate.Path, candidate.New)
+	}
+	if s.copies.fitsIn(spare) {
+		return true
+	}
+	for _, candidate := range candidates {
+		s.copies.removeFile(candidate.Path, candidate.New)
+	}
+	return false
 }
 
 // isWrittenAfterReplay reports whether entry is newer than the restore that the plan replays, if any.
@@ -59,18 +73,12 @@ func (p *plan) isWrittenAfterReplay(entry *tree.Entry) bool {
 	return p.config.Replay != nil && entry.ModTime.Time().After(p.config.Replay.StartTime)
 }
 
-// getSpareBytes returns the space that copies may take. The other half is left for the restored files and the job.
-func (p *plan) getSpareBytes() (uint64, error) {
-	freeBytes, err := p.config.Layer.GetFreeBytes()
-	return uint64(max(freeBytes, 0) / 2), err
-}
-
-// findCopies returns the candidates that are neither admitted nor in the layer, and the space that they would take.
-func (s *orderSearch) findCopies(candidates []*node) (needsCopy map[*node]bool, byteCount uint64, err error) {
+// findCopies returns the candidates that are neither in s.copies nor in the layer.
+func (s *orderSearch) findCopies(candidates []*node) (needsCopy map[*node]bool, err error) {
 	needsCopy = map[*node]bool{}
 	upperNames := map[string][]string{}
 	for _, candidate := range candidates {
-		if s.admitted[candidate.Path] != nil {
+		if s.copies.hasFile(candidate.Path) {
 			continue
 		}
 		directory, name := path.Split(s.plan.renames.getOldPath(candidate.Path))
@@ -78,21 +86,21 @@ func (s *orderSearch) findCopies(candidates []*node) (needsCopy map[*node]bool, 
 		if !isListed {
 			names, err = s.plan.config.Layer.ListUpper(strings.TrimSuffix(directory, "/"))
 			if err != nil {
-				return nil, 0, err
+				return nil, err
 			}
 			slices.Sort(names)
 			upperNames[directory] = names
 		}
 		if _, isInLayer := slices.BinarySearch(names, name); !isInLayer {
 			needsCopy[candidate] = true
-			byteCount += candidate.New.Ref.Size + blockBytes
 		}
 	}
-	return needsCopy, byteCount, nil
+	return needsCopy, nil
 }
 
 // limitCopies selects from the end of candidates, which are sorted by mtime.
-func limitCopies(candidates []*node, needsCopy map[*node]bool, remainingBytes uint64) selection {
+func (s *orderSearch) limitCopies(candidates []*node, needsCopy map[*node]bool, spare space) selection {
+	remainingBytes := uint64(maxTouchBytes)
 	never := tree.Timestamp{Seconds: math.MinInt64}
 	selected := selection{cutoff: never, skipped: never}
 	counts := map[bool]int{}
@@ -103,7 +111,8 @@ func limitCopies(candidates []*node, needsCopy map[*node]bool, remainingBytes ui
 		}
 		entry := candidate.New
 		isIntermediate := view.MatchName(intermediatePatterns, entry.Name)
-		if counts[isIntermediate] < maxTouchCount && entry.Ref.Size <= remainingBytes {
+		isLarge := entry.Ref.Size > min(remainingBytes, uint64(max(spare.byteCount-s.copies.byteCount, 0)))
+		if counts[isIntermediate] < maxTouchCount && !isLarge && s.reserveCopies(spare, candidate) {
 			counts[isIntermediate]++
 			remainingBytes -= entry.Ref.Size
 			selected.nodes = append(selected.nodes, candidate)
@@ -112,7 +121,7 @@ func limitCopies(candidates []*node, needsCopy map[*node]bool, remainingBytes ui
 		if selected.skipped == never {
 			selected.skipped = entry.ModTime
 		}
-		if counts[false] == maxTouchCount && !isIntermediate {
+		if (counts[false] == maxTouchCount || !isLarge) && !isIntermediate {
 			selected.cutoff = entry.ModTime
 			break
 		}

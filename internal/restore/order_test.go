@@ -85,7 +85,9 @@ func (l emptyLayer) ListUpper(path string) ([]string, error) {
 	return slices.DeleteFunc(names, func(name string) bool { return !exclude.IsStagingName(name) }), err
 }
 
-func (l emptyLayer) GetFreeBytes() (int64, error) { return l.freeBytes, nil }
+func (l emptyLayer) GetFreeSpace() (byteCount, inodeCount int64, err error) {
+	return l.freeBytes, 1 << 30, nil
+}
 
 func TestStaleOutputStaysStaleOrIsReported(t *testing.T) {
 	for name, test := range map[string]struct {

@@ -103,6 +103,8 @@ type plan struct {
 	skippedPaths []string
 	// graftIndexes has, by path in the target, the index in view.Grafts.
 	graftIndexes map[string]int
+	// staged is the space of the restored entries that no graft provides.
+	staged space
 }
 
 func newPlan(ctx context.Context, config Config) (*plan, error) {

@@ -57,8 +57,8 @@ type Layer interface {
 	HasJobFlag(path string) (bool, error)
 	// Sync makes every completed write durable. Restores pass 0.
 	Sync(attempt uint64) error
-	// GetFreeBytes returns how much the layer may still grow.
-	GetFreeBytes() (int64, error)
+	// GetFreeSpace returns how much the layer may still grow.
+	GetFreeSpace() (byteCount, inodeCount int64, err error)
 	// WithExtraSpace raises the layer's limits while run runs. Calls must not overlap.
 	WithExtraSpace(extraBytes, extraInodes int64, run func() error) error
 }

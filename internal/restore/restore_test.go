@@ -89,7 +89,9 @@ func (f *fixture) HasWriter(path string) (bool, error) { return false, f.onCall(
 
 func (f *fixture) HasJobFlag(string) (bool, error) { return true, nil }
 
-func (f *fixture) GetFreeBytes() (int64, error) { return 1 << 40, nil }
+func (f *fixture) GetFreeSpace() (byteCount, inodeCount int64, err error) {
+	return 1 << 40, 1 << 30, nil
+}
 
 func (f *fixture) Sync(uint64) error { return f.onCall("Sync") }
 

@@ -20,6 +20,10 @@ var deletionSpace = space{byteCount: 1 << 50, inodeCount: 1 << 40}
 // space is an amount of the layer's capacity.
 type space struct{ byteCount, inodeCount int64 }
 
+func (s space) fitsIn(limit space) bool {
+	return s.byteCount <= limit.byteCount && s.inodeCount <= limit.inodeCount
+}
+
 // addEntry counts an entry that the layer has, or will have after a copy-up. It serves as verifier.visit.
 func (s *space) addEntry(_ string, status *unix.Stat_t) error {
 	nameCount := int64(1)

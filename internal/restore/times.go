@@ -50,6 +50,7 @@ func (p *plan) assignTimes(ctx context.Context) error {
 		}
 		p.config.ReportProgress(1, 0)
 		addEntry(d.Path, d.New)
+		p.addStagedEntry(d.Path, d.New)
 		if !isDirectory(d.New) {
 			return nil
 		}

@@ -61,7 +61,7 @@ type Layer interface {
 	CheckVolume() error
 	IsLimitedByQuota() bool
 	WithExtraSpace(extraBytes, extraInodes int64, run func() error) error
-	GetFreeBytes() (int64, error)
+	GetFreeSpace() (byteCount, inodeCount int64, err error)
 	UsedBytes() (int64, error)
 	CountCopyUps(ctx context.Context) (layer.CopyUps, error)
 	Close()
