@@ -8,7 +8,9 @@ A model tester found this with a file of 100 MiB and a write every 2 ms. Such a 
 | Keep the pause until the upload ends | It would stall every mount of the host for as long as the store takes, and a checkpoint must write to the frozen volume |
 | **A larger budget of memory** | Chosen |
 
-All captures of a host now share an eighth of its memory, and a retry returns the memory of the copy that it replaces. A checkpoint that must copy more than that, on a disk that stays full after the cache is evicted,
+All captures of a host now share an eighth of its memory, and a retry returns the memory of the copy that it replaces.
+
+**Open.** A checkpoint that must copy more than that, on a disk that stays full after the cache is evicted,
 still gives `no_space`: the bytes of that instant must be kept somewhere.
 
-`TestLargeFileIsCopiedToMemoryOnFullDisk` shows it. The tester's reproduction passes.
+`TestLargeFileIsCopiedToMemoryOnFullDisk` shows it. The tester's reproduction passes. `TestFileBeyondTheMemoryBudgetIsCapturedOnFullDisk` shows what remains, and is expected to fail.
