@@ -27,7 +27,7 @@ That round now removes the `replaced-…` ids as the manual says, and then requi
 Keeping the pins of every unclaimed mount was built. It passes the test of this case, and fails `TestOnlyMountsOfAnotherInstanceKeepTheirPins`: each crash of a worker with a fork or a release in flight
 then leaves pins, and a workspace that never expires, until an operator acts. That is far more common, so it was not kept.
 
-**Cost.** After a reboot, a mount that was being made or released keeps its garbage and its workspace until `remove-host`. So do the later mounts of an old disk. `tine delete NAME` still works.
+**Cost.** After a reboot, a mount that was being made or released keeps its garbage and [its workspace](reboot-keeps-expiring-workspace.md) until `remove-host`. So do the later mounts of an old disk. `tine delete NAME` still works.
 
 **Tests.** `TestCloneReleasesNoBaseThatOnlyItsOriginalHolds`, `TestWorkspaceOfAStalledOriginalDoesNotExpire`, `TestOriginalFindsItsBaseAfterAnyStall`, `TestPinsOfAReplacedInstanceEnd`,
 `TestOnlyMountsOfAnotherInstanceKeepTheirPins`, `TestRunningCloneReleasesOnlyItsOwnMounts` and `TestOldPinsOfAReplacedInstanceNeedAnOperator`.

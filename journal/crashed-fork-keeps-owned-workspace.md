@@ -5,7 +5,8 @@ No data was lost: an unchanged workspace, its name and its hold on its source's 
 ## How it showed
 
 A model tester predicted it by reading, beside [the case of a lost reply](repeated-failed-fork-keeps-workspace.md). The test
-kills `run` and the worker between the fork's lease and its record.
+kills `run` and the worker between the fork's lease and its record. Another tester saw it for a `run` that lived, and gave up
+because the daemon stayed down.
 
 ## Cause
 

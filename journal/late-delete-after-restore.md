@@ -14,6 +14,8 @@ So either the DELETE is never sent, or it misses the copy. `spec/backup.pml` che
 **Wrong guess.** The records were first dismissed: an audit that took their packs for lost would condemn readable checkpoints, and packs seemed impossible to copy, since trees name them.
 But trees name a pack's id. Readers already search the numbered keys that flushes use, so a copy needs no new format, and hosts of 0.2.0 find it.
 
+**A second gap.** A model tester saw one lost reply to the record's PUT count as a full store. Any error but `no_space` now takes three tries, so a store that is full and only times out delays each batch by up to 30 s.
+
 **Open.** A store that rejects the record but still deletes is full, and only deletions free it, so they go on without records. Each retry of a failed DELETE tries its record again.
 What remains is a DELETE that is delayed, with no successful retry and no accepted write until the catalog is replaced by an older state that needs the pack.
 Sending no DELETE without a record was built. It passes the test of this case, and fails `TestStoreThatAcceptsNoWriteIsStillCollected`: a full store could never be freed.
@@ -25,5 +27,5 @@ the pack was garbage to the newest backup, and the audit reports its checkpoints
 
 **Cost.** One PUT and one DELETE for each batch of 250 packs. Every restore now adds a flush base, and so 32 GETs to the search for a pack that is really missing.
 
-**Tests.** `TestLateDeleteAfterTheRestoreOfAnOlderBackup`, `TestStoreThatAcceptsNoWriteIsStillCollected`, `TestNewestBackupKeepsItsPacks`.
+**Tests.** `TestLateDeleteAfterTheRestoreOfAnOlderBackup`, `TestOneFailedRecordLeavesNoDeletionUnrecorded`, `TestStoreThatAcceptsNoWriteIsStillCollected`, `TestNewestBackupKeepsItsPacks`.
 `TestLateDeleteFromAStoreThatAcceptedNoWrite` is expected to fail.

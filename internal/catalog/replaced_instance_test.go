@@ -63,6 +63,20 @@ func TestWorkspaceOfAStalledOriginalDoesNotExpire(t *testing.T) {
 	require.EqualValues(t, 1, requireResponse[uint64](f, "", expiry))
 }
 
+func TestWorkspaceOfAMountThatARebootInterruptedExpires(t *testing.T) {
+	t.Parallel()
+	if knownbug.ExpectFailure(t, "reboot-keeps-expiring-workspace", "the workspace has outlived its TTL") {
+		return
+	}
+	f := newFixture(t)
+	host := f.newHost("a")
+	host.startInstance("first boot")
+	expiry := &catalogv1.ExpireWorkspaces{WorkspaceIds: []uint64{host.mountExpiring().workspace.GetId()}}
+	host.startInstance("second boot")
+	f.now = f.now.Add(2 * time.Hour)
+	require.EqualValues(t, 1, requireResponse[uint64](f, "", expiry), "the workspace has outlived its TTL")
+}
+
 func TestExpiryOfVersion3IgnoresAReplacedInstance(t *testing.T) {
 	t.Parallel()
 	f := newFixture(t)

@@ -7,6 +7,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/nuvola-labs/tine/api/controlv1"
@@ -122,6 +123,23 @@ func TestLateDeleteFromAStoreThatAcceptedNoWrite(t *testing.T) {
 	}
 	_, err = f.readContents(fork.GetWorkspace().GetHead())
 	require.NoError(t, err, "the fork has lost its packs")
+}
+
+func TestOneFailedRecordLeavesNoDeletionUnrecorded(t *testing.T) {
+	f, _ := newMemoryFixture(t, servertest.Options{})
+	f.importContents("main", generateContents(1, 20, 500)).releaseAndDelete()
+	var hasFailed atomic.Bool
+	f.setInterceptor(func(_ context.Context, operation store.Operation, key string, proceed func() error) error {
+		isRecord := operation == store.OperationPut && strings.Contains(key, "/backups/deletions/")
+		if operation == store.OperationDelete && strings.HasPrefix(key, pack.GetKeyPrefix(f.cluster.ClusterID)) {
+			assert.NotZero(t, f.countPendingDeletions(), "the DELETE has no record")
+		} else if isRecord && !hasFailed.Swap(true) {
+			return errcode.Unavailable
+		}
+		return proceed()
+	})
+	require.NotZero(t, f.collect().GetDeletedPackCount())
+	require.Zero(t, f.countPendingDeletions())
 }
 
 func TestStoreThatAcceptsNoWriteIsStillCollected(t *testing.T) {

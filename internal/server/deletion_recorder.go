@@ -9,12 +9,14 @@ import (
 	lru "github.com/hashicorp/golang-lru/v2"
 
 	"github.com/nuvola-labs/tine/internal/backup"
+	"github.com/nuvola-labs/tine/internal/errcode"
 	"github.com/nuvola-labs/tine/internal/pack"
 	"github.com/nuvola-labs/tine/internal/store"
 )
 
 const (
 	deletionRecordTimeout = 10 * time.Second
+	maxRecordAttemptCount = 3
 	maxRecordedKeyCount   = 100_000
 )
 
@@ -45,16 +47,30 @@ func (r *deletionRecorder) needsRecord(key string) bool {
 	return !isRecorded || time.Since(recordedAt) > backup.DeletionRetention/2
 }
 
+// recordDeletion tries again after any error but errcode.NoSpace, since one lost or slow reply is no sign of a full
+// store. recordKeys has the key of each try, with an error too.
+func (r *deletionRecorder) recordDeletion(ctx context.Context, keys []string) (recordKeys []string, err error) {
+	for range maxRecordAttemptCount {
+		recordCtx, cancel := context.WithTimeout(ctx, deletionRecordTimeout)
+		var recordKey string
+		recordKey, err = r.records.RecordDeletion(recordCtx, keys)
+		cancel()
+		recordKeys = append(recordKeys, recordKey)
+		if err == nil || errcode.Classify(err) == errcode.NoSpace {
+			break
+		}
+	}
+	return recordKeys, err
+}
+
 func (r *deletionRecorder) Delete(ctx context.Context, keys []string) error {
 	if !slices.ContainsFunc(keys, r.needsRecord) {
 		return r.Store.Delete(ctx, keys)
 	}
-	recordCtx, cancel := context.WithTimeout(ctx, deletionRecordTimeout)
-	recordKey, recordErr := r.records.RecordDeletion(recordCtx, keys)
-	cancel()
+	recordKeys, recordErr := r.recordDeletion(ctx, keys)
 	if recordErr != nil {
 		// A store that deletes but does not write is full, whatever its error says, and only deletions can free it.
-		if err := r.records.Store.Delete(ctx, []string{recordKey}); err != nil {
+		if err := r.records.Store.Delete(ctx, recordKeys); err != nil {
 			return recordErr
 		}
 		r.logger.Warn("the store accepts no write, so packs are deleted without a record", "error", recordErr)
@@ -66,6 +82,6 @@ func (r *deletionRecorder) Delete(ctx context.Context, keys []string) error {
 		}
 		return err
 	}
-	_ = r.records.Store.Delete(ctx, []string{recordKey}) // PruneDeletions removes what remains.
+	_ = r.records.Store.Delete(ctx, recordKeys) // PruneDeletions removes what remains.
 	return nil
 }

@@ -17,6 +17,7 @@ import (
 
 	"github.com/nuvola-labs/tine/api/tinev1/tinev1connect"
 	"github.com/nuvola-labs/tine/internal/caller"
+	"github.com/nuvola-labs/tine/internal/catalog"
 	"github.com/nuvola-labs/tine/internal/control"
 	"github.com/nuvola-labs/tine/internal/errcode"
 	"github.com/nuvola-labs/tine/internal/host/call"
@@ -148,7 +149,21 @@ func (i *interceptor) runUnary(
 		return nil, errcode.OutcomeUnknown.Errorf(
 			"request %q may have been committed; repeat it with that request id to find out: %w", callerID, err)
 	}
+	if err != nil && c.Request != nil && c.Request.IsRepeated() {
+		err = classifyRepetitionError(err, i.service.Keeper.GetStatus().Err)
+	}
 	return response, err
+}
+
+// classifyRepetitionError returns err, unless that only says that the host may no longer ask for the outcome of an
+// earlier try, because it is removed or a clone has replaced it. hostErr is lease.Status.Err.
+func classifyRepetitionError(err, hostErr error) error {
+	isExcluded := errors.Is(hostErr, errcode.Fenced) || errors.Is(hostErr, catalog.ErrHostRemoved)
+	if errors.Is(err, catalog.ErrHostRemoved) || (isExcluded && errcode.Classify(err) == errcode.Fenced) {
+		return errcode.OutcomeUnknown.Errorf(
+			"an earlier try may have been committed, which only `tine log` on another host can tell: %s", err.Error())
+	}
+	return err
 }
 
 // admit checks a request's fields before any other code reads them, and then authorizes it.

@@ -85,8 +85,8 @@ func (t *Catalog) acquireAfterImports(
 			return nil, err
 		}
 		if time.Until(deadline) < 2*importPollInterval || !call.Sleep(ctx, importPollInterval) {
-			// The holder may be an earlier try of this request, so the error must not be final.
-			return nil, errcode.Unavailable.Errorf("%s", err.Error())
+			// The holder may be an earlier try of this request, which may still commit.
+			return nil, errcode.OutcomeUnknown.Errorf("%s", err.Error())
 		}
 	}
 }

@@ -59,7 +59,7 @@ func (g *Manager) findMountToSave(
 		return m, checkpoint.Outcome{}, nil
 	}
 	if (err == nil || errors.Is(err, errcode.NotFound)) && c.MayHaveCommitted {
-		if result, isFound, err := g.Catalog.FindPublished(ctx, c, ""); isFound || err != nil {
+		if result, isFound, err := g.findPublishedFinally(ctx, c); isFound || err != nil {
 			return nil, result, err
 		}
 	}
@@ -67,6 +67,17 @@ func (g *Manager) findMountToSave(
 		err = m.lease.GetState().CheckHeld()
 	}
 	return nil, checkpoint.Outcome{}, err
+}
+
+// findPublishedFinally reports that c's request id has published nothing only once no try of this host still can.
+func (g *Manager) findPublishedFinally(ctx context.Context, c *call.Call) (checkpoint.Outcome, bool, error) {
+	if result, isFound, err := g.Catalog.FindPublished(ctx, c, ""); isFound || err != nil {
+		return result, isFound, err
+	}
+	if err := g.Catalog.WaitForSession(ctx, c); err != nil {
+		return checkpoint.Outcome{}, false, err
+	}
+	return g.Catalog.FindPublished(ctx, c, "")
 }
 
 type saveOptions struct {

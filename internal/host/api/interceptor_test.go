@@ -1,0 +1,27 @@
+package api
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/nuvola-labs/tine/internal/catalog"
+	"github.com/nuvola-labs/tine/internal/errcode"
+)
+
+func TestRepetitionOnAnExcludedHostHasNoFinalError(t *testing.T) {
+	t.Parallel()
+	removed := errcode.PermissionDenied.Errorf("host %w", catalog.ErrHostRemoved)
+	for name, test := range map[string]struct {
+		err, hostErr error
+		expected     errcode.Code
+	}{
+		"removed":               {removed, nil, errcode.OutcomeUnknown},
+		"fenced by the removal": {errcode.Fenced, removed, errcode.OutcomeUnknown},
+		"clone":                 {errcode.Fenced, errcode.Fenced, errcode.OutcomeUnknown},
+		"takeover":              {errcode.Fenced, nil, errcode.Fenced},
+		"local error":           {errcode.Busy, removed, errcode.Busy},
+	} {
+		require.Equal(t, test.expected, errcode.Classify(classifyRepetitionError(test.err, test.hostErr)), name)
+	}
+}
