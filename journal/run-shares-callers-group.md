@@ -10,7 +10,7 @@ If another job has the terminal then, the command waits for it. Ctrl-Z at the pr
 
 The earlier entry had rejected this as "a shell's whole job control". It took 70 lines.
 
-**Cost.** From its first prompt to its exit, the keyboard's Ctrl-C reaches only the command, and another reader of the terminal in the same group [is stopped](prompt-stops-pager.md) until `fg`. 0.2.0 hung in that case.
+**Cost.** From its first prompt to its exit, the keyboard's Ctrl-C reaches only the command, and another reader of the terminal in the same pipeline is stopped until `fg`. 0.2.0 hung in that case.
 
 **Tests.** `TestBackgroundJobInATerminalHasItsOwnProcessGroup` and `TestSignalsReachAJobInATerminalWithStdinRedirected` fail without the fix.
 `TestTerminalReturnsToTheCallerAfterAPrompt` and `TestSuspendedPromptReturnsToTheShell` cover the handover. Both of the tester's reproductions pass.

@@ -23,3 +23,12 @@ Now any unknown handle is stale while an attached snapshot cannot be counted. Th
 a later copy-up follows a lookup, and the table keeps both across workers. `ENOMEM` was only a second defence, and remains one whenever the counts are known. Each such handle first waits for one attempt to read the counts.
 
 `TestChangedHardLinkWithOneNameIsReadWhileLinksCannotBeCounted` failed without this. `TestChangedHardLinkStaysOneFileWhileLinksCannotBeCounted` shows that a file with two names stays one through an eviction, a new worker and an outage.
+
+## The fix split a file's names
+
+A model tester gave such a file two more names, restarted the host, and read the original in another fork between their lookups. They became two inodes: a second `flock` was granted, and `cp` of one over the other emptied the file.
+
+The handle was stale only until any fork looked the file up, because a hard link's id is a hash. Overlayfs hashes an inode by its origin if that decodes, and otherwise by the upper inode.
+A hard link with one name now gets an ordinary id, which no later connection issues again. The stale answer above stays for layers that have recorded the old id, and nothing revives that id except another layer's index.
+
+`TestNewNamesOfAHardLinkWithOneNameStayOneFileAfterARestart` in `test/e2e` shows it.

@@ -13,6 +13,7 @@ import (
 	"path/filepath"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -110,6 +111,8 @@ type Manager struct {
 	shared, legacy *image
 	// isSealing is true in Sealer.Seal, which must wait neither for the lower filesystem nor for the lock of sysfs.
 	isSealing bool
+	// sealErr is a failure of a layer's task during Sealer.Seal.
+	sealErr atomic.Pointer[error]
 	// group is nil if the kernel does not report changes through an overlay.
 	group *watch.Group
 	gate  gate.Gate

@@ -211,6 +211,10 @@ func (l *Layer) setFlags(ctx context.Context, mount *overlay.Mount) error {
 		// Setting a file's flag waits for its writeback, which is far cheaper for all files at once.
 		if err := errors.Join(l.volume.Sync(), setEntryFlags(ctx, flags, kept)); err != nil && ctx.Err() == nil {
 			l.manager.config.Logger.Error("cannot flag every file of a read-only layer", "layer", l.id, "error", err)
+			if l.manager.isSealing { // A Sealer waits for this task, and no other Manager can start meanwhile.
+				l.manager.sealErr.Store(&err)
+				return
+			}
 			<-ctx.Done() // The gate goes on rejecting opens.
 		}
 	})

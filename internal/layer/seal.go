@@ -183,9 +183,12 @@ func (m *Manager) sealMountedLayers(ctx context.Context, tracked *overlay.Livene
 		}
 	}
 	err := group.Wait()
-	recordHealth := (*volume.Volume).RecordSync
-	if err != nil { // A layer may still take writes.
-		recordHealth = func(opened *volume.Volume) { opened.RecordWarnings() }
+	recordHealth := func(opened *volume.Volume) {
+		if err != nil { // A layer may still take writes.
+			opened.RecordWarnings()
+		} else {
+			opened.RecordSync()
+		}
 	}
 	for _, opened := range m.listOpenLayers() {
 		if opened.task != nil {
@@ -193,6 +196,9 @@ func (m *Manager) sealMountedLayers(ctx context.Context, tracked *overlay.Livene
 			case <-opened.task.done:
 			case <-ctx.Done():
 			}
+		}
+		if taskErr := m.sealErr.Swap(nil); taskErr != nil {
+			err = errors.Join(err, *taskErr)
 		}
 		if !opened.isShared() {
 			recordHealth(opened.volume.Volume)

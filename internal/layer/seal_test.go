@@ -127,3 +127,20 @@ func TestSealReopensRemountedImage(t *testing.T) {
 	require.NoError(t, err)
 	require.False(t, hasFlagMarker(f.layer.root))
 }
+
+// The files of a large layer are flagged in the background.
+func TestSealOfALargeLayerEndsAfterAFailedSync(t *testing.T) {
+	f, outer, _ := startThinDeviceFixture(t)
+	f.runShell(fmt.Sprintf("seq %d | xargs touch", maxAwaitedFileCount+1))
+	require.NoError(t, f.layer.Sync(1))
+	f.openFile("open", os.O_WRONLY|os.O_CREATE)
+	f.stopManager()
+	require.NoError(t, outer.takeFreeSpace())
+	f.writeFile("lost", strings.Repeat(string(fillBlock), 512))
+	sealer := Sealer{Directory: f.config.Directory}
+	defer sealer.Close()
+	ctx, cancel := context.WithTimeout(t.Context(), conditionTimeout)
+	defer cancel()
+	require.Error(t, sealer.Seal(ctx))
+	require.NoError(t, ctx.Err(), "the seal ended only with its context")
+}

@@ -51,13 +51,19 @@ func (f *Filesystem) setLinkCount(ctx context.Context, parent inode.ID, key *ino
 	countLinks := func(ctx context.Context) (*snapshot.LinkCounts, error) { return f.reader.CountLinks(ctx, root) }
 	counts, err := runRead(ctx, &f.failedReads, uint64(parent), countLinks)
 	if err == nil {
-		correctLinkCount(counts, key)
+		applyLinkCounts(counts, key)
 	}
 	return err
 }
 
 // setCachedLinkCount is setLinkCount without any read. It reports whether the count is known.
 func (f *Filesystem) setCachedLinkCount(parent inode.ID, key *inode.Key) bool {
+	ordinary := *key
+	ordinary.LinkCount = 0
+	if _, isKnown := f.inodes.Find(&ordinary); isKnown {
+		*key = ordinary
+		return true
+	}
 	if id, isKnown := f.inodes.Find(key); isKnown {
 		if known, _, isKnown := f.inodes.Get(id); isKnown {
 			key.LinkCount = known.LinkCount
@@ -67,9 +73,17 @@ func (f *Filesystem) setCachedLinkCount(parent inode.ID, key *inode.Key) bool {
 	root, _ := f.inodes.FindRoot(parent)
 	counts := f.reader.PeekLinkCounts(root)
 	if counts != nil {
-		correctLinkCount(counts, key)
+		applyLinkCounts(counts, key)
 	}
 	return counts != nil
+}
+
+// applyLinkCounts makes a hard link with one name an ordinary file. Overlayfs does not index it, so its handle is stale
+// after a restart, and must stay so: a lookup by any fork would revive a hard link's id, and split the file's names.
+func applyLinkCounts(counts *snapshot.LinkCounts, key *inode.Key) {
+	if correctLinkCount(counts, key); key.LinkCount == 1 {
+		key.LinkCount = 0
+	}
 }
 
 func correctLinkCount(counts *snapshot.LinkCounts, key *inode.Key) {
@@ -77,8 +91,8 @@ func correctLinkCount(counts *snapshot.LinkCounts, key *inode.Key) {
 }
 
 // mayBeSingleNameLink reports whether id, which the inode table does not have, can be a hard link that has only one
-// name in an attached snapshot. Overlayfs copies such a file up like any other, with no entry in its index, so
-// LoadLinks never gets its id.
+// name in an attached snapshot. Earlier releases gave such a file that id, which a layer can have recorded with no
+// entry in its index, so LoadLinks never gets it.
 //
 // The result is true for any id while the links of a snapshot cannot be counted. That separates no names: the table has
 // every id of a mounted overlay's index, from LoadLinks or from the lookup before the copy-up.

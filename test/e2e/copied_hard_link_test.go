@@ -111,3 +111,16 @@ func TestStatusAgreesWithDiffAfterALinkAtAnExcludedPath(t *testing.T) {
 	require.Empty(t, h.runTine("status", "job").Changes)
 	require.Equal(t, "1\n1\n", h.runScript(h.runTine("fork", "job").Path, "stat -c %h linked cache/old"))
 }
+
+func TestNewNamesOfAHardLinkWithOneNameStayOneFileAfterARestart(t *testing.T) {
+	t.Parallel()
+	h, _ := startHosts(t, devcluster.Options{ServerCount: 1})
+	h.importScript("main", "mkdir cache; echo a > a; ln a cache")
+	h.runScript(h.runTine("fork", "main", "--name", "parent", "--exclude", "cache/").Path, "rm a; tine checkpoint")
+	path := h.runTine("fork", "parent", "--name", "job").Path
+	h.runScript(path, "mkdir one two; ln cache/a one/file; ln cache/a two/file")
+	h.restartHost("job")
+	other := h.runTine("fork", "parent").Path
+	require.Equal(t, "a\nsame\n",
+		h.runScript(path, "exec 3< one/file; cat "+other+"/cache/a; if test one/file -ef two/file; then echo same; fi"))
+}

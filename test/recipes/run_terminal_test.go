@@ -75,12 +75,11 @@ const pagerScript = `cat >job <<-'END'
 	echo 'read -r answer; : >prompted; read -r key </dev/tty; echo $answer $key >answers' >pager
 	`
 
-func TestPagerReadsTheTerminalAfterAPrompt(t *testing.T) {
+func TestJobOfATypedPipelineSignalsOnlyItsOwnProcesses(t *testing.T) {
 	t.Parallel()
-	runWithAndWithoutChildren(t, pagerScript+`run_in_terminal 'set -m +e
-			TINE run main --rm -- sh $SCRATCH/job </dev/null | sh pager
-			echo $? >status; touch answers; fg; :' . $'yes\n' prompted $'q\n'
-		cat status answers`, "0\nyes q")
+	runWithAndWithoutChildren(t, `echo 'trap "kill 0" EXIT; echo output' >job
+		run_in_terminal 'set -m +e; TINE run main --rm -- sh $SCRATCH/job </dev/null | sort >answers; :'
+		cat answers`, "output")
 }
 
 func TestPagerOfAScriptReadsTheTerminalAfterAPrompt(t *testing.T) {

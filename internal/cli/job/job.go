@@ -120,7 +120,7 @@ func (j Job) newCommand(callerGroup int) *exec.Cmd {
 	command.Env = append(command.Environ(), j.Environment...)
 	command.SysProcAttr = &syscall.SysProcAttr{Setpgid: true, Pdeathsig: syscall.SIGKILL}
 	// An interactive command must stay in the terminal's foreground group. Any other gets a group of its own.
-	if isStdinInForeground(callerGroup) || isForegroundPipeline(j.Stdout, callerGroup) {
+	if isStdinInForeground(callerGroup) {
 		command.SysProcAttr.Setpgid = callerGroup != syscall.Getpgrp()
 		command.SysProcAttr.Pgid = callerGroup
 	}

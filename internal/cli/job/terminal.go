@@ -1,7 +1,6 @@
 package job
 
 import (
-	"io/fs"
 	"os"
 	"syscall"
 	"time"
@@ -19,27 +18,6 @@ const foregroundPollInterval = 100 * time.Millisecond
 func isStdinInForeground(group int) bool {
 	foregroundGroup, err := unix.IoctlGetUint32(syscall.Stdin, unix.TIOCGPGRP)
 	return err == nil && int(foregroundGroup) == group
-}
-
-// isForegroundPipeline reports whether stdout is a pipe, and callerGroup a foreground job that a shell has made for
-// this pipeline alone. A pager in it needs the terminal as much as the command, and it has no other job to disturb.
-func isForegroundPipeline(stdout *os.File, callerGroup int) bool {
-	if info, err := stdout.Stat(); err != nil || info.Mode().Type() != fs.ModeNamedPipe {
-		return false
-	}
-	parent, err := readProcessStat(os.Getppid())
-	if isDelegate := syscall.Getpgrp() != callerGroup; err == nil && isDelegate {
-		parent, err = readProcessStat(parent.PPID)
-	}
-	return err == nil && parent.PGRP != callerGroup && parent.TPGID == callerGroup
-}
-
-func readProcessStat(pid int) (procfs.ProcStat, error) {
-	process, err := procfs.NewProc(pid)
-	if err != nil {
-		return procfs.ProcStat{}, err
-	}
-	return process.Stat()
 }
 
 // jobControl makes the command's own process group the terminal's foreground group once it needs that, as for a
@@ -82,8 +60,12 @@ func (c *jobControl) resumeCommand() {
 
 // isCallerGroupStopped can be true only in a delegate, whose parent is in that group.
 func (c *jobControl) isCallerGroupStopped() bool {
-	parent, err := readProcessStat(os.Getppid())
-	return err == nil && syscall.Getpgrp() != c.callerGroup && parent.State == "T"
+	parent, err := procfs.NewProc(os.Getppid())
+	if err != nil || syscall.Getpgrp() == c.callerGroup {
+		return false
+	}
+	stat, err := parent.Stat()
+	return err == nil && stat.State == "T"
 }
 
 // returnTerminal makes the caller's group the foreground group again, if the command's is.
