@@ -12,7 +12,7 @@ The kinds are loss (L), wrong answer (W), crash or hang (H), security (S) and pr
 | H | A control socket is not created again after `EMFILE` | Was still a bug. [Fixed](descriptor-shortage-ends-control-socket.md) | Run |
 | P | A drain does not mention an unrecovered mount | Was still a bug. [Fixed](drain-is-silent-on-unrecovered-mount.md) | Run |
 | P | A control socket inside a read-only mount gives `internal` | Was still a bug. [Fixed](socket-in-read-only-mount-is-internal-error.md) | Run |
-| H | A pager after `run` stops after a prompt | Fixed for a typed pipeline. In a script it is a [known issue](prompt-stops-pager.md) | Run |
+| H | A pager after `run` stops after a prompt | A fix was undone, so it is a [known issue](prompt-stops-pager.md) | Run |
 | H | The collector reads a workspace's rows into memory whole | No bug at real sizes, but there is no bound. It took 424 bytes for each checkpoint with a pack and a short root, at 200,000 and at 400,000. So the workspaces that are traced at once need over ten million to fill a server of 8 GB | Run, on a catalog alone |
 | L | A step of the leader's clock expires workspaces | [Fixed](clock-step-expires-workspaces.md) | Read |
 | L | An endpoint leads to another store, for a host or for the leader's flushes; false alarms about that | Fixed: [each pack is read back](read-back.md), which replaced the unsynced copies and their probes | Read |
