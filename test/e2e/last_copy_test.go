@@ -66,3 +66,24 @@ func TestAdvanceKeepsTheLastCopyOfALostPack(t *testing.T) {
 	h.runTine("verify", "job")
 	h.runScript(path, `test "$(cat tracked)" = second && test -z "$(git status --porcelain)"`)
 }
+
+func TestRescueStoresACopiedUpFileWhoseBasePackIsLost(t *testing.T) {
+	t.Parallel()
+	first, second := startHosts(t, devcluster.Options{ServerCount: 1})
+	first.importScript("main", "head -c 400000 /dev/urandom > large")
+	first.runScript(first.runTine("fork", "main", "--name", "job").Path, "chmod 600 large")
+	second.runTine("mount", "job", "--force")
+	first.waitForState("job", "fenced")
+	first.deleteLargestPack()
+	first.runTine("rescue", "job", "--name", "rescued")
+	second.runTine("verify", "rescued")
+}
+
+func TestUnmountDoesNotReadAMovedDirectoryOfItsBase(t *testing.T) {
+	t.Parallel()
+	h, _ := startHosts(t, devcluster.Options{ServerCount: 1})
+	h.importScript("main", "mkdir old; head -c 400000 /dev/urandom > old/large")
+	h.runScript(h.runTine("mount", "main").Path, "mv old new; tine checkpoint")
+	h.deleteLargestPack() // The layer has no copy of it.
+	h.runTine("unmount", "main")
+}

@@ -24,10 +24,11 @@ const (
 )
 
 // CountRemaining returns how many mounts keep a draining host from being retired. Unlike GetCount it includes those
-// that are being made, and the unrecovered ones. A mount that is just becoming ready may count twice.
+// that are being made, the unrecovered ones, and the unmounted layers that wait for the store. A mount that is just
+// becoming ready may count twice.
 func (g *Manager) CountRemaining() int {
 	count := int(g.openingCount.Load()) // This comes first, because an opening ends after its mount is listed.
-	return count + len(g.List())
+	return count + len(g.List()) + g.countAwaitingStore()
 }
 
 // UnmountIdle saves the mounts without stopping its writers, and unmounts those that nothing uses. c's warnings say
@@ -61,6 +62,9 @@ func (g *Manager) UnmountIdle(ctx context.Context, c *call.Call) error {
 		reasons = append(reasons, fmt.Sprintf("the mount of %q stays, and was not saved: %v", u.getName(), u))
 	}
 	c.AddWarnings(limitReasons(reasons)...)
+	if count := g.countAwaitingStore(); count > 0 {
+		c.AddWarnings(fmt.Sprintf("%d unmounted layers stay until the store has returned their saved files", count))
+	}
 	if len(failures) > 0 {
 		return errcode.UnsavedChanges.Errorf("the host is draining, but could not save %d of its mounts: %s",
 			len(failures), strings.Join(limitReasons(failures), "; "))

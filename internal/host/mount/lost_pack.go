@@ -4,12 +4,14 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"sync/atomic"
 	"time"
 
 	"github.com/nuvola-labs/tine/api/controlv1"
 	"github.com/nuvola-labs/tine/internal/errcode"
 	"github.com/nuvola-labs/tine/internal/host/call"
 	"github.com/nuvola-labs/tine/internal/host/checkpoint"
+	"github.com/nuvola-labs/tine/internal/host/mount/lifecycle"
 	"github.com/nuvola-labs/tine/internal/lease"
 	"github.com/nuvola-labs/tine/internal/pack"
 	"github.com/nuvola-labs/tine/internal/snapshot"
@@ -29,6 +31,8 @@ type storeState struct {
 	repair publishedAttempt
 	// checkedHead is the head of which the last check of an unmount has read all that it needed, or nil.
 	checkedHead *controlv1.Checkpoint
+	// isAwaitingStore is true from an incomplete check of an unmount until a complete one. It needs no lock.
+	isAwaitingStore atomic.Bool
 	// unreadableSince is when the checks of an unmounted layer began to fail in a store that serves other requests, or
 	// zero. nextCheckAt delays the next one.
 	unreadableSince, nextCheckAt time.Time
@@ -108,6 +112,7 @@ func (m *Mount) checkNoPackLost(ctx context.Context, c *call.Call, head, target 
 	}
 	isComplete, err := m.manager.LossChecker.CheckSelected(ctx, c, head.GetWorkspaceId(), root.Ref, selectObject)
 	m.storeState.checkedHead = nil
+	m.storeState.isAwaitingStore.Store(!isComplete && target == nil)
 	if isComplete && target == nil {
 		m.storeState.checkedHead = head
 	}
@@ -130,6 +135,7 @@ func (m *Mount) finishPackCheck(c *call.Call, head *controlv1.Checkpoint) error 
 	if head == nil || m.record.IsReadOnly || checkpoint.IsSame(head, m.storeState.checkedHead) {
 		return nil
 	}
+	m.storeState.isAwaitingStore.Store(true)
 	if !time.Now().Before(m.storeState.nextCheckAt) {
 		progressCount := m.manager.LossChecker.GetStoreProgress()
 		if err := m.checkNoPackLost(m.lifetime, c, head, nil); err != nil || m.storeState.checkedHead != nil {
@@ -155,12 +161,29 @@ func (m *Mount) selectLayerObject(
 	switch {
 	case isInLayer && object.Type != tree.Directory:
 		return true, true
-	case !isInLayer && !isOwn:
+	case !isInLayer && (!isOwn || m.precedesBase(object.Ref.Locator.Pack)):
 		return false, false
 	}
 	entry := m.findEntry(ctx, m.base, object.Path)
 	isNew := entry == nil || isOwn && entry.Ref.Locator != object.Ref.Locator
 	return isNew, isNew || isInLayer
+}
+
+// precedesBase reports whether an earlier mount or an import of the base's workspace wrote the pack id.
+// The first mount of a fork may have the epoch of its base.
+func (m *Mount) precedesBase(id pack.ID) bool {
+	base := m.record.Base
+	return id.Workspace == base.GetWorkspaceId() && id.Epoch <= base.GetEpoch() && base.GetForkedFrom() == ""
+}
+
+// countAwaitingStore returns the number of unmounted layers that stay until the store has returned their files.
+func (g *Manager) countAwaitingStore() (count int) {
+	for _, m := range g.mounts.list() {
+		if m.getLifecycle().Phase == lifecycle.Unmounted && m.storeState.isAwaitingStore.Load() {
+			count++
+		}
+	}
+	return count
 }
 
 // findEntry returns nil if root has no entry at path, or cannot be read.

@@ -145,8 +145,10 @@ func TestLayerOfAnUnmountInAnOutageIsDeletedAfterIt(t *testing.T) {
 	t.Parallel()
 	f, m, failWith := unmountInAnOutage(t)
 	require.Equal(t, lifecycle.Unmounted, m.getLifecycle().Phase)
+	require.Equal(t, 1, f.CountRemaining(), "a drain would let the host go")
 	failWith(nil)
 	f.waitUntil("the layer is deleted", func() bool { return m.getLifecycle().Phase == lifecycle.Removed })
+	require.Zero(t, f.CountRemaining())
 }
 
 func TestLayerOfAnUnmountInAnOutageIsKeptAfterALoss(t *testing.T) {

@@ -69,6 +69,10 @@ func (m *Mount) rescue(
 	if err := m.prepareRescue(ctx, c); err != nil {
 		return checkpoint.Outcome{}, err
 	}
+	// A restart forgets a loss that an unmount has found, and a discard of the mount usually follows.
+	if !m.storeState.needsRepair && m.layer.CheckVolume() == nil {
+		_ = m.checkNoPackLost(ctx, c, m.lease.GetState().Head, nil) // It sets needsRepair.
+	}
 	held, err := acquire(&controlv1.AcquireRequest{
 		MustCreate: true, Options: &controlv1.WorkspaceOptions{ExcludePatterns: m.record.ExcludePatterns},
 	})
