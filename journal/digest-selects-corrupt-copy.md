@@ -10,6 +10,6 @@ Older commands lack the mark, so their replay is unchanged.
 Preferring every import that reuses nothing was rejected. A fork by digest takes the options of the workspace that it selects, so an unrelated first import would change later forks.
 An import under a new name without `--base` has seen no loss and is no repair: delete the corrupt workspace then.
 
-**Cost.** One more seek for each resolved digest.
+**Cost.** One more seek for each resolved digest. While a repair is only staged, a fork by its digest waits for the store, since the older checkpoints are the suspect ones.
 
 **Tests.** `TestDigestOfARepairedImportSelectsTheIntactCheckpoint` and `TestDigestSelectsTheNewestRetainedRepair`.

@@ -6,6 +6,8 @@ A model tester appended a line to a file of 64 MiB in each of ten forks. Each un
 
 **Fix.** A host remembers for ten minutes the objects in other workspaces' packs that it found intact, up to 131,072. Skipping the base's chunks was rejected: the layer may be their last copy.
 
+A mount of the workspace that wrote its base also read every directory that it had moved, which the layer does not have. The check now leaves out packs from before the mount there.
+
 **Cost.** Each host still reads such a file once in ten minutes, and checks that start together may each read a range. A loss within those minutes goes unnoticed, as for the rest of the base.
 
-**Test.** `TestForksOfOneBaseReadItsPackOnce`.
+**Tests.** `TestForksOfOneBaseReadItsPackOnce` and `TestUnmountDoesNotReadAMovedDirectoryOfItsBase`.

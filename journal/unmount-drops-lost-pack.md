@@ -27,7 +27,7 @@ So an unmount whose check is incomplete succeeds, but its layer stays until a la
 Two faults of this fix have their own files: [every fork read the base](unmount-downloads-base.md), and [an unreadable pack](unreadable-pack-rereads-layer.md) held a layer for good.
 
 **Cost.** An unmount downloads what earlier checkpoints stored of its layer, and the base's copy of each file that was copied up unchanged. While the store hangs, it waits 5 s, and the layer holds its space.
-The checkpoints between the loss and the repair stay corrupt.
+The checkpoints between the loss and the repair stay corrupt. A repair that is too large to stage is `unavailable` in an outage, in place of a checkpoint that is known to be corrupt.
 
 **Tests.** `TestUnmountKeepsTheLastCopyOfALostPack`, `TestUnmountKeepsTheLastCopyOfAnOverwrittenPack`, `TestUnmountRepairsACopiedUpFileWhoseBasePackIsLost`,
 `TestLayerOfAnUnmountInAnOutageIsKeptAfterALoss`, `TestLayerOfAnUnmountInAnOutageIsDeletedAfterIt` and `TestUnmountAndRestoreReadOnlyThePacksThatTheyNeed`.
