@@ -2,4 +2,4 @@
 
 A model found this by reading. A hold that expired in the middle of a test would have failed it. And `TestInodeLocksEndWithTheirWorker` had no bound on its wait.
 
-These tests now set the timeout to 300 s, ten times their longest wait. They still assert that each hold ends before its timeout, by the event that they test.
+These tests now set the timeout to 300 s, ten times their longest wait. They assert that each hold ends within 30 s, by the event that they test.

@@ -75,3 +75,25 @@ Two new tests of `internal/layer` run in no guest. The list of tests without the
 
 These are stricter: no read may fail while a daemon is killed or paused, so the 5 s above now follow only a reboot or a wrong store; killing a node no longer aborts its FUSE connection after 0.5 s;
 and `TestBusyWritersOfAMappedFileAreStopped`, one of the two tests of mapped files above, now runs on Linux 6.1. The retries of `TestOnlyOneOfTwoNewCatalogsUsesTheStore` accepted a call that the second catalog had acknowledged. They no longer do, and it passed 5 of 5 runs.
+
+## Tests that changed after 2bfc7214
+
+A fourth model, which wrote none of these changes, read each of them up to d51149b5. Three could hide a fault, and are strict again. The stricter checks showed none.
+
+| Weaker check | Verdict |
+|---|---|
+| The fault suite suspends the connection's timeout during a restart (38ab88e3) | **Could hide a timeout that expires early**, since the end-to-end tests suspend it too: with a timeout of 0, all 22 tests of crashes, recovery and the watchdog that I ran passed. `TestConnectionTimeoutDoesNotExpireEarly` fails then. A restart that takes over 30 s still goes unreported, since the suite cannot tell it from overload |
+| A hold lasts 300 s in the tests of inode locks, and in their worker (981c37ba) | **Could hide a hold that ends minutes late.** Two bounds had grown from 10 s to 300 s, and are now 30 s. `TestWritersResumeAfterWorkerDiesInPause` had no bound, so the timeout could stand in for the worker's death; it has 30 s now. The other tests are stricter, since no timeout ends their holds |
+| `TestImportBehindAnotherImportGetsNoFinalError` lost its case of a first import (d51149b5) | **Could hide a final error** for a workspace with no head, which takes another branch. The case is back, and passed 5 of 5 runs |
+| `TestDrainTrimsNoCheckpointOfAMountInUse` lets an idle mount with excluded files be saved (165687a9) | The fix requires that, and `--keep-last` trims it like any idle mount. The mount in use is checked as before, and so is its warning now |
+| A guest boots again (f4357d8c) | Only if qemu exits with 0 before a line that precedes all of Tine's code. The cause of that one failure is still unknown |
+| The benchmark omits a canceled renewal (36eed53a) | Only the host's `Stop` cancels one, and a timeout still counts |
+| The suite removes replaced instances before it checks deletions; their pins no longer expire (ae7a3185) | That is the [operator's step](clone-releases-trimmed-base.md) which the fix requires, and only in rounds that lose disks. It can hide a needless pin there, [a known issue](reboot-keeps-expiring-workspace.md), but no loss |
+| The collector's soak test loses no reply during its first import | That import is setup, and may rightly fail as `unavailable` |
+| `TestBackupWithAStagedPackRestoresWhole` stages its pack after the backup has begun (8cc3d4f5) | A backup now waits for earlier packs, so only this order reaches the tested case |
+| `TestIDsGrowWhicheverBackupIsRestored` counts restores, not their records | The count is only a wait. The ids are checked as before |
+| `TestUnmountKeepsTheLastCopyOfALostPack` lets `unmount --checkpoint` succeed | That now repairs the loss, and another host verifies the result |
+| The upgrade script uses each host's own `run`, and ignores restored mtimes in a fork (f15774fe) | The new `run` on a daemon of 0.1.0 gives `unsupported`. The script no longer tries it on 0.2.0; by hand it worked there, and on f4357d8c. Contents are compared as before |
+| The marked tests of a large mount's mtimes and of a layer without inodes have larger inputs | Their old cases are fixed, and have passing tests |
+
+Running the guests, and the tests that make mount namespaces, by themselves changes no assertion. `make test` still runs them all.

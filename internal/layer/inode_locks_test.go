@@ -158,7 +158,7 @@ func TestInodeLocksEndWithTheirHelperOrTheReadOnlySwitch(t *testing.T) {
 	resume := f.lockPaths("log")
 	result := startHeldCall(t, write)
 	require.NoError(t, errors.Join(unix.Kill(listChildren(os.Getpid(), "layer-locker")[0], unix.SIGKILL), <-result))
-	require.Less(t, time.Since(startTime), longHoldTimeout, "the write waited for the pause's timeout")
+	require.Less(t, time.Since(startTime), conditionTimeout, "the write waited for the pause's timeout")
 	resume()
 	f.waitForLockHelpers()
 
@@ -166,7 +166,7 @@ func TestInodeLocksEndWithTheirHelperOrTheReadOnlySwitch(t *testing.T) {
 	f.lockPaths("log")
 	require.NoError(t, f.layer.SetReadOnly(t.Context()))
 	require.ErrorIs(t, write(), unix.EPERM)
-	require.Less(t, time.Since(startTime), longHoldTimeout, "the switch waited for the pause's timeout")
+	require.Less(t, time.Since(startTime), conditionTimeout, "the switch waited for the pause's timeout")
 }
 
 func TestInodeLocksEndWithTheirWorker(t *testing.T) {

@@ -139,6 +139,7 @@ func TestWritersResumeAfterWorkerDiesInPause(t *testing.T) {
 			require.Empty(t, written)
 
 			worker.kill()
+			require.Eventually(t, func() bool { return len(written) > 0 }, conditionTimeout, time.Millisecond)
 			require.NoError(t, <-written)
 			writer.readProgress()
 			f.reopenLayer()

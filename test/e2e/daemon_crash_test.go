@@ -8,6 +8,7 @@ import (
 	"strings"
 	"syscall"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -74,6 +75,23 @@ func TestJobOutlastsACrashAfterItsWatchdogWasReplaced(t *testing.T) {
 	})
 	require.NoError(t, errors.Join(h.cluster.Kill(t.Context(), h.node.Name), h.startDaemon()))
 	require.Equal(t, "snapshot", run("cat file 2>&1"))
+}
+
+// The other tests of a restart suspend the connection's timeout, so they pass with any value of it.
+func TestConnectionTimeoutDoesNotExpireEarly(t *testing.T) {
+	t.Parallel()
+	const connectionTimeout, downtime = 30 * time.Second, 5 * time.Second
+	h, _ := startHostWithJob(t)
+	expiry := h.pauseAt("connection-timeout")
+	defer expiry.resume()
+	killTime := time.Now()
+	require.NoError(t, h.cluster.Kill(t.Context(), h.node.Name))
+	time.Sleep(downtime) // A late check cannot fail the test, since the elapsed time has only a lower bound.
+	// A watchdog that exits reaches this step too, so the check precedes the restart.
+	if _, err := os.Stat(expiry.path + ".reached"); err == nil {
+		require.GreaterOrEqual(t, time.Since(killTime), connectionTimeout, "the connection's timeout expired early")
+	}
+	require.NoError(t, h.startDaemon())
 }
 
 func TestReadsFailOnceACrashedDaemonStaysDown(t *testing.T) {

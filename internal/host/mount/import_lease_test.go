@@ -16,11 +16,14 @@ func TestImportBehindAnotherImportGetsNoFinalError(t *testing.T) {
 	t.Parallel()
 	f := startFixture(t)
 	f.forkWithWork("mounted")
-	importer := &controlv1.AcquireRequest{Name: "main", Purpose: controlv1.Purpose_PURPOSE_IMPORT}
-	_, err := f.otherHost.Acquire(f.Context(), importer)
-	require.NoError(t, err)
+	for _, name := range []string{"main", "new"} {
+		_, err := f.otherHost.Acquire(f.Context(), &controlv1.AcquireRequest{
+			Name: name, Purpose: controlv1.Purpose_PURPOSE_IMPORT, CreateIfMissing: true,
+		})
+		require.NoError(t, err)
+	}
 	for name, expected := range map[string]errcode.Code{
-		"main": errcode.OutcomeUnknown, "mounted": errcode.LeaseHeld,
+		"main": errcode.OutcomeUnknown, "new": errcode.OutcomeUnknown, "mounted": errcode.LeaseHeld,
 	} {
 		c := f.newCall("import-" + name)
 		_, err := f.Catalog.RunWithNewLease(f.Context(), c, name,
