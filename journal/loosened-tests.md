@@ -78,7 +78,7 @@ and `TestBusyWritersOfAMappedFileAreStopped`, one of the two tests of mapped fil
 
 ## Tests that changed after 2bfc7214
 
-A fourth model, which wrote none of these changes, read each of them up to d51149b5. Three could hide a fault, and are strict again. The stricter checks showed none.
+A fourth model, which wrote none of these changes, read each of them up to 5a5eb2e9. Three could hide a fault, and are strict again. The stricter checks showed none.
 
 | Weaker check | Verdict |
 |---|---|
@@ -94,6 +94,7 @@ A fourth model, which wrote none of these changes, read each of them up to d5114
 | `TestIDsGrowWhicheverBackupIsRestored` counts restores, not their records | The count is only a wait. The ids are checked as before |
 | `TestUnmountKeepsTheLastCopyOfALostPack` lets `unmount --checkpoint` succeed | That now repairs the loss, and another host verifies the result |
 | The upgrade script uses each host's own `run`, and ignores restored mtimes in a fork (f15774fe) | The new `run` on a daemon of 0.1.0 gives `unsupported`. The script no longer tries it on 0.2.0; by hand it worked there, and on f4357d8c. Contents are compared as before |
+| `TestPagerReadsTheTerminalAfterAPrompt` is gone (450f298e) | Its fix was undone. The bug is [open](prompt-stops-pager.md), with a marked test of a script |
 | The marked tests of a large mount's mtimes and of a layer without inodes have larger inputs | Their old cases are fixed, and have passing tests |
 
 Running the guests, and the tests that make mount namespaces, by themselves changes no assertion. `make test` still runs them all.
