@@ -97,7 +97,7 @@ func (m *Manager) openImage(ctx context.Context, path string, host *volume.Volum
 			opened.Close()
 			return nil, err
 		}
-		opened, err = opened.Remount(ctx)
+		opened, err = opened.Remount(ctx, hasStoredAllData)
 		if err != nil {
 			return nil, err
 		}

@@ -32,7 +32,7 @@ func TestFailureOfAnImageOutlastsItsMount(t *testing.T) {
 			if hasFailed {
 				require.NoError(t, fd.Reconfigure(opened.Root(), "abort"))
 			}
-			opened, err = opened.Remount(t.Context()) // It stands for a reboot.
+			opened, err = opened.Remount(t.Context(), false) // It stands for a reboot.
 			require.NoError(t, err)
 			opened.Close()
 			f.reopenLayer()
@@ -55,7 +55,7 @@ func TestRepeatedFailureOfAnIdleImageOutlastsItsMount(t *testing.T) {
 	runCommand(t, "mkfs.ext4", "-q", "-b", "4096", path, "256M")
 	runCommand(t, "debugfs", "-w", "-R", "set_super_value state 3", path)
 	reopen := func(opened *volume.Volume) *volume.Volume {
-		reopened, err := opened.Remount(t.Context())
+		reopened, err := opened.Remount(t.Context(), false)
 		require.NoError(t, err)
 		return reopened
 	}
@@ -78,6 +78,20 @@ func TestRepeatedFailureOfAnIdleImageOutlastsItsMount(t *testing.T) {
 	opened = reopen(opened)
 	hasNewErrors, _ = opened.FindNewErrors()
 	require.True(t, hasNewErrors)
+}
+
+func TestRemountAfterAFailedCommitSucceedsWhileTheDiskIsFull(t *testing.T) {
+	disk := createHostDisk(t, "64M")
+	path := filepath.Join(disk.path, "image")
+	runCommand(t, "mkfs.ext4", "-q", "-b", "4096", "-E", "lazy_journal_init=1", path, "256M")
+	runCommand(t, "debugfs", "-w", "-R", "set_super_value state 3", path)
+	opened, err := volume.Open(t.Context(), path)
+	require.NoError(t, err)
+	require.NoError(t, errors.Join(opened.AcknowledgeErrors(), opened.Sync(), disk.takeFreeSpace()))
+	require.Error(t, errors.Join(os.Mkdir(opened.GetPath("lost"), 0o700), opened.Sync()))
+	opened, err = opened.Remount(t.Context(), true)
+	require.NoError(t, err)
+	opened.Close()
 }
 
 func TestFailureOfADeviceOutlastsItsMountAndFsck(t *testing.T) {

@@ -82,12 +82,12 @@ func (v *Volume) AcknowledgeErrors() error {
 	if checksum == nil {
 		return nil
 	}
-	return v.writeErrorAttribute(checksum)
+	return v.writeErrorAttribute(checksum, v.IsFailedWriteVisible())
 }
 
-func (v *Volume) writeErrorAttribute(checksum []byte) error {
+func (v *Volume) writeErrorAttribute(checksum []byte, isFailedWriteVisible bool) error {
 	var visibility byte
-	if v.IsFailedWriteVisible() {
+	if isFailedWriteVisible {
 		visibility = visibleFlag
 	}
 	err := unix.Fsetxattr(v.root, errorAttribute, append(checksum, visibility), 0)
@@ -108,7 +108,8 @@ func (v *Volume) RecordWarnings() (isRecorded bool) {
 
 // invalidateErrorChecksum makes FindNewErrors report an error, durably. If its fsync fails, the journal aborts.
 func (v *Volume) invalidateErrorChecksum() error {
-	if err := v.writeErrorAttribute(make([]byte, crc32.Size)); err != nil {
+	_, wasVisible := v.FindNewErrors() // The failure may be that of an earlier boot, on another kernel.
+	if err := v.writeErrorAttribute(make([]byte, crc32.Size), wasVisible); err != nil {
 		return err
 	}
 	return os.NewSyscallError("fsync", unix.Fsync(v.root))

@@ -101,7 +101,10 @@ func (v *Volume) Shutdown() error {
 
 // Remount closes a failed image and mounts it again, as after a power loss. Processes can keep the old filesystem for
 // any time, so its loop device is first cut off from the image.
-func (v *Volume) Remount(ctx context.Context) (*Volume, error) {
+//
+// hasStoredAllData says that only the journal has failed. The new mount then needs no commit. The disk may still reject
+// one, and a failed Remount would lose that knowledge.
+func (v *Volume) Remount(ctx context.Context, hasStoredAllData bool) (*Volume, error) {
 	path := v.image.Name()
 	_ = unix.Syncfs(v.root) // It saves what can still be saved.
 	err := errors.Join(v.Shutdown(), fenceLoop(v.deviceName, v.image))
@@ -109,5 +112,5 @@ func (v *Volume) Remount(ctx context.Context) (*Volume, error) {
 	if err != nil {
 		return nil, fmt.Errorf("detach the failed filesystem of %s: %w", path, err)
 	}
-	return Open(ctx, path)
+	return openImage(ctx, path, hasStoredAllData)
 }

@@ -46,7 +46,10 @@ type Volume struct {
 }
 
 // Open mounts the image at path, or shares and thaws its filesystem if that is already mounted. It uses no sysfs.
-func Open(ctx context.Context, path string) (*Volume, error) {
+func Open(ctx context.Context, path string) (*Volume, error) { return openImage(ctx, path, false) }
+
+// openImage records an abort of the journal for FindNewErrors, unless isAbortHarmless.
+func openImage(ctx context.Context, path string, isAbortHarmless bool) (*Volume, error) {
 	image, err := os.OpenFile(path, os.O_RDWR, 0)
 	if err != nil {
 		return nil, err
@@ -58,7 +61,7 @@ func Open(ctx context.Context, path string) (*Volume, error) {
 		defer device.Close() //nolint:errcheck // The filesystem holds the device from here on.
 		v.deviceName = filepath.Base(device.Name())
 		v.WasMounted = !isNew
-		hasAborted = isNew && hasHiddenAbort(device)
+		hasAborted = isNew && !isAbortHarmless && hasHiddenAbort(device)
 		v.mount, err = v.CreateMount()
 		if errors.Is(err, unix.EBUSY) { // Before Linux 6.15, an error makes the superblock read-only.
 			v.mount, err = v.CreateMount("ro")
