@@ -24,6 +24,7 @@ type attachment struct {
 	slots chan struct{}
 	// indexMutex lets one rewrite of the index, or of the paths of linked worktrees, run at a time.
 	indexMutex sync.Mutex
+	viewLock   viewLock
 	// watchedPath is configPath, or worktreesPath if the repository is not from an import.
 	watchedPath string
 }

@@ -59,7 +59,7 @@ func (m *Monitor) rewriteGitFile(ctx context.Context, prefix string, captured *s
 		return err
 	}
 	captured.Open = snapshot.OpenBytes(content)
-	target, isGitFile := strings.CutPrefix(strings.TrimRight(string(content), "\r\n"), gitFilePrefix)
+	target, isGitFile := parseGitFile(string(content))
 	if !isGitFile || !path.IsAbs(target) {
 		return nil
 	}

@@ -124,18 +124,22 @@ func isRelaxed(variable gitconfig.Variable) bool {
 	}
 }
 
-// readText returns "" unless filePath is a regular file. It opens no device and no FIFO.
+// readText returns "" unless filePath is a regular file.
 func (s *configSearch) readText(filePath string) (string, error) {
 	s.fileCount++
 	if s.fileCount > maxConfigFileCount {
 		return "", fmt.Errorf("more than %d configuration files", maxConfigFileCount)
 	}
-	start := s.root
-	how := unix.OpenHow{Flags: unix.O_PATH | unix.O_CLOEXEC, Resolve: unix.RESOLVE_IN_ROOT}
 	if !path.IsAbs(filePath) {
-		start = s.worktree
-		how.Resolve = unix.RESOLVE_BENEATH
+		return readRegularFile(s.worktree, filePath, unix.RESOLVE_BENEATH, gitconfig.MaxFileSize)
 	}
+	return readRegularFile(s.root, filePath, unix.RESOLVE_IN_ROOT, gitconfig.MaxFileSize)
+}
+
+// readRegularFile resolves filePath from start with the flags of openat2 in resolve. It returns "" unless that is a
+// regular file, and opens no device and no FIFO.
+func readRegularFile(start *os.File, filePath string, resolve uint64, maxSize int64) (string, error) {
+	how := unix.OpenHow{Flags: unix.O_PATH | unix.O_CLOEXEC, Resolve: resolve}
 	descriptor, err := unix.Openat2(int(start.Fd()), filePath, &how)
 	if isAbsent(err) {
 		return "", nil
@@ -149,8 +153,8 @@ func (s *configSearch) readText(filePath string) (string, error) {
 	if err != nil || status.Mode&unix.S_IFMT != unix.S_IFREG || status.Size == 0 {
 		return "", err
 	}
-	if status.Size > gitconfig.MaxFileSize {
-		return "", fmt.Errorf("%q has %d bytes; the limit is %d", filePath, status.Size, gitconfig.MaxFileSize)
+	if status.Size > maxSize {
+		return "", fmt.Errorf("%q has %d bytes; the limit is %d", filePath, status.Size, maxSize)
 	}
 	file, err := os.OpenFile(getDescriptorPath(descriptor), os.O_RDONLY|unix.O_NONBLOCK, 0)
 	if err != nil {

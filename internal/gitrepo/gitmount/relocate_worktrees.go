@@ -21,12 +21,12 @@ const (
 	maxWorktreeCount = 10_000
 )
 
-// linkedWorktree is a worktree in the mount whose .git file has the relative path that a checkpoint saves.
-type linkedWorktree struct {
-	// repository and directory are relative to the mount's root.
-	repository, directory string
-	// recordedPath is the content of the repository's gitdir file.
-	recordedPath string
+// worktreeCommand is a process that runs `git worktree`, and sees the mount at mountPath.
+type worktreeCommand struct {
+	processID int
+	uid       uint32
+	arguments []string
+	mountPath string
 }
 
 // relocateWorktrees makes the repository name its linked worktrees by the paths at which a process sees them, if that
@@ -47,23 +47,43 @@ func (a *attachment) relocateWorktrees(processID, descriptor int, arguments []st
 		return err
 	}
 	defer closeFile(list)
-	a.indexMutex.Lock()
-	defer a.indexMutex.Unlock()
 	names, _ := list.Readdirnames(maxWorktreeCount) // git cannot list the others either.
+	if err := a.viewLock.acquire(a.ctx, processID, mountPath, viewTimeout); err != nil {
+		return err
+	}
+	command := worktreeCommand{processID: processID, uid: process.Uid, arguments: arguments, mountPath: mountPath}
 	for _, name := range names {
-		linked, isFound := a.findLinkedWorktree(worktreesPath+"/"+name, mountPath)
-		if !isFound {
-			continue
+		err = errors.Join(err, a.relocateWorktree(command, worktreesPath+"/"+name))
+	}
+	return err
+}
+
+// relocateWorktree adapts the paths of the worktree of repository, which is a directory worktrees/ID, to command.
+func (a *attachment) relocateWorktree(command worktreeCommand, repository string) error {
+	recordPath := repository + "/gitdir"
+	recordedPath := strings.TrimRight(readShortFile(a.root, recordPath), "\r\n")
+	original, hasSuffix := strings.CutSuffix(recordedPath, "/"+gitDirectoryName)
+	if !hasSuffix || !path.IsAbs(original) {
+		return nil
+	}
+	directory, isAbsolute := a.findLinkedWorktree(repository, original, command.mountPath)
+	if directory == "" {
+		isInMount := strings.HasPrefix(recordedPath, strings.TrimSuffix(command.mountPath, "/")+"/")
+		if isAbsolute || isInMount || !a.isForeignWorktree(command.processID, repository, recordedPath) {
+			return nil
 		}
-		gitFile := path.Join(linked.directory, gitDirectoryName)
-		if expected := path.Join(mountPath, gitFile); linked.recordedPath != expected {
-			err = errors.Join(err, a.replacePathFile(linked, linked.repository+"/gitdir", expected, process.Uid))
-		}
-		// git 2.39 moves the .git file as it is, and a relative path is wrong at another depth.
-		if isMoved(linked.directory, arguments) {
-			content := gitFilePrefix + path.Join(mountPath, linked.repository)
-			err = errors.Join(err, a.replacePathFile(linked, gitFile, content, process.Uid))
-		}
+		absentPath := path.Join(command.mountPath, repository, foreignDirectory, path.Clean(recordedPath))
+		return a.replacePathFile(repository, recordPath, absentPath, command.uid)
+	}
+	var err error
+	gitFile := path.Join(directory, gitDirectoryName)
+	if expected := path.Join(command.mountPath, gitFile); recordedPath != expected {
+		err = a.replacePathFile(repository, recordPath, expected, command.uid)
+	}
+	// git 2.39 moves the .git file as it is, and a relative path is wrong at another depth.
+	if isMoved(directory, command.arguments) {
+		content := gitFilePrefix + path.Join(command.mountPath, repository)
+		err = errors.Join(err, a.replacePathFile(repository, gitFile, content, command.uid))
 	}
 	return err
 }
@@ -89,33 +109,32 @@ func isMoved(directory string, arguments []string) bool {
 	})
 }
 
-// findLinkedWorktree returns the worktree of repository. Its directory is an end of the recorded path, and its .git
-// file leads back to repository. Of several, it takes the one that is recorded for mountPath, or else the longest.
-func (a *attachment) findLinkedWorktree(repository, mountPath string) (found linkedWorktree, isFound bool) {
-	recordedPath := strings.TrimRight(readShortFile(a.root, repository+"/gitdir"), "\r\n")
-	original, hasSuffix := strings.CutSuffix(recordedPath, "/"+gitDirectoryName)
-	if !hasSuffix || !path.IsAbs(original) {
-		return found, false
-	}
+// findLinkedWorktree returns the mount's directory that is an end of the recorded path original, and whose .git file
+// leads back to repository by the relative path that a checkpoint saves. Of several, it takes the one that is recorded
+// for mountPath, or else the longest. isAbsolute is true if one leads back by the path at which git created it.
+func (a *attachment) findLinkedWorktree(repository, original, mountPath string) (found string, isAbsolute bool) {
 	for index := range len(original) {
 		if original[index] != '/' {
 			continue
 		}
 		directory := original[index+1:]
-		content := strings.TrimRight(readShortFile(a.root, directory+"/"+gitDirectoryName), "\r\n")
-		target, isGitFile := strings.CutPrefix(content, gitFilePrefix)
-		if isGitFile && !path.IsAbs(target) && path.Join(directory, target) == repository &&
-			(!isFound || path.Join(mountPath, directory) == original) {
-			found = linkedWorktree{repository: repository, directory: directory, recordedPath: recordedPath}
-			isFound = true
+		target, isGitFile := parseGitFile(readShortFile(a.root, directory+"/"+gitDirectoryName))
+		switch {
+		case !isGitFile:
+		case path.IsAbs(target):
+			isAbsolute = isAbsolute || target == original[:index+1]+repository
+		case path.Join(directory, target) == repository && (found == "" || path.Join(mountPath, directory) == original):
+			found = directory
 		}
 	}
-	return found, isFound
+	return found, isAbsolute
 }
 
 // replacePathFile atomically gives the file at filePath one line of content. It does nothing for a callerUID that
 // could not write the file itself, because a process chooses the path at which it sees the mount.
-func (a *attachment) replacePathFile(linked linkedWorktree, filePath, line string, callerUID uint32) error {
+func (a *attachment) replacePathFile(repositoryPath, filePath, line string, callerUID uint32) error {
+	a.indexMutex.Lock()
+	defer a.indexMutex.Unlock()
 	parent, err := openBeneath(a.root, path.Dir(filePath), unix.O_PATH|unix.O_DIRECTORY)
 	if err != nil {
 		return err
@@ -126,7 +145,7 @@ func (a *attachment) replacePathFile(linked linkedWorktree, filePath, line strin
 	if err != nil || callerUID != 0 && callerUID != old.Uid {
 		return err
 	}
-	repository, err := openBeneath(a.root, linked.repository, unix.O_PATH|unix.O_DIRECTORY)
+	repository, err := openBeneath(a.root, repositoryPath, unix.O_PATH|unix.O_DIRECTORY)
 	if err != nil {
 		return err
 	}
