@@ -44,10 +44,26 @@ func TestWorktreeCommandsInAForkUseItsOwnWorktree(t *testing.T) {
 
 func TestRemovingARepairedWorktreeOfANestedRepositoryKeepsTheParentsFiles(t *testing.T) {
 	t.Parallel()
+	runWithCluster(t, func(f fixture) {
+		for _, prepare := range []string{"tine fork main", "mkdir empty; tine import empty plain; tine fork plain"} {
+			content := f.run("repository=a/nested; { " + prepare + ` parent --name parent
+				git clone -q origin.git parent/$repository; } >&2` + removeWorktreeScript + `
+				test ! -e child/$repository/topic
+				for name in child parent; do tine discard $name; tine delete $name; done >&2`)
+			require.Equal(f, "unsaved", content, prepare)
+		}
+	})
+}
+
+func TestRemovingARepairedWorktreeOfAnUnmountedParentKeepsItsFiles(t *testing.T) {
+	t.Parallel()
 	if knownbug.ExpectFailure(t, "fork-removes-parent-worktree", "the parent's file is gone") {
 		return
 	}
-	content := newImportedFixture(t).run(`repository=nested
-		{ tine fork main parent --name parent; git clone -q origin.git parent/nested; } >&2` + removeWorktreeScript)
+	content := newImportedFixture(t).run(`
+		{ tine fork main parent --name parent; git -C parent worktree add -q ../topic; echo unsaved > topic/work
+			tine unmount parent --checkpoint; tine fork parent child --name child
+			git -C child worktree repair; git -C child worktree remove --force topic || true; } >&2
+		cat topic/work || true`)
 	require.Equal(t, "unsaved", content, "the parent's file is gone")
 }

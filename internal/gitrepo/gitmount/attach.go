@@ -25,8 +25,6 @@ type attachment struct {
 	// indexMutex lets one rewrite of the index, or of the paths of linked worktrees, run at a time.
 	indexMutex sync.Mutex
 	viewLock   viewLock
-	// watchedPath is configPath, or worktreesPath if the repository is not from an import.
-	watchedPath string
 }
 
 // IsImported reports whether a snapshot has a .git that a Monitor can serve.
@@ -35,20 +33,11 @@ func IsImported(ctx context.Context, reader *snapshot.Reader, root tree.Entry) (
 	return entry != nil, err
 }
 
-// IsServed reports whether Attach has something to do in a mount of a snapshot.
-func IsServed(ctx context.Context, reader *snapshot.Reader, root tree.Entry) (bool, error) {
-	if isImported, err := IsImported(ctx, reader, root); isImported || err != nil {
-		return isImported, err
-	}
-	entry, err := reader.ResolvePath(ctx, root, worktreesPath)
-	return entry != nil, err
-}
-
-// Attach starts to serve git in the mount whose root directory openRoot opens. It never overlaps with Detach, and does
-// nothing if the Monitor is attached, or the mount has no .git from an import or with linked worktrees. Until git runs,
-// it writes nothing to the mount but the removal of a dead worker's lock. Without it git works as in a copy of a clone,
-// so an error need not fail the mount.
-func (m *Monitor) Attach(openRoot func() (*os.File, error)) error {
+// Attach starts to serve git in the mount whose root directory openRoot opens. watchedPaths is the result of
+// FindWatchedPaths. It never overlaps with Detach, and does nothing if the Monitor is attached, or the mount has none of
+// those paths. Until git runs, it writes nothing to the mount but the removal of a dead worker's lock. Without it git
+// works as in a copy of a clone, so an error need not fail the mount.
+func (m *Monitor) Attach(openRoot func() (*os.File, error), watchedPaths []string) error {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	if m.attachment != nil {
@@ -58,45 +47,54 @@ func (m *Monitor) Attach(openRoot func() (*os.File, error)) error {
 	if err != nil {
 		return err
 	}
-	watched, err := openBeneath(root, configPath, unix.O_RDONLY)
-	if isAbsent(err) {
-		watched, err = openBeneath(root, worktreesPath, unix.O_DIRECTORY)
-	}
-	if err != nil {
-		closeFile(root)
-		if isAbsent(err) {
-			return nil
-		}
-		return err
-	}
-	defer closeFile(watched)
-	m.removeStaleIndexLock(root)
-	created := &attachment{
-		monitor: m, root: root, slots: make(chan struct{}, maxMountPendingOpenCount), watchedPath: watched.Name(),
-	}
+	created := &attachment{monitor: m, root: root, slots: make(chan struct{}, maxMountPendingOpenCount)}
 	created.ctx, created.cancel = context.WithCancel(context.Background())
-	if err := m.config.Interceptor.watch(watched, created); err != nil {
-		created.cancel()
-		closeFile(root)
+	m.removeStaleIndexLock(root)
+	isWatched := false
+	for _, watchedPath := range watchedPaths {
+		if watchErr := (watchedFile{created, watchedPath}).startWatch(); watchErr == nil {
+			isWatched = true
+		} else if !isAbsent(watchErr) {
+			err = watchErr
+		}
+	}
+	if !isWatched {
+		created.close()
 		return err
 	}
 	m.attachment = created
 	return nil
 }
 
-// watchAgain repeats the watch of Attach, unless a has been detached.
-func (a *attachment) watchAgain() error {
-	a.monitor.mutex.Lock()
-	defer a.monitor.mutex.Unlock()
-	if a.monitor.attachment != a {
-		return nil
+// watchedFile is a mount's configPath, or the worktrees directory of one of its repositories.
+type watchedFile struct {
+	owner *attachment
+	path  string
+}
+
+// startWatch needs Monitor.mutex.
+func (w watchedFile) startWatch() error {
+	flags := unix.O_DIRECTORY
+	if w.path == configPath {
+		flags = unix.O_RDONLY
 	}
-	watched, err := openBeneath(a.root, a.watchedPath, unix.O_RDONLY)
+	file, err := openBeneath(w.owner.root, w.path, flags)
 	if err != nil {
 		return err
 	}
-	defer closeFile(watched)
-	return a.monitor.config.Interceptor.watch(watched, a)
+	defer closeFile(file)
+	return w.owner.monitor.config.Interceptor.watch(file, w)
+}
+
+// watchAgain repeats the watch of Attach, unless the mount has been detached.
+func (w watchedFile) watchAgain() error {
+	monitor := w.owner.monitor
+	monitor.mutex.Lock()
+	defer monitor.mutex.Unlock()
+	if monitor.attachment != w.owner {
+		return nil
+	}
+	return w.startWatch()
 }
 
 // Detach closes everything that the Monitor has open in the mount.
@@ -108,18 +106,22 @@ func (m *Monitor) Detach() {
 		return
 	}
 	m.attachment = nil
-	m.config.Interceptor.forget(detached)
-	detached.cancel()
-	detached.tasks.Wait()
-	closeFile(detached.root)
+	detached.close()
 }
 
-// handleOpen acts on a process that is opening a.watchedPath, and reports whether that was a query which now has
+func (a *attachment) close() {
+	a.monitor.config.Interceptor.forget(a)
+	a.cancel()
+	a.tasks.Wait()
+	closeFile(a.root)
+}
+
+// handleOpen acts on a process that is opening watchedPath, and reports whether that was a query which now has
 // its complete reply.
-func (a *attachment) handleOpen(processID, configDescriptor int) (hasResponded bool, err error) {
+func (a *attachment) handleOpen(watchedPath string, processID, configDescriptor int) (hasResponded bool, err error) {
 	process, arguments := inspectProcess(processID)
-	worktreeErr := a.relocateWorktrees(processID, configDescriptor, arguments)
-	if a.watchedPath != configPath {
+	worktreeErr := a.relocateWorktrees(watchedPath, processID, configDescriptor, arguments)
+	if watchedPath != configPath {
 		return false, worktreeErr
 	}
 	if asked, isQuery := parseQuery(arguments); isQuery {

@@ -107,7 +107,7 @@ func (m *mount) startMonitor() {
 		Base:        m.base, OpenRoot: m.layer.OpenRoot, IsOmitted: func(string, bool) bool { return false },
 		GetStoredTime: func(live tree.Timestamp) tree.Timestamp { return live },
 	})
-	require.NoError(m, m.monitor.Attach(m.layer.OpenAttachedRoot))
+	require.NoError(m, m.monitor.Attach(m.layer.OpenAttachedRoot, []string{".git/" + gitmount.ConfigFileName}))
 }
 
 // restart loses what the death of a worker loses.

@@ -11,6 +11,7 @@ import (
 	"time"
 	"unsafe"
 
+	lru "github.com/hashicorp/golang-lru/v2"
 	"golang.org/x/sys/unix"
 
 	"github.com/nuvola-labs/tine/internal/fd"
@@ -32,7 +33,7 @@ var errNoSpareDescriptors = errors.New("too few descriptors are free")
 // Interceptor holds each open of a mount's .git/tine-config, with a fanotify permission event, while that mount's
 // Monitor acts on the process. git opens the file before it reads the index, and the hook opens it to make a query.
 // Neither needs anything in the mount but regular files, and both work in containers and read-only mounts.
-// In a repository that is not from an import, it holds the opens of .git/worktrees instead.
+// In a repository that is nested or not from an import, it holds the opens of .git/worktrees instead.
 //
 // The kernel allows every open if the daemon dies, or closes the group for lack of descriptors. One Interceptor serves
 // all mounts, because a user has few fanotify groups. Lock order: Monitor.mutex, then mutex.
@@ -40,19 +41,23 @@ type Interceptor struct {
 	logger *slog.Logger
 	tasks  sync.WaitGroup
 	slots  chan struct{}
+	// worktreeLists has the paths at which checkpoints have saved the worktrees directory of a nested repository.
+	worktreeLists *lru.Cache[string, struct{}]
 
 	mutex sync.Mutex
 	// group is nil until a mount needs it, and again after suspendGroup.
 	group       *os.File
 	descriptor  int
 	isClosed    bool
-	attachments map[fileID]*attachment
+	attachments map[fileID]watchedFile
 }
 
 // NewInterceptor returns an Interceptor that holds no resource yet.
 func NewInterceptor(logger *slog.Logger) *Interceptor {
+	worktreeLists, _ := lru.New[string, struct{}](maxWorktreeListCount) // Only a size below 1 fails.
 	return &Interceptor{
-		logger: logger, slots: make(chan struct{}, maxPendingOpenCount), attachments: map[fileID]*attachment{},
+		logger: logger, slots: make(chan struct{}, maxPendingOpenCount), attachments: map[fileID]watchedFile{},
+		worktreeLists: worktreeLists,
 	}
 }
 
@@ -68,13 +73,13 @@ func (i *Interceptor) Close() {
 }
 
 // watch fails on a kernel without CONFIG_FANOTIFY_ACCESS_PERMISSIONS, and while root has its limit of fanotify groups.
-func (i *Interceptor) watch(watched *os.File, owner *attachment) error {
+func (i *Interceptor) watch(watched *os.File, target watchedFile) error {
 	var stat unix.Stat_t
 	if err := unix.Fstat(int(watched.Fd()), &stat); err != nil {
 		return err
 	}
 	mask := uint64(unix.FAN_OPEN_PERM)
-	if owner.watchedPath == worktreesPath {
+	if target.path != configPath {
 		mask |= unix.FAN_ONDIR
 	} else if stat.Mode&unix.S_IFMT != unix.S_IFREG {
 		return nil
@@ -101,7 +106,7 @@ func (i *Interceptor) watch(watched *os.File, owner *attachment) error {
 	if err != nil {
 		return fmt.Errorf("watch opens of %s with fanotify: %w", watched.Name(), err)
 	}
-	i.attachments[getFileID(&stat)] = owner
+	i.attachments[getFileID(&stat)] = target
 	return nil
 }
 
@@ -109,7 +114,7 @@ func (i *Interceptor) watch(watched *os.File, owner *attachment) error {
 func (i *Interceptor) forget(owner *attachment) {
 	i.mutex.Lock()
 	defer i.mutex.Unlock()
-	maps.DeleteFunc(i.attachments, func(_ fileID, candidate *attachment) bool { return candidate == owner })
+	maps.DeleteFunc(i.attachments, func(_ fileID, candidate watchedFile) bool { return candidate.owner == owner })
 }
 
 // readEvents ends when group is closed. The kernel denies an open for which it cannot give this process a descriptor,
@@ -190,13 +195,13 @@ func (i *Interceptor) suspendGroup() {
 	i.logger.Warn("git examines every file until the daemon has free descriptors")
 	closeFile(i.group)
 	i.group = nil
-	for _, owner := range i.attachments {
-		i.tasks.Go(func() { i.resumeWatch(owner) })
+	for _, target := range i.attachments {
+		i.tasks.Go(func() { i.resumeWatch(target) })
 	}
 	clear(i.attachments)
 }
 
-func (i *Interceptor) resumeWatch(owner *attachment) {
+func (i *Interceptor) resumeWatch(target watchedFile) {
 	for {
 		time.Sleep(rewatchInterval)
 		i.mutex.Lock()
@@ -205,9 +210,9 @@ func (i *Interceptor) resumeWatch(owner *attachment) {
 		if isClosed {
 			return
 		}
-		if err := owner.watchAgain(); !fd.IsExhausted(err) {
+		if err := target.watchAgain(); !fd.IsExhausted(err) {
 			if err != nil {
-				owner.monitor.config.Logger.Warn("git will examine every file of this mount", "error", err)
+				target.owner.monitor.config.Logger.Warn("git will examine every file of this mount", "error", err)
 			}
 			return
 		}
@@ -215,22 +220,23 @@ func (i *Interceptor) resumeWatch(owner *attachment) {
 }
 
 func (i *Interceptor) dispatchEvent(group *os.File, event unix.FanotifyEventMetadata) {
-	owner := i.claimAttachment(event)
-	if owner == nil {
+	target := i.claimAttachment(event)
+	if target.owner == nil {
 		respond(group, event, unix.FAN_ALLOW)
 		return
 	}
-	defer owner.tasks.Done() // The event's descriptor keeps the mount busy until respond closes it.
-	respond(group, event, i.handleEvent(owner, event))
+	defer target.owner.tasks.Done() // The event's descriptor keeps the mount busy until respond closes it.
+	respond(group, event, i.handleEvent(target, event))
 }
 
 // handleEvent returns the response. A denial tells the hook that its reply is complete.
-func (i *Interceptor) handleEvent(owner *attachment, event unix.FanotifyEventMetadata) uint32 {
+func (i *Interceptor) handleEvent(target watchedFile, event unix.FanotifyEventMetadata) uint32 {
+	owner := target.owner
 	if !tryAcquire(owner.slots) {
 		return unix.FAN_ALLOW
 	}
 	defer func() { <-owner.slots }()
-	hasResponded, err := owner.handleOpen(int(event.Pid), int(event.Fd))
+	hasResponded, err := owner.handleOpen(target.path, int(event.Pid), int(event.Fd))
 	if err != nil {
 		owner.monitor.config.Logger.Debug("git may examine every file", "error", err)
 	}
@@ -249,19 +255,19 @@ func tryAcquire(slots chan struct{}) bool {
 	}
 }
 
-// claimAttachment returns the attachment that event is for with one task added, or nil.
-func (i *Interceptor) claimAttachment(event unix.FanotifyEventMetadata) *attachment {
+// claimAttachment returns the file that event is for, with one task added to its owner, or the zero value.
+func (i *Interceptor) claimAttachment(event unix.FanotifyEventMetadata) watchedFile {
 	var stat unix.Stat_t
 	if int(event.Pid) == os.Getpid() || unix.Fstat(int(event.Fd), &stat) != nil {
-		return nil
+		return watchedFile{}
 	}
 	i.mutex.Lock()
 	defer i.mutex.Unlock()
-	owner := i.attachments[getFileID(&stat)]
-	if owner != nil {
-		owner.tasks.Add(1)
+	target := i.attachments[getFileID(&stat)]
+	if target.owner != nil {
+		target.owner.tasks.Add(1)
 	}
-	return owner
+	return target
 }
 
 func respond(group *os.File, event unix.FanotifyEventMetadata, decision uint32) {

@@ -42,6 +42,8 @@ func (m *Monitor) isolateDirectory(ctx context.Context, prefix string, directory
 				if err := m.rewriteGitFile(ctx, prefix, child); err != nil {
 					return nil, err
 				}
+			case child.Name == "gitdir":
+				m.config.Interceptor.rememberWorktreeList(prefix)
 			}
 		}
 		return children, nil

@@ -27,11 +27,17 @@ func needsUntrackedCache(arguments []string) bool {
 
 // findWorktree returns the mount's path as the process that is opening configDescriptor sees it.
 func findWorktree(processID, configDescriptor int) (string, error) {
-	configPath, err := os.Readlink(getDescriptorPath(configDescriptor))
-	if root, _ := os.Readlink(fmt.Sprintf("/proc/%d/root", processID)); root != "/" {
-		configPath = strings.TrimPrefix(configPath, root)
-	}
+	configPath, err := readOpenedPath(processID, configDescriptor)
 	return path.Dir(path.Dir(configPath)), err
+}
+
+// readOpenedPath returns the path of an event's descriptor as the process that is opening it sees it.
+func readOpenedPath(processID, descriptor int) (string, error) {
+	openedPath, err := os.Readlink(getDescriptorPath(descriptor))
+	if root, _ := os.Readlink(fmt.Sprintf("/proc/%d/root", processID)); root != "/" {
+		openedPath = strings.TrimPrefix(openedPath, root)
+	}
+	return openedPath, err
 }
 
 // relocateIndex replaces .git/index unless its untracked cache was recorded for the path at which that process sees

@@ -1,6 +1,7 @@
 package gitmount
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"os"
@@ -30,17 +31,22 @@ type worktreeCommand struct {
 }
 
 // relocateWorktrees makes the repository name its linked worktrees by the paths at which a process sees them, if that
-// runs `git worktree`. The process is opening descriptor, which is directly in .git.
-func (a *attachment) relocateWorktrees(processID, descriptor int, arguments []string) error {
+// runs `git worktree`. The process is opening descriptor, which was at watchedPath when the mount was attached.
+func (a *attachment) relocateWorktrees(watchedPath string, processID, descriptor int, arguments []string) error {
 	if !isGit(arguments) || !slices.Contains(arguments, "worktree") {
 		return nil
 	}
-	mountPath, err := findWorktree(processID, descriptor)
+	openedPath, err := readOpenedPath(processID, descriptor)
 	var process unix.Stat_t
 	if err := errors.Join(err, unix.Stat(fmt.Sprint("/proc/", processID), &process)); err != nil {
 		return err
 	}
-	list, err := a.openWorktreeList(descriptor)
+	mountPath, hasSuffix := strings.CutSuffix(openedPath, "/"+watchedPath)
+	if !hasSuffix {
+		return nil // The repository has moved, or the process sees only a part of the mount.
+	}
+	mountPath = cmp.Or(mountPath, "/")
+	list, err := a.openWorktreeList(watchedPath, descriptor)
 	if isAbsent(err) {
 		return nil
 	} else if err != nil {
@@ -53,7 +59,7 @@ func (a *attachment) relocateWorktrees(processID, descriptor int, arguments []st
 	}
 	command := worktreeCommand{processID: processID, uid: process.Uid, arguments: arguments, mountPath: mountPath}
 	for _, name := range names {
-		err = errors.Join(err, a.relocateWorktree(command, worktreesPath+"/"+name))
+		err = errors.Join(err, a.relocateWorktree(command, list.Name()+"/"+name))
 	}
 	return err
 }
@@ -88,17 +94,17 @@ func (a *attachment) relocateWorktree(command worktreeCommand, repository string
 	return err
 }
 
-// openWorktreeList opens worktreesPath. If that is watched, it duplicates the event's descriptor, because another open
-// would wait for the Interceptor, which may be waiting for this event.
-func (a *attachment) openWorktreeList(descriptor int) (*os.File, error) {
-	if a.watchedPath != worktreesPath {
+// openWorktreeList opens the worktrees directory. If that is watched, it duplicates the event's descriptor, because
+// another open would wait for the Interceptor, which may be waiting for this event.
+func (a *attachment) openWorktreeList(watchedPath string, descriptor int) (*os.File, error) {
+	if watchedPath == configPath {
 		return openBeneath(a.root, worktreesPath, unix.O_DIRECTORY)
 	}
 	duplicate, err := unix.FcntlInt(uintptr(descriptor), unix.F_DUPFD_CLOEXEC, 0)
 	if err != nil {
-		return nil, fmt.Errorf("duplicate the descriptor of %s: %w", worktreesPath, err)
+		return nil, fmt.Errorf("duplicate the descriptor of %s: %w", watchedPath, err)
 	}
-	return os.NewFile(uintptr(duplicate), worktreesPath), nil
+	return os.NewFile(uintptr(duplicate), watchedPath), nil
 }
 
 // isMoved reports whether the arguments of `git worktree` may move directory.

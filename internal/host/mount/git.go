@@ -63,8 +63,8 @@ func (m *Mount) diffMount(ctx context.Context, root tree.Entry, visit func(snaps
 func (m *Mount) attachGitToNewMount() {
 	withoutFetching, cancel := context.WithCancel(m.lifetime)
 	cancel()
-	isServed, err := gitmount.IsServed(withoutFetching, m.manager.Reader, *m.base)
-	if err != nil || (isServed && m.attachGitMonitor() != nil) {
+	watchedPaths, err := m.manager.gitInterceptor.FindWatchedPaths(withoutFetching, m.manager.Reader, *m.base)
+	if err != nil || (len(watchedPaths) > 0 && m.attachGitMonitor(watchedPaths) != nil) {
 		m.attachGit()
 	}
 }
@@ -73,15 +73,15 @@ func (m *Mount) attachGitToNewMount() {
 func (m *Mount) attachGit() {
 	m.manager.background.Go(func() {
 		head, err := m.getHeadRoot()
-		isServed := false
+		var watchedPaths []string
 		// Reading both first leaves Attach, which an unmount waits for, nothing to fetch.
 		for _, root := range []*tree.Entry{m.base, head} {
 			if err == nil {
-				isServed, err = gitmount.IsServed(m.lifetime, m.manager.Reader, *root)
+				watchedPaths, err = m.manager.gitInterceptor.FindWatchedPaths(m.lifetime, m.manager.Reader, *root)
 			}
 		}
-		if err == nil && isServed {
-			err = m.attachGitMonitor()
+		if err == nil && len(watchedPaths) > 0 {
+			err = m.attachGitMonitor(watchedPaths)
 		}
 		if err != nil && !errors.Is(err, errDetaching) && m.lifetime.Err() == nil {
 			m.manager.Logger.Warn("git will examine every file of this mount", "workspace", m.getName(), "error", err)
@@ -89,11 +89,11 @@ func (m *Mount) attachGit() {
 	})
 }
 
-func (m *Mount) attachGitMonitor() error {
+func (m *Mount) attachGitMonitor(watchedPaths []string) error {
 	return m.git.Attach(func() (*os.File, error) {
 		if !m.getLifecycle().IsServing() {
 			return nil, errDetaching
 		}
 		return m.layer.OpenAttachedRoot()
-	})
+	}, watchedPaths)
 }
