@@ -1,4 +1,4 @@
-# In a fork, `git worktree repair` and then `git worktree remove --force` delete the files of the parent's linked worktree, if its repository is nested in the mount
+# In a fork, `git worktree repair` and then `git worktree remove --force` delete the files of a linked worktree of the parent, if that is outside the mount and the parent is unmounted, or the daemon does not see git start
 
 A model tester showed it with a parent that was mounted where the fork's job could write. Unsaved files of that worktree were lost.
 After the `repair`, the parent's commits also went into the fork. Once the parent's path was gone, `git worktree prune` broke the fork's own worktree.
@@ -16,14 +16,20 @@ It acts only for root and the file's owner, because a process chooses its own vi
 | Save a path that does not exist | It breaks a later mount at the same path, which works today |
 | Rewrite the file when mounting | A container sees another path, and the mount would differ from its head before any job ran |
 
-**Open** wherever the daemon does not see git start. There a fork is like a copy of a clone by `cp -a`, in which git deletes the same files.
+**Fixed** later for a worktree [that the fork has no copy of](fork-without-worktree-copy.md), and for most nested repositories. No summary says where a snapshot has one, and a fork cannot list its whole tree before its job starts.
+But git can harm only what is on its own host. So the worker remembers the last 256 paths at which a checkpoint has saved a `worktrees/ID/gitdir` file, and each new mount holds the opens of those directories that it has.
+That needs no name `.git`, so it applies to bare repositories and submodules too. The cost is a lookup for each remembered path in each new mount, which can fetch directories in the background, and none on a host without such repositories.
+
+**Open** in these cases. There a fork is like a copy of a clone by `cp -a`, in which git deletes the same files.
 
 | Case | Obstacle |
 |---|---|
-| A nested repository | No summary says where a snapshot has one, so each fork would have to list its whole tree before its job starts |
-| A worktree outside the mount, or an excluded one | The fork has no copy to point at |
+| A worktree outside the mount, whose repository is not mounted, or is at the same path in the job's container | The built check finds no other repository. git's files are then byte for byte those of a later mount of the same workspace, in which `repair` must take the worktree |
+| A nested repository that the running worker has not seen in a checkpoint, as after its restart; one that the fork has renamed, or that a container mounts alone | The remembered paths do not lead to it |
 | A read-only mount | The file cannot be rewritten |
 | No fanotify, a hidden process, a restarting worker, or a cold host that has not found `.git` yet | No event names the process |
 
-**Tests.** `TestRemovingARepairedWorktreeInAForkKeepsTheParentsFiles` and `TestWorktreeCommandsInAForkUseItsOwnWorktree` failed before the fix.
-`TestRemovingARepairedWorktreeOfANestedRepositoryKeepsTheParentsFiles` is expected to fail.
+Until a `git worktree` command has run, other commands such as `git checkout` still print the parent's path.
+
+**Tests.** `TestRemovingARepairedWorktreeInAForkKeepsTheParentsFiles`, `TestWorktreeCommandsInAForkUseItsOwnWorktree` and `TestRemovingARepairedWorktreeOfANestedRepositoryKeepsTheParentsFiles` failed before their fixes.
+`TestRemovingARepairedWorktreeOfAnUnmountedParentKeepsItsFiles` is expected to fail.
