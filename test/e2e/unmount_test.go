@@ -49,6 +49,7 @@ func TestControlSocketInsideAReadOnlyMountIsRejected(t *testing.T) {
 	h.requireError("invalid_argument", "inside a read-only mount",
 		"mount", "main", path, "--read-only", "--control-socket", path+"/socket")
 	h.runTine("mount", "main", path, "--read-only", "--control-socket", path+".socket")
+	h.requireError("invalid_argument", "read-only filesystem", "fork", "main", "--control-socket", path+"/socket")
 }
 
 func TestTakeoverThatFailsLocallyFencesNobody(t *testing.T) {

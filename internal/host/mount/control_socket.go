@@ -7,6 +7,8 @@ import (
 	"net"
 	"os"
 	"slices"
+	"strings"
+	"syscall"
 
 	"github.com/nuvola-labs/tine/internal/caller"
 	"github.com/nuvola-labs/tine/internal/errcode"
@@ -101,7 +103,13 @@ func removeControlSocket(saved *record.Mount) error {
 
 func listenAtControlSocket(ctx context.Context, saved *record.Mount) (*net.UnixListener, error) {
 	access := socket.Access{Creator: saved.Creator, UID: saved.Owner.UID, GID: saved.Owner.GID, Mode: 0o600}
-	return socket.Listen(ctx, saved.ControlSocket, access)
+	listener, err := socket.Listen(ctx, saved.ControlSocket, access)
+	// The socket's own mount is read-only only for a while.
+	isInside := saved.Path != "" && strings.HasPrefix(saved.ControlSocket, saved.Path+"/")
+	if errors.Is(err, syscall.EROFS) && !isInside {
+		return nil, errcode.InvalidArgument.Errorf("%w: choose a path outside that read-only filesystem", err)
+	}
+	return listener, err
 }
 
 // Scope is what a mount's control socket reaches.
