@@ -16,11 +16,7 @@ func (s *server) Fork(
 	ctx context.Context, request *connect.Request[controlv1.ForkRequest],
 ) (*connect.Response[controlv1.ForkResponse], error) {
 	command := &catalogv1.Command{Operation: &catalogv1.Command_Fork{Fork: request.Msg}}
-	response, err := executeCall[controlv1.ForkResponse](ctx, s, request.Header(), command)
-	if err == nil && !response.Msg.GetReplayed() && request.Msg.GetMount() != nil {
-		s.countFork(ctx, response.Msg.GetWorkspace().GetForkedFrom())
-	}
-	return response, err
+	return executeCall[controlv1.ForkResponse](ctx, s, request.Header(), command)
 }
 
 func (s *server) Acquire(

@@ -84,7 +84,9 @@ func Run(ctx context.Context, config Config) (err error) {
 	s.store = newVerifiedStore(config, s.guardDeletion)
 	s.forkCounts = newForkCounts()
 	s.confirmer = storeid.NewConfirmer(s.store.Verifier, confirmedCatalog{s}, s.confirmKey)
-	s.node, err = consensus.Open(config.buildConsensusConfig())
+	replica := config.buildConsensusConfig()
+	replica.StateMachine = countingStateMachine{replica.StateMachine, s.forkCounts}
+	s.node, err = consensus.Open(replica)
 	if err != nil {
 		return err
 	}
