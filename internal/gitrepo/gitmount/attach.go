@@ -34,9 +34,9 @@ func IsImported(ctx context.Context, reader *snapshot.Reader, root tree.Entry) (
 }
 
 // Attach starts to serve git in the mount whose root directory openRoot opens. watchedPaths is the result of
-// FindWatchedPaths. It never overlaps with Detach, and does nothing if the Monitor is attached, or the mount has none of
-// those paths. Until git runs, it writes nothing to the mount but the removal of a dead worker's lock. Without it git
-// works as in a copy of a clone, so an error need not fail the mount.
+// FindWatchedPaths. It never overlaps with Detach, and does nothing if the Monitor is attached, or the mount has
+// none of them. Until git runs, it writes nothing to the mount but the removal of a dead worker's lock. Without it
+// git works as in a copy of a clone, so an error need not fail the mount.
 func (m *Monitor) Attach(openRoot func() (*os.File, error), watchedPaths []string) error {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
