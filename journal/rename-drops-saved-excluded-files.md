@@ -14,6 +14,8 @@ After a restart, a directory must be a copy-up with no redirect. A file must be 
 
 The first version trusted overlayfs's origin attribute alone. The tester's random test broke that within 20 seeds: another file of the base, moved to the name of a deleted one, has the attribute too.
 
-If the first checkpoint after the rename is that of a new worker, an excluded file counts as deleted if the job has replaced it, or has edited it and renamed its parent for the second time.
+**Open.** If the first checkpoint after the rename is that of a new worker, an excluded file counts as deleted if the job has replaced it, or has edited it and renamed its parent for the second time.
+Nothing but the first version was built against that. The mount keeps its own version, and earlier checkpoints keep the saved one.
+`TestReplacedExcludedFileMovesWithItsParentAfterARestart` is expected to fail, and passes without its restart.
 
 `TestSavedAndExcludedEntriesMoveWithTheirParent` shows it, with and without a restart, and `TestDeletedExcludedEntryStaysDeletedWhenAnotherIsMovedToItsName` the first version's fault. The tester's reproduction passes.

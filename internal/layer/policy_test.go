@@ -11,6 +11,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/nuvola-labs/tine/internal/exclude"
+	"github.com/nuvola-labs/tine/internal/knownbug"
 	"github.com/nuvola-labs/tine/internal/snapshot"
 	"github.com/nuvola-labs/tine/internal/snapshot/snapshottest"
 	"github.com/nuvola-labs/tine/internal/tree"
@@ -181,4 +182,16 @@ func TestDeletedExcludedEntryStaysDeletedWhenAnotherIsMovedToItsName(t *testing.
 	f.layer.Reset()
 	f.saveCheckpoint()
 	require.ElementsMatch(t, []string{"", "web"}, slices.Collect(maps.Keys(f.readHead())))
+}
+
+func TestReplacedExcludedFileMovesWithItsParentAfterARestart(t *testing.T) {
+	if knownbug.ExpectFailure(t, "rename-drops-saved-excluded-files", "the head has lost the saved file") {
+		return
+	}
+	f := startMemoryFixture(t, map[string]string{"app/a.o": "base"})
+	f.setPatterns("*.o")
+	f.runShell("echo edit > app/new; mv app/new app/a.o; mv app web")
+	f.layer.Reset()
+	f.saveCheckpoint()
+	require.Contains(t, f.readHead(), "web/a.o", "the head has lost the saved file")
 }
