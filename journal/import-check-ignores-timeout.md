@@ -6,6 +6,6 @@ A model tester stopped MinIO, and ran twelve imports of an unchanged directory w
 
 **Fix.** Its progress is that of the store, plus the objects that checks visit, since a walk of new nodes needs no store. The twelve imports now fail after 5.1 to 5.6 s.
 
-**What remains.** The listing of a git import's packs reports no progress, so it counts as progress for as long as it runs. The first read that times out ends it.
+The listing of a git import's packs at first still counted as progress for as long as it ran, and so kept every check of the host waiting. It now counts the nodes that it has read.
 
-**Test.** `TestReuseCheckTimesOutOnlyWithoutProgress`.
+**Tests.** `TestReuseCheckTimesOutOnlyWithoutProgress` and `verify.TestListingOfPacksProgressesOnlyByItsReads`.

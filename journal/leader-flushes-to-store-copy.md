@@ -9,6 +9,10 @@ The leader then [resigns](leader-cut-from-store-never-flushes.md). With five ser
 
 **Not chosen.** One test at a server's start, or one key of each batch: either misses a list of endpoints of which only one is the copy.
 
-**What remains.** Until it resigns, such a leader writes its backups to the copy. If a majority of the servers reaches the copy, it counts as the cluster's store.
+**Backups.** Until it resigned, such a leader also acknowledged backups that only the copy had, and released the packs of the previous one. A backup is now complete only once a majority finds its manifest.
+The schedule tests the newest manifest in the same way, so one in the copy does not refresh the metric. That costs a GET on a majority each minute, and a backup fails while only a minority reaches the store.
+The failed backup stays in the copy. `gc.TestBackupToACopyOfTheStoreFails` fails without this.
+
+**Limit.** If a majority of the servers reaches the copy, it counts as the cluster's store.
 
 **Test.** `gc.TestStagedPackReachesTheStoreThatTheLeaderDoesNot/copy`. The tester's reproduction passes.

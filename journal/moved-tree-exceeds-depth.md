@@ -7,6 +7,9 @@ Neither the scan nor the build descends into a directory that has only moved, so
 Each scanned node now has its height, which covers the layer's own directories at no cost. For stored directories a height would be a change of format, and absent from old packs.
 So the build reads a stored tree's directories if it moves them deeper, and below level 16. Reading them for every move was rejected: `mv src lib/src` would fetch the whole tree, and fail in a store outage.
 
+**Still open.** A move within the first 16 levels can pass the limit of 2,048 levels, and its checkpoint is accepted. `TestShallowMoveBeyondMaximumDepthIsRejected` is expected to fail.
+A check of every deeper move was built, and that test passed. It was not kept, for the reason above: it would cost every such `mv` more than this costs the deepest trees.
+
 An unchecked move adds at most 15 levels, and only once for each new base. Passing the readers' bound that way takes over 900 rounds of move, unmount and mount on one tree.
 A loop of such builds did not show that: the seventh was rejected with `limit_exceeded`, at a depth of 2,138. Why it read the moved tree was not found out.
 

@@ -20,7 +20,7 @@ been no other. With both proofs:
 - one that fails for good before its lease deletes it, on the condition of that epoch;
 - so does the reaper once the owner has exited.
 
-Without them, a repetition that fails after its lease is `outcome_unknown`, and says that the workspace stays.
+Without them, a repetition that fails after its lease is `outcome_unknown` unless its cause is final, and says that the workspace stays.
 
 ## Wrong guesses
 
@@ -28,9 +28,10 @@ Without them, a repetition that fails after its lease is `outcome_unknown`, and 
 unchanged, whose id is then repeated. Neither the epoch nor the request log tells that from a lost reply, since the first
 try may have been on another host.
 
-## What remains
+## Still open
 
-The mount ids are in memory. After a restart of the worker, a repetition that fails is `outcome_unknown` and leaves the workspace.
+The mount ids are in memory. After a restart of the worker, a repetition that fails leaves the workspace, and `tine delete` removes it.
+`TestFailedRepetitionAfterARestartDeletesTheWorkspaceOfALostReply` is expected to fail. No fix was built: the mount id would have to be on the disk before each fork is sent.
 [A fork with an owner process](crashed-fork-keeps-owned-workspace.md) also has a record on the disk.
 
 ## Cost

@@ -46,7 +46,7 @@ The kinds are loss (L), wrong answer (W), crash or hang (H), security (S) and pr
 | W | `df` and a large `fallocate`; a fork's `no_space` on an empty disk | The first two are [a known issue](headroom-limits-df-and-fallocate.md). The last has not recurred in [the storms](store-runs.md) | Read |
 | W | `status` counts reads for another mount | No bug in any data. The manual says how the counts are attributed | Read |
 | W | A host of 0.1.0 joins after staging has begun; a restore is in flight during its upgrade | No wrong bytes: the first gives an error, and the second one more file. The upgrade's steps exclude the first and name the second | Read |
-| W | A file stays immutable after a power loss in a seal | Not reproduced, and not excluded. The thread that sets the marker must get no turn until the flags are committed. Writes then fail with `EPERM` until the next switch; nothing is lost | Read |
+| W | A file stays immutable after a power loss in a seal | [Known issue](power-loss-in-seal-leaves-immutable-file.md). Writes fail with `EPERM` until the next switch; nothing is lost | Run, on a layer alone with a paused thread |
 | W | One random restore had another digest; one fenced publication gave a store error; a mapped file took writes after an exec | No bug known. Each had a fitting cause fixed in 0.2.0; no new attempt was made | Read |
 | S | A removed host joins again; an expired certificate keeps its connection | Fixed: [the first](removed-host-joins-again.md), [the second](invalid-certificate-keeps-connection.md) | Read |
 | S | A token in `.git/config` is saved despite `--exclude` | No bug. `/.git/config` is rejected, and `.*` and `config` save the file, as the manual says: a wildcard that matched `.git` would drop commits. The page on security now says so too | Run |

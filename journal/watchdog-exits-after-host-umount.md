@@ -9,6 +9,10 @@ The watchdog stays while any watch does, and seals those layers too.
 
 **Options that lost, by reasoning.** Device numbers are reused at once. Staying while any mount has a record would open the image of a host that was shut down.
 
-**Left.** An overlay that had left every namespace before the crash is not found.
-
 Test: `TestWatchdogStopsWritesToAnOverlayThatHasLeftItsPath`.
+
+**Still open.** An overlay that had left every namespace before the daemon died or stopped, as after `umount --lazy`, is not found. Without the BPF deadline its open files take writes past the grace window.
+`layer.TestSealStopsWritesToAnOverlayThatLeftEveryNamespaceEarlier` is expected to fail.
+
+A seal of every layer, with or without an overlay, was built, and that test passed. It was not kept: a watchdog that finds no overlay exits before any seal, so a host's only mount would stay writable, and layers that nothing uses would be flagged.
+Watches from the start of each mount were not built. The watchdog would open overlays while the daemon runs, which can make an `unmount` busy.

@@ -50,7 +50,9 @@ type Manifest struct {
 
 func (r Repository) getManifestPrefix() string { return r.ClusterID + "/backups/manifests/" }
 func (r Repository) getPartPrefix() string     { return r.ClusterID + "/backups/parts/" }
-func (r Repository) getManifestKey(name string) string {
+
+// GetManifestKey returns the key of the manifest of the backup called name.
+func (r Repository) GetManifestKey(name string) string {
 	return r.getManifestPrefix() + name + manifestSuffix
 }
 
@@ -117,7 +119,7 @@ func (r Repository) createOnce(ctx context.Context, produce func(context.Context
 	if err != nil {
 		return nil, err
 	}
-	return manifest, r.Store.Put(ctx, r.getManifestKey(manifest.Name), encoded)
+	return manifest, r.Store.Put(ctx, r.GetManifestKey(manifest.Name), encoded)
 }
 
 // generateName returns a name that sorts after every listed one. By the clock alone, a backup from a clock that was

@@ -26,7 +26,7 @@ func (r Repository) ReadManifest(ctx context.Context, name string) (*Manifest, e
 		}
 		name = names[len(names)-1]
 	}
-	encoded, err := r.Store.Get(ctx, r.getManifestKey(name), 0, store.ToEnd)
+	encoded, err := r.Store.Get(ctx, r.GetManifestKey(name), 0, store.ToEnd)
 	if err != nil {
 		return nil, fmt.Errorf("read the manifest of backup %q: %w", name, err)
 	}

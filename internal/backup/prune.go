@@ -18,7 +18,7 @@ func (r Repository) Prune(ctx context.Context, keepCount int) error {
 	var manifestKeys, partKeys []string
 	keptNames := names[max(len(names)-keepCount, 0):]
 	for _, name := range names[:len(names)-len(keptNames)] {
-		manifestKeys = append(manifestKeys, r.getManifestKey(name))
+		manifestKeys = append(manifestKeys, r.GetManifestKey(name))
 	}
 	if err := r.Store.Delete(ctx, manifestKeys); err != nil {
 		return err
@@ -32,7 +32,7 @@ func (r Repository) Prune(ctx context.Context, keepCount int) error {
 			continue
 		}
 		// A listing may omit a manifest, so only a read shows that there is none.
-		if _, err := r.Store.Get(ctx, r.getManifestKey(name), 0, 1); errcode.Classify(err) == errcode.NotFound {
+		if _, err := r.Store.Get(ctx, r.GetManifestKey(name), 0, 1); errcode.Classify(err) == errcode.NotFound {
 			partKeys = append(partKeys, object.Key)
 		}
 	}

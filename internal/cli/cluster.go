@@ -50,7 +50,8 @@ func newRemoveHostCommand(a *application) *cobra.Command {
 		Use:   "remove-host {NAME | ID | --lapsed-for DURATION}",
 		Short: "Drop a lost host's leases and pins, and reject it from now on",
 		Long: `Drops a host's leases and pins, and rejects its id and certificate from now on.
-Unsaved changes on that host can no longer be rescued. To retire a live host, run tine host drain --unmount first.
+Unsaved changes on that host can be rescued only until their snapshots are collected.
+To retire a live host, run tine host drain --unmount first.
 
 --lapsed-for drops the leases and pins of all hosts that have been gone for that long, and rejects none of them.`,
 		Example: "  tine cluster remove-host host17\n  tine cluster remove-host --lapsed-for 24h",

@@ -236,6 +236,7 @@ func (l *Layer) startFlaggingOpenFiles(flags immutable.Layer) (result <-chan err
 	var isStarted bool
 	if l.manager.isSealing {
 		early := time.AfterFunc(markerTimeout, setOpenFiles)
+		failpoint.Pause("seal-before-flag-marker")
 		err = setFlagMarker(l.root, true)
 		isStarted = !early.Stop()
 	} else {

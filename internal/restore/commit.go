@@ -221,7 +221,13 @@ func (s *staging) removeEmptyDirectories() error {
 		if !current.IsRemoved {
 			continue
 		}
-		err := useParent(s.config.Root, string(current.Path), removeEmptyDirectory)
+		err := useParent(s.config.Root, string(current.Path), func(parent *os.File, name string) error {
+			remove := func() error { return unlinkAt(parent, name, unix.AT_REMOVEDIR) }
+			if name == string(current.Path) {
+				return s.config.keepRootModTime(remove)
+			}
+			return keepModTime(parent, remove)
+		})
 		isKept := errors.Is(err, unix.ENOTEMPTY) || errors.Is(err, unix.EBUSY) || fd.IsReplaced(err) || isConflict(err)
 		if err != nil && !isKept {
 			return fmt.Errorf("remove directory %q: %w", current.Path, err)

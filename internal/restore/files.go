@@ -134,7 +134,7 @@ func keepModTime(file *os.File, change func() error) error {
 // staging directory. No journal exists at those times.
 func (c *Config) repairRootModTime(storedTime tree.Timestamp) error {
 	if !c.NotBefore.IsZero() {
-		return nil
+		return c.RootTimeRepair.apply(c.Root)
 	}
 	status, err := readStatus(c.Root, ".")
 	if status == nil || c.Views.GetStoredTime(getModTime(status)) == storedTime {
@@ -145,11 +145,6 @@ func (c *Config) repairRootModTime(storedTime tree.Timestamp) error {
 		return err
 	}
 	return nil
-}
-
-// removeEmptyDirectory keeps the mtime of parent.
-func removeEmptyDirectory(parent *os.File, name string) error {
-	return keepModTime(parent, func() error { return unlinkAt(parent, name, unix.AT_REMOVEDIR) })
 }
 
 func isDirectory(entry *tree.Entry) bool { return entry != nil && entry.Type == tree.Directory }

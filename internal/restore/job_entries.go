@@ -37,7 +37,7 @@ func (s *staging) removeDirectory(ctx context.Context, planned *journal) error {
 			}
 		}
 		if err == nil {
-			err = removeEmptyDirectory(s.config.Root, s.name)
+			err = s.config.keepRootModTime(func() error { return unlinkAt(s.config.Root, s.name, unix.AT_REMOVEDIR) })
 		}
 		isRaced := errors.Is(err, unix.ENOTEMPTY) || len(names) > 0 && errors.Is(err, unix.ENOENT)
 		if !isRaced || time.Now().After(deadline) {

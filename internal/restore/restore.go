@@ -70,6 +70,8 @@ type Config struct {
 	Root  *os.File
 	Layer Layer
 	Views *view.Set
+	// RootTimeRepair must be the same in every Config of one mount.
+	RootTimeRepair *RootTimeRepair
 	// Base is what the mount's lower filesystem shows. If it is nil, every restored file is copied.
 	Base *tree.Entry
 	// From and To give the difference. Only the paths at which they differ are changed, and the mount may differ from

@@ -45,6 +45,7 @@ func newFixture(t *testing.T, from, to files) *fixture {
 	require.NoError(t, err)
 	f.config = Config{
 		Reader: snapshot.NewReader(&f.packs, snapshot.ReaderConfig{}), Layer: f, Views: views,
+		RootTimeRepair:   &RootTimeRepair{},
 		ListExcluded:     func(context.Context) ([]string, error) { return nil, nil },
 		IsContentDerived: func(string) bool { return false },
 		Classify:         (*exclude.Policy)(nil).Classify, ReportProgress: func(int64, int64) {},

@@ -89,7 +89,7 @@ type staging struct {
 
 func createStaging(config *Config, planned *view.View) (*staging, error) {
 	name := planned.ID.GetDirectoryName()
-	err := keepModTime(config.Root, func() error {
+	err := config.keepRootModTime(func() error {
 		if len(planned.Grafts) == 0 {
 			return unix.Mkdirat(getDescriptor(config.Root), name, 0o700)
 		}

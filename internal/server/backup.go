@@ -92,6 +92,9 @@ func (s *server) createBackup(ctx context.Context) (*backup.Manifest, error) {
 	manifest, err := s.getBackups().Create(ctx, func(ctx context.Context, writer io.Writer) error {
 		return s.writeBackup(ctx, writer, beginIndex)
 	})
+	if err == nil {
+		err = s.confirmBackup(ctx, manifest)
+	}
 	var completeName string
 	if err == nil {
 		completeName = manifest.Name
@@ -111,6 +114,12 @@ func (s *server) createBackup(ctx context.Context) (*backup.Manifest, error) {
 		s.config.Logger.Warn("cannot delete old records of pending deletions", "error", err)
 	}
 	return manifest, nil
+}
+
+// confirmBackup returns nil once a majority of the voters finds manifest. A backup that a leader has written to a copy
+// of the store must not release the packs of the previous one, which is still the newest in the cluster's store.
+func (s *server) confirmBackup(ctx context.Context, manifest *backup.Manifest) error {
+	return s.confirmKey(ctx, s.getBackups().GetManifestKey(manifest.Name))
 }
 
 // writeBackup returns nil once the store has every pack that the written catalog shows as staged. A backup holds no
@@ -162,6 +171,9 @@ func (s *server) runBackups(ctx context.Context) {
 		previous := s.startedAt
 		newest, err := s.getBackups().ReadManifest(ctx, "")
 		if err == nil {
+			if err := s.confirmBackup(ctx, newest); err != nil {
+				return err
+			}
 			previous = newest.CreatedAt
 			s.metrics.backupTime.Set(float64(previous.Unix()))
 		} else if !errors.Is(err, errcode.NotFound) && !errors.Is(err, errcode.Corrupt) {

@@ -3,6 +3,7 @@ package snapshot
 import (
 	"cmp"
 	"context"
+	"sync/atomic"
 	"unsafe"
 
 	"github.com/nuvola-labs/tine/internal/pack"
@@ -23,6 +24,7 @@ type PackLister struct {
 	reader     *Reader
 	isEstimate bool
 	subtrees   *sizedCache[nodeKey, []pack.Extent]
+	readCount  atomic.Uint64
 }
 
 // packEnds has the end of the last referenced byte of each pack.
@@ -59,6 +61,9 @@ func (l *PackLister) ListPacks(ctx context.Context, root tree.Entry) ([]pack.Ext
 	return extents, err
 }
 
+// GetReadCount returns the number of nodes that all calls of ListPacks have read.
+func (l *PackLister) GetReadCount() uint64 { return l.readCount.Load() }
+
 // listSubtree also returns how many nodes it read or found in the cache.
 func (l *PackLister) listSubtree(ctx context.Context, key nodeKey, depth int) ([]pack.Extent, int, error) {
 	if extents, isCached := l.subtrees.get(key); isCached {
@@ -69,6 +74,7 @@ func (l *PackLister) listSubtree(ctx context.Context, key nodeKey, depth int) ([
 	if err != nil {
 		return nil, 0, err
 	}
+	l.readCount.Add(1)
 	ends := packEnds{}
 	ends.add(key.ref.Locator.Extent)
 	nodeCount := 1

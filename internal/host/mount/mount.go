@@ -19,6 +19,7 @@ import (
 	"github.com/nuvola-labs/tine/internal/host/record"
 	"github.com/nuvola-labs/tine/internal/layer"
 	"github.com/nuvola-labs/tine/internal/readstat"
+	"github.com/nuvola-labs/tine/internal/restore"
 	"github.com/nuvola-labs/tine/internal/restore/view"
 	"github.com/nuvola-labs/tine/internal/tree"
 )
@@ -68,6 +69,7 @@ type Mount struct {
 	hasPath bool
 	// isRetentionReleased is true once releaseRetainedHead has succeeded for record.EndedRestore.
 	isRetentionReleased bool
+	rootTimeRepair      restore.RootTimeRepair
 	// hasCorruptSave is true if a checkpoint has failed with errcode.Corrupt since the last one that succeeded.
 	hasCorruptSave bool
 	storeState     storeState

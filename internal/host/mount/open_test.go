@@ -9,6 +9,7 @@ import (
 
 	"github.com/nuvola-labs/tine/api/tinev1"
 	"github.com/nuvola-labs/tine/internal/errcode"
+	"github.com/nuvola-labs/tine/internal/knownbug"
 )
 
 // runFork forks "main" with name as the request id and the workspace's name, while failingStep fails.
@@ -106,4 +107,17 @@ func TestRepeatedForkThatCannotBeMountedGetsAFinalError(t *testing.T) {
 	_, err := f.Fork(f.Context(), f.newCall("job"), request, nil)
 	require.Equal(t, errcode.FailedPrecondition, errcode.Classify(err), "%v", err)
 	require.ErrorContains(t, err, "the workspace that an earlier try has forked stays")
+}
+
+func TestFailedRepetitionAfterARestartDeletesTheWorkspaceOfALostReply(t *testing.T) {
+	t.Parallel()
+	if knownbug.ExpectFailure(t, "repeated-failed-fork-keeps-workspace", "the failed fork left its workspace") {
+		return
+	}
+	f := startFixture(t)
+	f.faults.cause = errcode.FailedPrecondition
+	require.Equal(t, errcode.OutcomeUnknown, f.runFork("job", "ForkReply#1", 0))
+	f.abandonedForks.remove("job", f.abandonedForks.get("job")) // A restart loses this entry.
+	require.Equal(t, errcode.FailedPrecondition, f.runFork("job", "Mount#1", 0))
+	require.False(t, f.hasWorkspace("job"), "the failed fork left its workspace")
 }

@@ -35,7 +35,7 @@ func (m *Mount) openRestore(c *call.Call, intent *record.Restore) (restore.Confi
 		NotBefore: intent.StartTime, HasOldTimes: intent.HasOldTimes, ReportProgress: c.ReportProgress,
 		ListExcluded: func(ctx context.Context) ([]string, error) { return m.listExcludedPaths(ctx, *from) },
 
-		HasExcludePatterns: m.excluded != nil,
+		HasExcludePatterns: m.excluded != nil, RootTimeRepair: &m.rootTimeRepair,
 	}, err
 }
 

@@ -34,7 +34,6 @@ type ReuseChecker struct {
 	objectCheckSlots *semaphore.Weighted
 	// localProgressCount measures the work that may need no read from the store.
 	localProgressCount atomic.Uint64
-	activeListingCount atomic.Int64
 }
 
 // NewReuseChecker returns the ReuseChecker of the host that has data.
@@ -47,10 +46,7 @@ func NewReuseChecker(data *datapath.Path, logger *slog.Logger) *ReuseChecker {
 
 // GetProgressCount returns a number that grows while the store serves this host, or a check advances without it.
 func (r *ReuseChecker) GetProgressCount() uint64 {
-	if r.activeListingCount.Load() > 0 {
-		r.localProgressCount.Add(1) // ListPacks reports no progress, and fails at the first read that times out.
-	}
-	return r.data.GetStoreProgress() + r.localProgressCount.Load()
+	return r.data.GetStoreProgress() + r.localProgressCount.Load() + r.packLister.GetReadCount()
 }
 
 func listNewPacks(result *snapshot.BuildResult) map[pack.ID]bool {
@@ -63,9 +59,7 @@ func listNewPacks(result *snapshot.BuildResult) map[pack.ID]bool {
 
 // CheckPacks reads the last referenced byte of each reused pack.
 func (r *ReuseChecker) CheckPacks(ctx context.Context, result *snapshot.BuildResult) error {
-	r.activeListingCount.Add(1)
 	extents, err := r.packLister.ListPacks(ctx, result.Root)
-	r.activeListingCount.Add(-1)
 	if err != nil {
 		return err
 	}
