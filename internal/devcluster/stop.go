@@ -75,7 +75,28 @@ func (c *Cluster) Down(ctx context.Context) error {
 		return err
 	}
 	defer lock.Close()
-	return c.stopNodes(ctx, c.state.Nodes)
+	return errors.Join(c.stopNodes(ctx, c.state.Nodes), c.stopWatchdogs(ctx))
+}
+
+// stopWatchdogs ends the hosts' grace watchdogs, which have sessions of their own. Each first seals what is left.
+func (c *Cluster) stopWatchdogs(ctx context.Context) error {
+	isWatchdog := func(process procfs.Proc) bool {
+		arguments, _ := process.CmdLine() // It is empty once the process has exited.
+		return len(arguments) > 1 && arguments[0] == "grace-watchdog" &&
+			slices.ContainsFunc(c.state.Nodes, func(node *Node) bool { return node.DataDirectory == arguments[1] })
+	}
+	watchdogs, err := procfs.AllProcs()
+	ctx, cancel := context.WithTimeout(ctx, terminationTimeout)
+	defer cancel()
+	// One that waits for a stalled disk exits by itself afterwards.
+	_ = waitUntil(ctx, func() (bool, error) {
+		watchdogs = slices.DeleteFunc(watchdogs, func(process procfs.Proc) bool { return !isWatchdog(process) })
+		for _, process := range watchdogs {
+			_ = syscall.Kill(process.PID, syscall.SIGTERM) // It may have just exited.
+		}
+		return len(watchdogs) == 0, nil
+	})
+	return err
 }
 
 func (c *Cluster) findNodeProcesses(name string) (*Node, []procfs.ProcStat, error) {

@@ -54,11 +54,14 @@ type server struct {
 	node   atomic.Pointer[consensus.Node]
 	// inboundCount is the number of connections that the node is reading.
 	inboundCount atomic.Int64
+	// dialedNodes maps the remote address of each connection from another server to the node that ran when it was made.
+	dialedNodes sync.Map
 }
 
-// ServeHTTP keeps the server's address across restarts.
+// ServeHTTP keeps the server's address across restarts. As with a real process, no connection outlasts one.
 func (s *server) ServeHTTP(writer http.ResponseWriter, request *http.Request) {
-	if node := s.node.Load(); node != nil {
+	dialed, isFromServer := s.dialedNodes.LoadAndDelete(request.RemoteAddr)
+	if node := s.node.Load(); node != nil && (!isFromServer || dialed == node) {
 		s.inboundCount.Add(1)
 		defer s.inboundCount.Add(-1)
 		node.ServeHTTP(writer, request)

@@ -52,10 +52,13 @@ func (c *Cluster) buildDialer(from int) func(context.Context, string) (net.Conn,
 		if link[1] < 0 || c.isBlocked(link) {
 			return nil, fmt.Errorf("dial %s: %w", address, syscall.EHOSTUNREACH)
 		}
+		target := c.servers[link[1]]
+		node := target.node.Load()
 		connection, err := (&net.Dialer{}).DialContext(ctx, "tcp", address)
 		if err != nil {
 			return nil, err
 		}
+		target.dialedNodes.Store(connection.LocalAddr().String(), node)
 		return &faultyConnection{Conn: connection, isBlocked: func() bool { return c.isBlocked(link) }}, nil
 	}
 }
