@@ -28,7 +28,7 @@ The cores were 4% idle, and arrivals were up to 0.5 s late. A job read 100 files
 
 | Attempt | Result |
 |---|---|
-| f0b0a956, six hosts in one mount namespace, 300 files a job | 4,716 checkpoints were acknowledged, and the other jobs failed, probably at the 1 minute timeout. Unmounts piled up: 9,902 mounts, 850 threads and 3 GB in each worker, and a load average of 4,850. Two generators ended before their read-back did, and no report was kept, so this run shows nothing about loss |
+| f0b0a956, six hosts in one mount namespace, 300 files a job | 4,716 checkpoints were acknowledged, and the other jobs failed, probably at the 1 minute timeout. Unmounts piled up: 9,902 mounts, 850 threads and 3 GB in each worker, and a load average of 4,850. The generators were killed after seven minutes, because the run stalled all other work on the machine. No report was kept, so this run shows nothing about loss |
 | e63f5fa3, the four pairs of namespaces, 100 files a job | The script stopped it at 6,000 threads |
 
 In the first, 823 of 828 sampled blocked threads were reading `mountinfo`, and waited for the kernel's lock on mount namespaces, which the whole machine shares. The generators' threads were not blocked there.
