@@ -79,6 +79,18 @@ func TestRescueStoresACopiedUpFileWhoseBasePackIsLost(t *testing.T) {
 	second.runTine("verify", "rescued")
 }
 
+func TestRescueStoresAFileThatTheHeadHasAtAnotherPath(t *testing.T) {
+	t.Parallel()
+	first, second := startHosts(t, devcluster.Options{ServerCount: 1})
+	first.importScript("main", "mkdir data; head -c 400000 /dev/urandom > data/large")
+	first.runScript(first.runTine("fork", "main", "--name", "job").Path, "mv data moved; chmod 600 moved/large")
+	second.runTine("mount", "job", "--force")
+	first.waitForState("job", "fenced")
+	first.deleteLargestPack()
+	first.runTine("rescue", "job", "--name", "rescued")
+	second.runTine("verify", "rescued")
+}
+
 func TestUnmountDoesNotReadAMovedDirectoryOfItsBase(t *testing.T) {
 	t.Parallel()
 	h, _ := startHosts(t, devcluster.Options{ServerCount: 1})

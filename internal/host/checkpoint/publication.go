@@ -67,6 +67,8 @@ type Publication struct {
 	ReusesNothing bool
 	// StoresAllChanges is that of snapshot.BuildConfig. The result is published even if it equals the head.
 	StoresAllChanges bool
+	// HasNoKnownLoss keeps StoresAllChanges from marking the result as a repair, which its digest would prefer.
+	HasNoKnownLoss bool
 	// CheckResult, if set, must accept the built snapshot before that is published, or found equal to the head.
 	CheckResult func(ctx context.Context, result *snapshot.BuildResult) error
 	// IsRestore says that the only reference is the target of a restore.
@@ -105,7 +107,9 @@ func (p *Publication) GetSource() Source {
 }
 
 // isRepair reports whether the publication replaces data that the store has lost.
-func (p *Publication) isRepair() bool { return p.ReusesNothing || p.StoresAllChanges }
+func (p *Publication) isRepair() bool {
+	return p.ReusesNothing || (p.StoresAllChanges && !p.HasNoKnownLoss)
+}
 
 // getRequest returns nil unless the publication is the result of its call. It may only precede that, or finish another
 // call.

@@ -69,7 +69,7 @@ func (m *Mount) rescue(
 	if err := m.prepareRescue(ctx, c); err != nil {
 		return checkpoint.Outcome{}, err
 	}
-	// A restart forgets a loss that an unmount has found, and a discard of the mount usually follows.
+	// A restart forgets a loss that an unmount has found. After a loss, the head's digest must select the rescue.
 	if !m.storeState.needsRepair && m.layer.CheckVolume() == nil {
 		_ = m.checkNoPackLost(ctx, c, m.lease.GetState().Head, nil) // It sets needsRepair.
 	}
@@ -93,7 +93,8 @@ func (m *Mount) rescue(
 			Call: c, Lease: held, Attempt: attempt, RequestID: request.GetRequestId(),
 			Message: cmp.Or(request.GetMessage(), "rescued from "+m.getName()),
 			Base:    base, References: references, GetMountPath: m.record.GetJobPath,
-			StoresAllChanges: m.storeState.needsRepair,
+			// A discard usually follows, so no file of the layer may depend on a pack that the store could have lost.
+			StoresAllChanges: true, HasNoKnownLoss: !m.storeState.needsRepair,
 		}, flattener, layer.CaptureOptions{CopyAll: errors.Is(earlierErrors, snapshot.ErrChanged)})
 		if checkpoint.IsSourceRejected(err) {
 			if references == nil {
