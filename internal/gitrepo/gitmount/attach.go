@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"os"
+	"slices"
 	"sync"
 
 	"golang.org/x/sys/unix"
@@ -25,6 +26,8 @@ type attachment struct {
 	// indexMutex lets one rewrite of the index, or of the paths of linked worktrees, run at a time.
 	indexMutex sync.Mutex
 	viewLock   viewLock
+	// watchedPaths needs Monitor.mutex.
+	watchedPaths []string
 }
 
 // IsImported reports whether a snapshot has a .git that a Monitor can serve.
@@ -33,15 +36,15 @@ func IsImported(ctx context.Context, reader *snapshot.Reader, root tree.Entry) (
 	return entry != nil, err
 }
 
-// Attach starts to serve git in the mount whose root directory openRoot opens. watchedPaths is the result of
-// FindWatchedPaths. It never overlaps with Detach, and does nothing if the Monitor is attached, or the mount has
-// none of them. Until git runs, it writes nothing to the mount but the removal of a dead worker's lock. Without it
-// git works as in a copy of a clone, so an error need not fail the mount.
+// Attach starts to serve git in the mount whose root directory openRoot opens. watchedPaths are from FindWatchedPaths.
+// It never overlaps with Detach, and does nothing if the mount has none of those paths. If the Monitor is attached, it
+// only adds the new paths. Until git runs, it writes nothing to the mount but the removal of a dead worker's lock.
+// Without it git works as in a copy of a clone, so an error need not fail the mount.
 func (m *Monitor) Attach(openRoot func() (*os.File, error), watchedPaths []string) error {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	if m.attachment != nil {
-		return nil
+		return m.attachment.addWatches(watchedPaths)
 	}
 	root, err := openRoot()
 	if err != nil {
@@ -50,20 +53,34 @@ func (m *Monitor) Attach(openRoot func() (*os.File, error), watchedPaths []strin
 	created := &attachment{monitor: m, root: root, slots: make(chan struct{}, maxMountPendingOpenCount)}
 	created.ctx, created.cancel = context.WithCancel(context.Background())
 	m.removeStaleIndexLock(root)
-	isWatched := false
-	for _, watchedPath := range watchedPaths {
-		if watchErr := (watchedFile{created, watchedPath}).startWatch(); watchErr == nil {
-			isWatched = true
-		} else if !isAbsent(watchErr) {
-			err = watchErr
-		}
-	}
-	if !isWatched {
+	err = created.addWatches(watchedPaths)
+	if len(created.watchedPaths) == 0 {
 		created.close()
 		return err
 	}
 	m.attachment = created
 	return nil
+}
+
+// addWatches watches those of watchedPaths that exist and are new. It needs Monitor.mutex.
+func (a *attachment) addWatches(watchedPaths []string) (err error) {
+	for _, watchedPath := range watchedPaths {
+		// The handler of configPath opens worktreesPath, so only one of the two may be watched.
+		if slices.Contains(a.watchedPaths, watchedPath) ||
+			(isTopLevelPath(watchedPath) && slices.ContainsFunc(a.watchedPaths, isTopLevelPath)) {
+			continue
+		}
+		if watchErr := (watchedFile{a, watchedPath}).startWatch(); watchErr == nil {
+			a.watchedPaths = append(a.watchedPaths, watchedPath)
+		} else if !isAbsent(watchErr) {
+			err = watchErr
+		}
+	}
+	return err
+}
+
+func isTopLevelPath(watchedPath string) bool {
+	return watchedPath == configPath || watchedPath == worktreesPath
 }
 
 // watchedFile is a mount's configPath, or the worktrees directory of one of its repositories.

@@ -1,6 +1,7 @@
 package gitmount
 
 import (
+	"cmp"
 	"context"
 	"path"
 
@@ -21,29 +22,30 @@ func (i *Interceptor) rememberWorktreeList(directory string) {
 	}
 }
 
-// FindWatchedPaths returns what Attach has to watch in a mount of a snapshot: configPath, or else worktreesPath, and
-// the worktrees directories of nested repositories.
+// FindWatchedPaths passes to visit each path that Attach has to watch in a mount, as soon as it is found: first
+// configPath, or else worktreesPath, and then the worktrees directories of nested repositories. A failure for one path
+// does not stop the others, and the result is the first error. Each path is read in base too, which leaves Attach
+// nothing to fetch.
 func (i *Interceptor) FindWatchedPaths(
-	ctx context.Context, reader *snapshot.Reader, root tree.Entry,
-) (watchedPaths []string, err error) {
-	isImported, err := IsImported(ctx, reader, root)
-	if err != nil {
-		return nil, err
-	}
-	listPaths := i.worktreeLists.Keys()
-	if isImported {
-		watchedPaths = append(watchedPaths, configPath)
-	} else {
-		listPaths = append(listPaths, worktreesPath)
-	}
-	for _, listPath := range listPaths {
-		entry, err := reader.ResolvePath(ctx, root, listPath)
-		if err != nil {
-			return nil, err
+	ctx context.Context, reader *snapshot.Reader, base, head tree.Entry, visit func(watchedPath string) error,
+) error {
+	findPath := func(watchedPath string) (isFound bool, err error) {
+		if _, err := reader.ResolvePath(ctx, base, watchedPath); err != nil {
+			return false, err
 		}
-		if entry != nil && entry.Type == tree.Directory {
-			watchedPaths = append(watchedPaths, listPath)
+		entry, err := reader.ResolvePath(ctx, head, watchedPath)
+		if err != nil || entry == nil || (watchedPath != configPath && entry.Type != tree.Directory) {
+			return false, err
 		}
+		return true, visit(watchedPath)
 	}
-	return watchedPaths, nil
+	isImported, failure := findPath(configPath)
+	if !isImported && failure == nil {
+		_, failure = findPath(worktreesPath)
+	}
+	for _, listPath := range i.worktreeLists.Keys() {
+		_, err := findPath(listPath)
+		failure = cmp.Or(failure, err)
+	}
+	return failure
 }

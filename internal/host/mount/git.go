@@ -61,27 +61,28 @@ func (m *Mount) diffMount(ctx context.Context, root tree.Entry, visit func(snaps
 // attachGitToNewMount attaches before the job can start if the snapshot's directories are cached, and never waits for
 // a fetch. A git command that came first would examine every file. On a cold host git needs the same fetches, and more.
 func (m *Mount) attachGitToNewMount() {
-	withoutFetching, cancel := context.WithCancel(m.lifetime)
-	cancel()
-	watchedPaths, err := m.manager.gitInterceptor.FindWatchedPaths(withoutFetching, m.manager.Reader, *m.base)
-	if err != nil || (len(watchedPaths) > 0 && m.attachGitMonitor(watchedPaths) != nil) {
+	if m.watchCachedGitPaths(*m.base) != nil {
 		m.attachGit()
 	}
+}
+
+// watchCachedGitPaths fails if a path needs a fetch, but watches the others.
+func (m *Mount) watchCachedGitPaths(head tree.Entry) error {
+	withoutFetching, cancel := context.WithCancel(m.lifetime)
+	cancel()
+	return m.watchGitPaths(withoutFetching, head)
+}
+
+func (m *Mount) watchGitPaths(ctx context.Context, head tree.Entry) error {
+	return m.manager.gitInterceptor.FindWatchedPaths(ctx, m.manager.Reader, *m.base, head, m.attachGitMonitor)
 }
 
 // attachGit starts to serve git in the background.
 func (m *Mount) attachGit() {
 	m.manager.background.Go(func() {
 		head, err := m.getHeadRoot()
-		var watchedPaths []string
-		// Reading both first leaves Attach, which an unmount waits for, nothing to fetch.
-		for _, root := range []*tree.Entry{m.base, head} {
-			if err == nil {
-				watchedPaths, err = m.manager.gitInterceptor.FindWatchedPaths(m.lifetime, m.manager.Reader, *root)
-			}
-		}
-		if err == nil && len(watchedPaths) > 0 {
-			err = m.attachGitMonitor(watchedPaths)
+		if err == nil && m.watchCachedGitPaths(*head) != nil {
+			err = m.watchGitPaths(m.lifetime, *head)
 		}
 		if err != nil && !errors.Is(err, errDetaching) && m.lifetime.Err() == nil {
 			m.manager.Logger.Warn("git will examine every file of this mount", "workspace", m.getName(), "error", err)
@@ -89,11 +90,11 @@ func (m *Mount) attachGit() {
 	})
 }
 
-func (m *Mount) attachGitMonitor(watchedPaths []string) error {
+func (m *Mount) attachGitMonitor(watchedPath string) error {
 	return m.git.Attach(func() (*os.File, error) {
 		if !m.getLifecycle().IsServing() {
 			return nil, errDetaching
 		}
 		return m.layer.OpenAttachedRoot()
-	}, watchedPaths)
+	}, []string{watchedPath})
 }
