@@ -54,7 +54,8 @@ func (p *plan) addStagedEntry(entryPath string, entry *tree.Entry) {
 	p.staged.inodeCount++
 	p.staged.byteCount += blockBytes
 	if entry.Type == tree.File {
-		p.staged.byteCount += int64(entry.Ref.Size)
+		holeBytes := int64(entry.Ref.Summary.HoleBlockCount) * tree.BlockSize // A restore does not write holes.
+		p.staged.byteCount += max(int64(entry.Ref.Size)-holeBytes, 0)
 	}
 }
 

@@ -7,6 +7,8 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/nuvola-labs/tine/internal/tree"
 )
 
 // limitedLayer is an emptyLayer with a limit on inodes.
@@ -61,4 +63,14 @@ func TestCopiesForNewTimesLeaveHalfOfTheFreeSpace(t *testing.T) {
 			})
 		}
 	}
+}
+
+func TestHolesOfARestoredFileTakeNoSpace(t *testing.T) {
+	t.Parallel()
+	const holeBlockCount = 1 << 20
+	p := &plan{}
+	p.addStagedEntry("sparse", &tree.Entry{Type: tree.File, Ref: tree.Ref{
+		Size: holeBlockCount*tree.BlockSize + 100, Summary: tree.Summary{HoleBlockCount: holeBlockCount},
+	}})
+	require.EqualValues(t, blockBytes+100, p.staged.byteCount)
 }
