@@ -129,6 +129,7 @@ func (d *daemon) openState(ctx context.Context) error {
 		Lower:          d.data.Lower,
 		Reader:         d.data.Reader,
 		LossChecker:    d.newLossChecker(),
+		ProbeStore:     d.data.Store.Verify,
 		ObserveMount:   d.data.ObserveMount,
 		StartJob:       d.data.Profiles.StartJob,
 		Worker:         d.worker,

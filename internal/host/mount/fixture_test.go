@@ -94,6 +94,7 @@ func startFixtureWithServers(t *testing.T, options servertest.Options) *fixture 
 			func() uint64 { return 0 }),
 		StartJob:     func(profile.Job, <-chan struct{}) {},
 		ObserveMount: func(tree.Entry, bool) {}, IsDraining: func() bool { return false },
+		ProbeStore: func(context.Context) error { return context.DeadlineExceeded },
 		CheckStore: func() error { return nil },
 		Logger:     slog.New(slog.NewTextHandler(t.Output(), &slog.HandlerOptions{Level: slog.LevelWarn})),
 	}

@@ -12,6 +12,7 @@ import (
 	"github.com/nuvola-labs/tine/internal/host/call"
 	"github.com/nuvola-labs/tine/internal/host/checkpoint"
 	"github.com/nuvola-labs/tine/internal/host/mount/lifecycle"
+	"github.com/nuvola-labs/tine/internal/host/verify"
 	"github.com/nuvola-labs/tine/internal/lease"
 	"github.com/nuvola-labs/tine/internal/pack"
 	"github.com/nuvola-labs/tine/internal/snapshot"
@@ -141,13 +142,21 @@ func (m *Mount) finishPackCheck(c *call.Call, head *controlv1.Checkpoint) error 
 		if err := m.checkNoPackLost(m.lifetime, c, head, nil); err != nil || m.storeState.checkedHead != nil {
 			return err
 		}
-		if m.storeState.recordIncompleteCheck(time.Now(), m.manager.LossChecker.GetStoreProgress() != progressCount) {
+		if m.storeState.recordIncompleteCheck(time.Now(), m.manager.isStoreServing(m.lifetime, progressCount)) {
 			m.storeState.needsRepair = true
 			return errcode.UnsavedChanges.Errorf("the store serves requests, but for %s not all data of checkpoint %s",
 				maxUnreadableDuration, checkpoint.FormatRef(head))
 		}
 	}
 	return errcode.Unavailable.Errorf("the store does not return all data of checkpoint %s", checkpoint.FormatRef(head))
+}
+
+// isStoreServing reports whether the store has served this host since GetStoreProgress returned progressCount, or
+// serves a probe. A drained host sends no other request.
+func (g *Manager) isStoreServing(ctx context.Context, progressCount uint64) bool {
+	ctx, cancel := context.WithTimeout(ctx, verify.LossCheckTimeout)
+	defer cancel()
+	return g.LossChecker.GetStoreProgress() != progressCount || g.ProbeStore(ctx) == nil
 }
 
 // selectLayerObject selects the objects of head that the layer has, and those of the base that a checkpoint has moved

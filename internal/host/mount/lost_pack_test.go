@@ -191,6 +191,15 @@ func TestUnreadableDataCountsAsLostOnlyInAStoreThatServes(t *testing.T) {
 	require.GreaterOrEqual(t, now.Sub(start), maxUnreadableDuration)
 }
 
+func TestStoreOfAnIdleHostServesIfItsProbeSucceeds(t *testing.T) {
+	t.Parallel()
+	f := startFixture(t)
+	progressCount := f.LossChecker.GetStoreProgress()
+	require.False(t, f.isStoreServing(t.Context(), progressCount))
+	f.ProbeStore = func(context.Context) error { return nil }
+	require.True(t, f.isStoreServing(t.Context(), progressCount))
+}
+
 func TestForksOfOneBaseReadItsPackOnce(t *testing.T) {
 	t.Parallel()
 	objects := &packReadInterceptor{Store: memory.New()}

@@ -56,6 +56,8 @@ type Config struct {
 	Reader    *snapshot.Reader
 	// LossChecker tests the store before a call removes saved files from a layer.
 	LossChecker *verify.LossChecker
+	// ProbeStore returns nil if it can read the store's marker now.
+	ProbeStore func(context.Context) error
 	// ObserveMount gets the root of each new mount before its job runs. It must not block.
 	ObserveMount func(root tree.Entry, isFork bool)
 	// StartJob is that of a profile.Service.
