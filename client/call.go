@@ -82,15 +82,8 @@ func call[Request, Response any, Pointer messagePointer[Request]](
 		}
 	}
 	request, requestID := ensureRequestID(request)
-	var stop func()
-	if kind&reportsProgress != 0 {
-		ctx, stop = c.watchProgress(ctx, requestID)
-	} else {
-		ctx, stop = c.limitDuration(ctx)
-	}
-	defer stop()
 	var response *connect.Response[Response]
-	failure := c.send(ctx, kind&mutates != 0, requestID, func(ctx context.Context) (err error) {
+	failure := c.sendWithTimeout(ctx, kind, requestID, func(ctx context.Context) (err error) {
 		response, err = method(ctx, connect.NewRequest((*Request)(request)))
 		if errors.Is(errcode.FromConnect(err), FailedPrecondition) &&
 			strings.Contains(err.Error(), errcode.InvisibleCallerText) {
@@ -107,6 +100,36 @@ func call[Request, Response any, Pointer messagePointer[Request]](
 		failure.RequestID = requestID
 	}
 	return nil, failure
+}
+
+// sendWithTimeout is send under the timeout that kind selects. A call that the daemon's deadline ends while it advances
+// is repeated, until Config.Timeout after its last progress.
+func (c *Client) sendWithTimeout(
+	ctx context.Context, kind traits, requestID string, attempt func(context.Context) error,
+) *Error {
+	if kind&reportsProgress != 0 {
+		ctx, stop := c.watchProgress(ctx, requestID)
+		defer stop()
+		return c.send(ctx, kind&mutates != 0, requestID, attempt)
+	}
+	for deadline := time.Now().Add(c.config.Timeout); ; {
+		var lastErr error
+		limitedCtx, stop := c.limitDuration(ctx, deadline)
+		failure := c.send(limitedCtx, kind&mutates != 0, requestID, func(ctx context.Context) error {
+			lastErr = attempt(ctx)
+			return lastErr
+		})
+		stop()
+		if failure == nil || failure.Code != Unavailable || ctx.Err() != nil {
+			return failure
+		}
+		var isExtended bool
+		deadline, isExtended = errcode.FindExtendedDeadline(errcode.FromConnect(lastErr), c.config.Timeout)
+		if callerDeadline, exists := ctx.Deadline(); !isExtended ||
+			(exists && time.Until(callerDeadline) < c.config.Timeout/10) {
+			return failure
+		}
+	}
 }
 
 // send makes attempts until the daemon gives a final response, or there is no point in another.

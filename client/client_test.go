@@ -261,6 +261,20 @@ func TestProgressExtendsTimeoutUntilItStops(t *testing.T) {
 }
 
 // A mount replays the workspace's restores, which takes as long as they did, and every retry starts again.
+func TestForkIsRepeatedOnlyWithinTheTimeoutOfItsLastProgress(t *testing.T) {
+	failWithProgress := func(age time.Duration) step {
+		return func(context.Context) error {
+			return errcode.ToConnect(&errcode.ProgressError{Err: errcode.Unavailable, AdvancedAt: time.Now().Add(-age)})
+		}
+	}
+	daemon, c := startDaemon(t, time.Hour, failWithProgress(time.Minute), failWithProgress(time.Hour), succeed)
+	_, err := c.Fork(t.Context(), nil)
+	require.ErrorIs(t, err, client.Unavailable)
+	requestIDs := daemon.getRequestIDs()
+	require.Len(t, requestIDs, 2)
+	require.Equal(t, requestIDs[0], requestIDs[1])
+}
+
 func TestMountHasNoDeadline(t *testing.T) {
 	_, host := startDaemon(t, time.Minute, func(ctx context.Context) error {
 		if _, hasDeadline := ctx.Deadline(); hasDeadline {

@@ -42,8 +42,7 @@ func (c *Client) newTimeoutError() error {
 }
 
 // limitDuration gives the daemon a deadline, and itself a slightly later one.
-func (c *Client) limitDuration(ctx context.Context) (context.Context, func()) {
-	deadline := time.Now().Add(c.config.Timeout)
+func (c *Client) limitDuration(ctx context.Context, deadline time.Time) (context.Context, func()) {
 	if callerDeadline, exists := ctx.Deadline(); !exists || deadline.Before(callerDeadline) {
 		ctx = context.WithValue(ctx, daemonDeadlineKey{}, deadline)
 	}

@@ -1043,7 +1043,9 @@ type WaitForStoredResponse struct {
 	// Otherwise, the workspace's newest complete checkpoint as NAME@SEQUENCE, if that is retained.
 	LastCompleteRef string `protobuf:"bytes,2,opt,name=last_complete_ref,json=lastCompleteRef,proto3" json:"last_complete_ref,omitempty"`
 	// The workspace's staged packs.
-	StagedCount   uint64 `protobuf:"varint,3,opt,name=staged_count,json=stagedCount,proto3" json:"staged_count,omitempty"`
+	StagedCount uint64 `protobuf:"varint,3,opt,name=staged_count,json=stagedCount,proto3" json:"staged_count,omitempty"`
+	// How many packs, of any workspace, this leader has flushed that were staged before the workspace became awaited.
+	FlushedCount  uint64 `protobuf:"varint,4,opt,name=flushed_count,json=flushedCount,proto3" json:"flushed_count,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1095,6 +1097,13 @@ func (x *WaitForStoredResponse) GetLastCompleteRef() string {
 func (x *WaitForStoredResponse) GetStagedCount() uint64 {
 	if x != nil {
 		return x.StagedCount
+	}
+	return 0
+}
+
+func (x *WaitForStoredResponse) GetFlushedCount() uint64 {
+	if x != nil {
+		return x.FlushedCount
 	}
 	return 0
 }
@@ -1264,11 +1273,12 @@ const file_tine_control_v1_staging_proto_rawDesc = "" +
 	"\x14RecordStoredResponse\x12.\n" +
 	"\x13are_packs_confirmed\x18\x01 \x01(\bR\x11arePacksConfirmed\"(\n" +
 	"\x14WaitForStoredRequest\x12\x10\n" +
-	"\x03ref\x18\x01 \x01(\tR\x03ref\"\x83\x01\n" +
+	"\x03ref\x18\x01 \x01(\tR\x03ref\"\xa8\x01\n" +
 	"\x15WaitForStoredResponse\x12\x1b\n" +
 	"\tis_stored\x18\x01 \x01(\bR\bisStored\x12*\n" +
 	"\x11last_complete_ref\x18\x02 \x01(\tR\x0flastCompleteRef\x12!\n" +
-	"\fstaged_count\x18\x03 \x01(\x04R\vstagedCount\"\x9d\x02\n" +
+	"\fstaged_count\x18\x03 \x01(\x04R\vstagedCount\x12#\n" +
+	"\rflushed_count\x18\x04 \x01(\x04R\fflushedCount\"\x9d\x02\n" +
 	"\rStagingStatus\x12\x1d\n" +
 	"\n" +
 	"pack_count\x18\x01 \x01(\x04R\tpackCount\x12\x1d\n" +

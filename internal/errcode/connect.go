@@ -2,7 +2,9 @@ package errcode
 
 import (
 	"errors"
+	"strconv"
 	"strings"
+	"time"
 
 	"connectrpc.com/connect"
 )
@@ -36,6 +38,9 @@ func ToConnect(err error) *connect.Error {
 	// A message may quote a file name, and protobuf strings must be UTF-8.
 	converted := connect.NewError(connectCode, errors.New(strings.ToValidUTF8(err.Error(), "\uFFFD")))
 	converted.Meta().Set(Header, string(code))
+	if progress, hasProgress := errors.AsType[*ProgressError](err); hasProgress {
+		converted.Meta().Set(progressAgeHeader, strconv.FormatInt(time.Since(progress.AdvancedAt).Milliseconds(), 10))
+	}
 	return converted
 }
 
@@ -50,5 +55,9 @@ func FromConnect(err error) error {
 	if code == "" {
 		return nil
 	}
-	return code.Errorf("%s", connectError.Message())
+	classified := code.Errorf("%s", connectError.Message())
+	if age, err := strconv.ParseUint(connectError.Meta().Get(progressAgeHeader), 10, 32); err == nil {
+		return &ProgressError{Err: classified, AdvancedAt: time.Now().Add(-time.Duration(age) * time.Millisecond)}
+	}
+	return classified
 }

@@ -12,16 +12,11 @@ import (
 	"github.com/nuvola-labs/tine/api/controlv1"
 	"github.com/nuvola-labs/tine/internal/catalog"
 	"github.com/nuvola-labs/tine/internal/errcode"
-	"github.com/nuvola-labs/tine/internal/knownbug"
 	"github.com/nuvola-labs/tine/internal/store"
 )
 
 func TestFlushedPackIsRecordedBeforeTheRestOfItsBatch(t *testing.T) {
 	t.Parallel()
-	const failure = "the flushed pack waits for the rest of its batch"
-	if knownbug.ExpectFailure(t, "forks-fail-while-store-drains", failure) {
-		return
-	}
 	f := newStagingFixture(t, 1)
 	other := f.job.fork("other")
 	fastKey := catalog.DecodePackID(f.saveStaged(0)).Key(f.cluster.ClusterID)
@@ -48,5 +43,5 @@ func TestFlushedPackIsRecordedBeforeTheRestOfItsBatch(t *testing.T) {
 	require.Eventually(t, func() bool {
 		response, err := f.host.Resolve(t.Context(), &controlv1.ResolveRequest{Ref: "job"})
 		return err == nil && !response.GetCheckpoint().GetIncomplete()
-	}, 5*time.Second, pollInterval, failure)
+	}, waitTimeout, pollInterval, "the flushed pack waits for the rest of its batch")
 }

@@ -13,30 +13,70 @@ import (
 const storedPollInterval = 20 * time.Millisecond
 
 // RetryUntilStored calls try, which builds on ref. While that fails with errcode.NotStored, it has the staged packs
-// of ref flushed and calls try again. After the call's idle timeout it returns errcode.Unavailable.
+// of ref flushed and calls try again. It returns errcode.Unavailable once ctx has ended, or the flush has not advanced
+// for the call's idle timeout. If it had advanced before, the error is a ProgressError.
 func (t *Catalog) RetryUntilStored(ctx context.Context, c *call.Call, ref string, try func() error) error {
+	return retryUntilStored(ctx, c, ref, t.Control.WaitForStored, try)
+}
+
+type waitForStoredFunc func(context.Context, *controlv1.WaitForStoredRequest) (*controlv1.WaitForStoredResponse, error)
+
+func retryUntilStored(
+	ctx context.Context, c *call.Call, ref string, waitForStored waitForStoredFunc, try func() error,
+) error {
 	err := try()
 	if !errors.Is(err, errcode.NotStored) {
 		return err
 	}
-	ctx, cancel := c.WithIdleTimeout(ctx)
+	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
+	timeout := time.AfterFunc(c.IdleTimeout, cancel)
+	defer timeout.Stop()
+	var progress flushProgress
+	var advancedAt time.Time
 	remediation := "retry when the store is available"
 	for {
-		response, waitErr := t.Control.WaitForStored(ctx, &controlv1.WaitForStoredRequest{Ref: ref})
-		if response.GetIsStored() || (waitErr != nil && errcode.Classify(waitErr) != errcode.Unavailable) {
+		response, waitErr := waitForStored(ctx, &controlv1.WaitForStoredRequest{Ref: ref})
+		isRejected := waitErr != nil && ctx.Err() == nil && errcode.Classify(waitErr) != errcode.Unavailable
+		if response.GetIsStored() || isRejected {
 			if err := try(); !errors.Is(err, errcode.NotStored) {
 				return err
 			}
+		}
+		if waitErr == nil && progress.observe(response) {
+			advancedAt = time.Now()
+			timeout.Reset(c.IdleTimeout)
+			c.ReportActivity()
 		}
 		if lastRef := response.GetLastCompleteRef(); lastRef != "" {
 			remediation = "retry when the store is available, or use " + lastRef
 		}
 		if !call.Sleep(ctx, storedPollInterval) {
-			return errcode.Unavailable.Errorf("%q is saved on the servers, but not yet in the object store: %s",
+			err := errcode.Unavailable.Errorf("%q is saved on the servers, but not yet in the object store: %s",
 				ref, remediation)
+			if advancedAt.IsZero() {
+				return err
+			}
+			return &errcode.ProgressError{Err: err, AdvancedAt: advancedAt}
 		}
 	}
+}
+
+// flushProgress has what the earlier responses of one wait have reported.
+type flushProgress struct{ minStagedCount, flushedCount uint64 }
+
+// observe reports whether the workspace has fewer staged packs than ever, or the leader has flushed an earlier pack.
+func (p *flushProgress) observe(response *controlv1.WaitForStoredResponse) (hasAdvanced bool) {
+	stagedCount := response.GetStagedCount()
+	if stagedCount == 0 {
+		return false
+	}
+	if p.minStagedCount == 0 {
+		*p = flushProgress{minStagedCount: stagedCount, flushedCount: response.GetFlushedCount()}
+	}
+	hasAdvanced = stagedCount < p.minStagedCount || response.GetFlushedCount() > p.flushedCount
+	*p = flushProgress{minStagedCount: min(p.minStagedCount, stagedCount), flushedCount: response.GetFlushedCount()}
+	return hasAdvanced
 }
 
 // AddPin adds ref to the pins of held, once all of that checkpoint is in the store.

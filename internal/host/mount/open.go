@@ -220,7 +220,8 @@ func (g *Manager) newRecord(c *call.Call, options *tinev1.MountOptions) (*record
 }
 
 func (g *Manager) runOpening(ctx context.Context, c *call.Call, o *opening, request openRequest) (*Mount, error) {
-	// These steps report no progress, unlike the replays after them.
+	// Only a flush of staged packs extends the timeout of these steps. The replays after them have their own.
+	callerCtx := ctx
 	if _, hasDeadline := ctx.Deadline(); !hasDeadline {
 		var cancel context.CancelFunc
 		ctx, cancel = c.WithIdleTimeout(ctx)
@@ -235,11 +236,16 @@ func (g *Manager) runOpening(ctx context.Context, c *call.Call, o *opening, requ
 	}
 	o.timer.endStep("intent")
 	failpoint.Reach("mount-before-lease")
-	var held checkpoint.Lease
-	err := g.Catalog.RetryUntilStored(ctx, c, request.ref, func() (err error) {
-		held, o.origin, err = request.takeLease(ctx)
-		return err
-	})
+	held, err := g.takeLeaseWhenStored(ctx, c, o, request)
+	for _, hasDeadline := callerCtx.Deadline(); !hasDeadline && callerCtx.Err() == nil; {
+		deadline, isExtended := errcode.FindExtendedDeadline(err, c.IdleTimeout)
+		if !isExtended {
+			break
+		}
+		extendedCtx, cancel := context.WithDeadline(callerCtx, deadline)
+		held, err = g.takeLeaseWhenStored(extendedCtx, c, o, request)
+		cancel()
+	}
 	if started, isStarted := errors.AsType[*lease.RunStartedError](err); isStarted {
 		return nil, cmp.Or(checkOwnableHead(o.record, started.Head), err)
 	}
@@ -280,6 +286,16 @@ func (g *Manager) runOpening(ctx context.Context, c *call.Call, o *opening, requ
 		return nil, err
 	}
 	return g.attachNewMount(ctx, o, held)
+}
+
+func (g *Manager) takeLeaseWhenStored(
+	ctx context.Context, c *call.Call, o *opening, request openRequest,
+) (held checkpoint.Lease, err error) {
+	err = g.Catalog.RetryUntilStored(ctx, c, request.ref, func() (err error) {
+		held, o.origin, err = request.takeLease(ctx)
+		return err
+	})
+	return held, err
 }
 
 // undoLease returns errcode.OutcomeUnknown if a new workspace may remain. A repetition of the fork then mounts that.

@@ -8,6 +8,7 @@ import (
 	"math"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -25,16 +26,19 @@ const (
 	probeValidity = time.Second
 	// freeNumberCount key numbers of a pack need no minimum age.
 	freeNumberCount = 8
-	// maxClaimAge is how long an awaited pack is left to a batch of the backlog. It is then flushed again, by itself.
-	maxClaimAge = 5 * time.Second
+	// maxClaimIdleTime is how long an awaited pack is left to a batch of the backlog for which the store serves no
+	// request. It is then flushed again, by itself.
+	maxClaimIdleTime = 5 * time.Second
 )
 
 // flusher is the state of a goroutine of the leader that writes staged packs to the store. One writes the backlog, and
 // another the packs that calls wait for.
 type flusher struct {
 	*Manager
-	// claims maps the index of each pack that either flusher is writing to the time.Time at which it began.
+	// claims maps the index of each pack that either flusher is writing to the *batchProgress of its batch.
 	claims *sync.Map
+	// progress belongs to the running batch.
+	progress *batchProgress
 	// writtenAt is the time of the last successful batch. It is zero after a failed one.
 	writtenAt time.Time
 }
@@ -44,8 +48,14 @@ type flush struct {
 	staged          *catalogv1.StagedPack
 	usedNumberCount int
 	data            []byte
-	isStored        bool
 }
+
+// batchProgress has the time at which a batch began, or at which the store last served one of its requests.
+type batchProgress struct{ advancedAt atomic.Pointer[time.Time] }
+
+func (p *batchProgress) markAdvanced() { p.advancedAt.Store(new(time.Now())) }
+
+func (p *batchProgress) getIdleTime() time.Duration { return time.Since(*p.advancedAt.Load()) }
 
 // RunFlusher flushes the overdue packs until ctx ends. It runs on the leader.
 func (m *Manager) RunFlusher(ctx context.Context) {
@@ -83,21 +93,25 @@ func (f *flusher) flushAwaited(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	ctx = store.WithMount(store.WithClass(ctx, store.ClassDemandRead), "awaited packs")
-	return cmp.Or(f.flushBatch(ctx, batch, maxClaimAge))
+	return cmp.Or(f.flushBatch(withAwaitedPriority(ctx), batch, maxClaimIdleTime))
 }
 
-// flushBatch writes the packs of batch, except those that the other flusher has claimed within maxAge.
-// After a probeErr it has written none.
-func (f *flusher) flushBatch(ctx context.Context, batch []*flush, maxAge time.Duration) (probeErr, packErr error) {
-	now := time.Now()
+func withAwaitedPriority(ctx context.Context) context.Context {
+	return store.WithMount(store.WithClass(ctx, store.ClassDemandRead), "awaited packs")
+}
+
+// flushBatch writes the packs of batch, except those in a batch of the other flusher that has advanced within
+// maxIdleTime. After a probeErr it has written none.
+func (f *flusher) flushBatch(ctx context.Context, batch []*flush, maxIdleTime time.Duration) (probeErr, packErr error) {
+	f.progress = &batchProgress{}
+	f.progress.markAdvanced()
 	var claimed []*flush
 	for _, item := range batch {
-		other, isClaimed := f.claims.LoadOrStore(item.staged.GetIndex(), now)
+		other, isClaimed := f.claims.LoadOrStore(item.staged.GetIndex(), f.progress)
 		if !isClaimed {
 			defer f.claims.Delete(item.staged.GetIndex())
 		}
-		if !isClaimed || now.Sub(other.(time.Time)) >= maxAge {
+		if !isClaimed || other.(*batchProgress).getIdleTime() >= maxIdleTime {
 			claimed = append(claimed, item)
 		}
 	}
@@ -170,19 +184,31 @@ func getMinFlushAge(usedNumberCount int) time.Duration {
 	return time.Second << (usedNumberCount - freeNumberCount)
 }
 
-// runBatch calls step for every pack of batch, and returns the first error.
-func runBatch(batch []*flush, step func(*flush) error) error {
+func (f *flusher) isAwaited(item *flush) bool {
+	return f.waiters.isAwaited(item.staged.GetId().GetWorkspaceId())
+}
+
+// runBatch calls step for every pack of batch, and returns the first error. Each free slot goes to an awaited pack, if
+// one remains.
+func (f *flusher) runBatch(batch []*flush, step func(*flush) error) error {
 	var steps errgroup.Group
-	steps.SetLimit(maxConcurrentRequests)
-	for _, item := range batch {
-		steps.Go(func() error { return step(item) })
+	slots := make(chan struct{}, maxConcurrentRequests)
+	for remaining := slices.Clone(batch); len(remaining) > 0; {
+		slots <- struct{}{}
+		index := max(slices.IndexFunc(remaining, f.isAwaited), 0)
+		item := remaining[index]
+		remaining = slices.Delete(remaining, index, index+1)
+		steps.Go(func() error {
+			defer func() { <-slots }()
+			return step(item)
+		})
 	}
 	return steps.Wait()
 }
 
 // readBatch returns the packs of batch that it could read, also with an error.
 func (f *flusher) readBatch(ctx context.Context, batch []*flush) ([]*flush, error) {
-	err := runBatch(batch, func(item *flush) (err error) {
+	err := f.runBatch(batch, func(item *flush) (err error) {
 		item.data, err = f.fetchCopy(ctx, item.staged)
 		if item.data == nil {
 			return cmp.Or(f.searchLost(ctx, item.staged), err)
@@ -233,21 +259,28 @@ func (f *flusher) putObject(ctx context.Context, key string, data []byte) error 
 	// The time in this server's own queue does not count, or an overload would waste the PUTs that it has sent.
 	timeout := time.AfterFunc(requestTimeout, cancel)
 	defer timeout.Stop()
+	progress := f.progress
 	putCtx = store.WithTrace(putCtx, func(event store.Event) {
 		switch event {
 		case store.EventQueued:
 			timeout.Stop()
 		case store.EventActive:
 			timeout.Reset(requestTimeout)
+		case store.EventServed:
+			progress.markAdvanced()
 		}
 	})
 	if err := f.config.Store.Put(putCtx, key, data); err != nil {
 		return err
 	}
-	return f.ConfirmKey(ctx, key)
+	if err := f.ConfirmKey(ctx, key); err != nil {
+		return err
+	}
+	progress.markAdvanced()
+	return nil
 }
 
-// writeBatch commits a new key number for each pack, writes each key once, and records those that it read back.
+// writeBatch commits a new key number for each pack, writes each key once, and records each as soon as it is confirmed.
 func (f *flusher) writeBatch(ctx context.Context, batch []*flush) error {
 	f.writtenAt = time.Time{}
 	begin := &catalogv1.BeginFlush{}
@@ -263,26 +296,43 @@ func (f *flusher) writeBatch(ctx context.Context, batch []*flush) error {
 		_, _ = f.config.Execute(ctx, &catalogv1.Command{Operation: operation}) // The test checks the effect.
 	}
 	numbers, _ := result.(map[pack.ID]uint64)
-	putErr := runBatch(batch, func(item *flush) error {
+	confirmed := make(chan *catalogv1.StoredPack, len(batch))
+	var recorder errgroup.Group
+	recorder.Go(func() error { return f.recordConfirmed(ctx, confirmed) })
+	putErr := f.runBatch(batch, func(item *flush) error {
 		id := catalog.DecodePackID(item.staged.GetId())
 		if numbers[id] == 0 {
 			return nil
 		}
-		err := f.putObject(ctx, id.GetNumberedKey(f.config.ClusterID, numbers[id]), item.data)
-		item.isStored = err == nil
-		return err
+		putCtx := ctx
+		if f.isAwaited(item) {
+			putCtx = withAwaitedPriority(ctx)
+		}
+		if err := f.putObject(putCtx, id.GetNumberedKey(f.config.ClusterID, numbers[id]), item.data); err != nil {
+			return err
+		}
+		f.waiters.markFlushed(item.staged)
+		confirmed <- &catalogv1.StoredPack{Id: item.staged.GetId(), KeyNumber: numbers[id]}
+		return nil
 	})
+	close(confirmed)
 	if putErr == nil {
 		f.writtenAt = time.Now()
 	}
-	record := &catalogv1.RecordStored{}
-	for _, item := range batch {
-		if id := item.staged.GetId(); item.isStored {
-			stored := &catalogv1.StoredPack{Id: id, KeyNumber: numbers[catalog.DecodePackID(id)]}
-			record.Packs = append(record.Packs, stored)
+	return errors.Join(putErr, recorder.Wait())
+}
+
+// recordConfirmed records the packs from confirmed until that is closed, and returns the first error. Packs that arrive
+// during one command share the next.
+func (m *Manager) recordConfirmed(ctx context.Context, confirmed <-chan *catalogv1.StoredPack) (failure error) {
+	for first := range confirmed {
+		record := &catalogv1.RecordStored{Packs: []*catalogv1.StoredPack{first}}
+		for range len(confirmed) {
+			record.Packs = append(record.Packs, <-confirmed)
 		}
+		failure = cmp.Or(failure, m.recordStored(ctx, record))
 	}
-	return errors.Join(putErr, f.recordStored(ctx, record))
+	return failure
 }
 
 func (m *Manager) recordStored(ctx context.Context, record *catalogv1.RecordStored) error {

@@ -36,7 +36,9 @@ type waiters struct {
 
 // workspaceWait is an unbroken series of waits for one workspace.
 type workspaceWait struct {
-	awaitedAt time.Time
+	startedAt, awaitedAt time.Time
+	// flushedCount is WaitForStoredResponse.flushed_count. It omits newer packs, which could extend a wait forever.
+	flushedCount uint64
 	// oldestIndex is that of the workspace's oldest staged pack, or 0. advancedAt is when it last changed, or zero.
 	oldestIndex uint64
 	advancedAt  time.Time
@@ -54,21 +56,40 @@ func (w *waiters) getSignal() <-chan struct{} {
 	return w.stored
 }
 
-func (w *waiters) markAwaited(workspaceID, oldestIndex uint64) {
+// markFlushed counts staged as progress of the waits that began after it was staged.
+func (w *waiters) markFlushed(staged *catalogv1.StagedPack) {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	for workspaceID, wait := range w.waits {
+		if staged.GetStagedAt() < wait.startedAt.UnixNano() {
+			wait.flushedCount++
+			w.waits[workspaceID] = wait
+		}
+	}
+}
+
+func (w *waiters) markAwaited(workspaceID, oldestIndex uint64) (flushedCount uint64) {
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
 	wait, exists := w.waits[workspaceID]
 	if !exists && (oldestIndex == 0 || len(w.waits) >= maxAwaitedCount) {
-		return
+		return 0
 	}
 	if wait.isExpired() {
-		wait.advancedAt = time.Time{}
+		wait = workspaceWait{startedAt: time.Now()}
 	} else if wait.oldestIndex != 0 && wait.oldestIndex != oldestIndex {
 		wait.advancedAt = time.Now()
 	}
 	wait.awaitedAt = time.Now()
 	wait.oldestIndex = oldestIndex
 	w.waits[workspaceID] = wait
+	return wait.flushedCount
+}
+
+func (w *waiters) isAwaited(workspaceID uint64) bool {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	return !w.waits[workspaceID].isExpired()
 }
 
 func (w *waiters) markIndexAwaited(index uint64) {
@@ -83,22 +104,28 @@ func (w *waiters) getAwaitedIndex() uint64 {
 	return w.awaitedIndex
 }
 
-// listPacks returns up to pageSize packs of awaited workspaces, and forgets the expired waits.
+// listPacks returns up to pageSize packs of awaited workspaces, and forgets the expired waits. The workspaces have
+// equal shares and alternate, so that every waiting call sees progress on a slow store.
 func (w *waiters) listPacks(reader *catalog.Reader) ([]*catalogv1.StagedPack, error) {
 	w.mutex.Lock()
 	maps.DeleteFunc(w.waits, func(_ uint64, wait workspaceWait) bool { return wait.isExpired() })
 	workspaceIDs := slices.Collect(maps.Keys(w.waits))
 	w.mutex.Unlock()
 	isRecent := func(staged *catalogv1.StagedPack) bool { return getAge(staged) < awaitedAge }
-	var awaited []*catalogv1.StagedPack
+	// Element i of rounds has the pack i of each workspace.
+	rounds := make([][]*catalogv1.StagedPack, max(pageSize/max(len(workspaceIDs), 1), 1))
+	packCount := 0
 	for _, workspaceID := range workspaceIDs {
-		rows, err := reader.ListStagedPacksOf(workspaceID, pageSize-len(awaited))
+		rows, err := reader.ListStagedPacksOf(workspaceID, min(len(rounds), pageSize-packCount))
 		if err != nil {
 			return nil, err
 		}
-		awaited = append(awaited, slices.DeleteFunc(rows, isRecent)...)
+		for index, staged := range slices.DeleteFunc(rows, isRecent) {
+			rounds[index] = append(rounds[index], staged)
+			packCount++
+		}
 	}
-	return awaited, nil
+	return slices.Concat(rounds...), nil
 }
 
 // HasWaiter reports whether a call has recently waited for a checkpoint of the workspace, while the store took one of
@@ -138,7 +165,7 @@ func (m *Manager) WaitForStored(
 		if err != nil {
 			return nil, err
 		}
-		m.waiters.markAwaited(checkpoint.GetWorkspaceId(), oldestIndex)
+		response.FlushedCount = m.waiters.markAwaited(checkpoint.GetWorkspaceId(), oldestIndex)
 		if response.GetIsStored() || ctx.Err() != nil {
 			return response, nil
 		}
