@@ -24,7 +24,7 @@ That needs no name `.git`, so it applies to bare repositories and submodules too
 
 | Case | Obstacle |
 |---|---|
-| A worktree outside the mount, whose repository is not mounted, or is at the same path in the job's container | The built check finds no other repository. git's files are then byte for byte those of a later mount of the same workspace, in which `repair` must take the worktree |
+| A worktree outside the mount, whose repository is not mounted | The built check finds no other repository. git's files are then byte for byte those of a later mount of the same workspace, in which `repair` must take the worktree |
 | A nested repository that the running worker has not seen in a checkpoint, as after its restart; one that the fork has renamed, or that a container mounts alone | The remembered paths do not lead to it |
 | A read-only mount | The file cannot be rewritten |
 | No fanotify, a hidden process, a restarting worker, or a cold host that has not found `.git` yet | No event names the process |

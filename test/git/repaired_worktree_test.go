@@ -55,6 +55,30 @@ func TestRemovingARepairedWorktreeOfANestedRepositoryKeepsTheParentsFiles(t *tes
 	})
 }
 
+func TestJobOfRunKeepsTheOutsideWorktreeOfItsMountedParent(t *testing.T) {
+	t.Parallel()
+	content := newImportedFixture(t).run(`
+		{ tine fork main parent --name parent; git -C parent worktree add -q ../topic; tine checkpoint parent
+			echo unsaved > topic/work
+			tine run parent --rm -- sh -c 'git worktree repair; git worktree remove --force topic || true'; } >&2
+		cat topic/work || true`)
+	require.Equal(t, "unsaved", content)
+}
+
+func TestRepairTakesAnOutsideWorktreeThatWasListedBesideAFencedMount(t *testing.T) {
+	t.Parallel()
+	const failure = "the worktree is not repaired"
+	if knownbug.ExpectFailure(t, "list-breaks-worktree-repair", failure) {
+		return
+	}
+	result := newImportedFixture(t).run(`
+		{ tine fork main first --name job; git -C first worktree add -q ../topic; tine checkpoint job
+			tine mount job second --force; git -C second worktree list; tine discard $PWD/first
+			git -C second worktree repair; } >&2
+		if git -C topic status >&2; then echo repaired; fi`)
+	require.Equal(t, "repaired", result, failure)
+}
+
 func TestRemovingARepairedWorktreeOfAnUnmountedParentKeepsItsFiles(t *testing.T) {
 	t.Parallel()
 	if knownbug.ExpectFailure(t, "fork-removes-parent-worktree", "the parent's file is gone") {

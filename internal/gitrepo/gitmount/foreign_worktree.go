@@ -35,6 +35,21 @@ func (a *attachment) isForeignWorktree(processID int, repository, gitFile string
 		return false
 	}
 	defer closeFile(own)
+	if isOtherDirectory(root, target, own) {
+		return true
+	}
+	// A job of `tine run` sees its own mount at its parent's path, or does not see the parent at all.
+	hostRoot, err := os.OpenFile("/", unix.O_PATH, 0)
+	if err != nil {
+		return false
+	}
+	defer closeFile(hostRoot)
+	recorded, _ := readRegularFile(hostRoot, target+"/gitdir", unix.RESOLVE_IN_ROOT, maxGitFileSize)
+	return strings.TrimRight(recorded, "\r\n") == gitFile && isOtherDirectory(hostRoot, target, own)
+}
+
+// isOtherDirectory reports whether target, resolved in root, is a directory other than own.
+func isOtherDirectory(root *os.File, target string, own *os.File) bool {
 	how := unix.OpenHow{Flags: unix.O_PATH | unix.O_DIRECTORY | unix.O_CLOEXEC, Resolve: unix.RESOLVE_IN_ROOT}
 	other, err := unix.Openat2(int(root.Fd()), target, &how)
 	if err != nil {
