@@ -2,6 +2,7 @@ package kernels
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"os"
 	"os/exec"
@@ -24,7 +25,26 @@ const (
 	// bootMessage is what testdata/init.sh prints before it runs the script.
 	bootMessage  = "the guest has booted"
 	maxBootCount = 3
+	// heartbeatScript writes to the second serial port for as long as the guest's kernel runs processes.
+	heartbeatScript  = "while echo >/dev/ttyS1; do sleep 5; done &\n"
+	heartbeatTimeout = 90 * time.Second
 )
+
+var errGuestLockedUp = errors.New("the guest's kernel has stopped running processes")
+
+// watchHeartbeat calls cancel once the file at path has grown, and then has not grown for heartbeatTimeout.
+func watchHeartbeat(ctx context.Context, path string, cancel context.CancelCauseFunc) {
+	for {
+		select {
+		case <-ctx.Done():
+			return
+		case <-time.After(time.Second):
+		}
+		if info, err := os.Stat(path); err == nil && info.Size() > 0 && time.Since(info.ModTime()) > heartbeatTimeout {
+			cancel(errGuestLockedUp)
+		}
+	}
+}
 
 func runCommand(t *testing.T, directory string, arguments ...string) {
 	t.Helper()
@@ -38,12 +58,16 @@ func runCommand(t *testing.T, directory string, arguments ...string) {
 // runGuest boots the kernel that scripts/install-tools.sh unpacked for version, and runs a bash script that must
 // succeed. The guest has a copy of the directory programs as /guest/programs, and no network. It returns the console.
 //
-// A guest that ends before bootMessage has run none of Tine's code, so it boots again.
+// A guest that ends before bootMessage has run none of Tine's code, so it boots again. So does one that has started
+// heartbeatScript, and whose whole kernel then locks up. A test that hangs keeps the heartbeat.
 func runGuest(t *testing.T, version, programs string, coreCount int, script string) string {
 	t.Helper()
 	console, err := bootGuest(t, version, programs, coreCount, script)
-	for count := 1; count < maxBootCount && err == nil && !strings.Contains(console, bootMessage); count++ {
-		t.Logf("the guest ended during boot %d:\n%s", count, console)
+	needsBoot := func() bool {
+		return errors.Is(err, errGuestLockedUp) || err == nil && !strings.Contains(console, bootMessage)
+	}
+	for count := 1; count < maxBootCount && needsBoot(); count++ {
+		t.Logf("the guest ended or locked up in boot %d (qemu: %v):\n%s", count, err, console)
 		console, err = bootGuest(t, version, programs, coreCount, script)
 	}
 	if err != nil || !strings.Contains(console, "\nexit status 0\n") {
@@ -71,12 +95,15 @@ func bootGuest(t *testing.T, version, programs string, coreCount int, script str
 
 	ctx, cancel := context.WithTimeout(t.Context(), guestTimeout)
 	defer cancel()
+	ctx, cancelWithCause := context.WithCancelCause(ctx)
+	defer cancelWithCause(nil)
+	go watchHeartbeat(ctx, filepath.Join(directory, "heartbeat"), cancelWithCause)
 	arguments := []string{
 		"-accel", "tcg,tb-size=512", "-cpu", "Westmere", "-smp", strconv.Itoa(coreCount), "-m", guestMemory,
-		"-nodefaults", "-display", "none", "-serial", "stdio", "-no-reboot",
+		"-nodefaults", "-display", "none", "-serial", "stdio", "-serial", "file:heartbeat", "-no-reboot",
 		"-kernel", filepath.Join(kernel, "vmlinuz"), "-initrd", "initrd",
 		// qemu caches translated code by address, so random addresses make each exec about six times slower.
-		"-append", "console=ttyS0 loglevel=0 panic=-1 mitigations=off no_timer_check init_on_alloc=0 norandmaps",
+		"-append", "console=ttyS0 loglevel=1 panic=-1 mitigations=off no_timer_check init_on_alloc=0 norandmaps",
 		"-drive", "file=disk,if=virtio,format=raw,cache=unsafe,discard=unmap,detect-zeroes=unmap",
 	}
 	for _, name := range []string{"usr", "etc"} {
@@ -88,5 +115,5 @@ func bootGuest(t *testing.T, version, programs string, coreCount int, script str
 	// A guest's clock runs while it waits for a processor. In a session of its own it has a whole share of CPU time.
 	qemu.SysProcAttr = &syscall.SysProcAttr{Setsid: true, Pdeathsig: syscall.SIGKILL}
 	output, err := qemu.CombinedOutput()
-	return strings.ReplaceAll(string(output), "\r", ""), err
+	return strings.ReplaceAll(string(output), "\r", ""), errors.Join(err, context.Cause(ctx))
 }

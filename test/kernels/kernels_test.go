@@ -159,8 +159,13 @@ func listLayerTests(t *testing.T, programs string, excluded []string) (tests []t
 // runTests runs tests one after another in one guest.
 func runTests(t *testing.T, version, programs string, coreCount int, tests []testCase) {
 	script := fmt.Sprintf("cd /guest/programs; export %s=$PWD/tine; uname -r\n", devclustertest.BinaryVariable)
+	if coreCount > 1 { // Only these have locked up in the emulator.
+		script += heartbeatScript
+	}
 	for _, test := range tests {
-		script += fmt.Sprintf("./%s.test -test.v -test.run '^%s$' || status=1\n", test.program, test.name)
+		// The timeout makes a test that hangs print its stacks.
+		script += fmt.Sprintf("./%s.test -test.v -test.timeout=6m -test.run '^%s$' || status=1\n",
+			test.program, test.name)
 	}
 	console := runGuest(t, version, programs, coreCount, script+"exit $status")
 	t.Log(console)
