@@ -93,9 +93,16 @@ func (f *fixture) startStalledWriteTo(name string) (endWrite func()) {
 	go func() {
 		runtime.LockOSThread()
 		defer runtime.UnlockOSThread()
+		// With a pending signal the kernel repeats the fault without sleeping, and /proc shows no system call.
+		var allSignals, previousMask unix.Sigset_t
+		for index := range allSignals.Val {
+			allSignals.Val[index] = ^allSignals.Val[index]
+		}
+		maskErr := unix.PthreadSigmask(unix.SIG_BLOCK, &allSignals, &previousMask)
 		threadID <- unix.Gettid()
 		_, err := file.Write(buffer)
-		written <- errors.Join(err, unix.Munmap(buffer))
+		maskErr = errors.Join(maskErr, unix.PthreadSigmask(unix.SIG_SETMASK, &previousMask, nil))
+		written <- errors.Join(err, maskErr, unix.Munmap(buffer))
 	}()
 	waitForBlockedCall(t, <-threadID, unix.SYS_WRITE)
 	timer := time.AfterFunc(4*conditionTimeout, endStall)
