@@ -122,7 +122,11 @@ func TestLargeAllocationSucceedsAfterBurstOfForks(t *testing.T) {
 	f := newFixture(t, nil)
 	f.config = Config{Directory: filepath.Join(disk.path, "layers")}
 	f.start(CreateOptions{})
-	usedBytes := f.manager.shared.GetSpace().UsedBytes
+	getUsedBytes := func() int64 {
+		defer f.stallAllocator()() // A growth between the two reads of GetSpace would count as used.
+		return f.manager.shared.GetSpace().UsedBytes
+	}
+	usedBytes := getUsedBytes()
 	var forks errgroup.Group
 	for index := range 300 {
 		forks.Go(func() error {
@@ -132,7 +136,7 @@ func TestLargeAllocationSucceedsAfterBurstOfForks(t *testing.T) {
 	}
 	file := f.openFile("large", os.O_WRONLY|os.O_CREATE)
 	require.NoError(t, errors.Join(unix.Fallocate(int(file.Fd()), 0, 0, 4<<30), forks.Wait()))
-	require.Less(t, f.manager.shared.GetSpace().UsedBytes-usedBytes-4<<30, int64(300*32<<10))
+	require.Less(t, getUsedBytes()-usedBytes-4<<30, int64(300*32<<10))
 }
 
 func TestBudgetStaysWithinTheDisk(t *testing.T) {
