@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"net/http/httptrace"
 	"slices"
 	"sync/atomic"
 	"syscall"
@@ -122,16 +123,27 @@ func writeAndReadAll(t *testing.T, s store.Store, objects map[pack.ID][]byte) {
 func TestKeyThatAPausedGarageNodeReceivedIsNotAcknowledged(t *testing.T) {
 	t.Parallel()
 	cluster, s := startGarage(t)
-	cluster.SignalNode(0, syscall.SIGSTOP)
-	// Requests go to the endpoint with the fewest in flight, so some of these reach node 0.
+	// A request goes to the endpoint with the fewest in flight. No PUT ends while all three nodes are paused, so PUTs
+	// that are sent one after the other reach each of them.
+	for node := range garagetest.NodeCount {
+		cluster.SignalNode(node, syscall.SIGSTOP)
+	}
 	infos := make([]pack.Info, 12)
 	var group errgroup.Group
 	for index := range infos {
+		sent, reportSent := context.WithCancel(t.Context())
+		ctx := httptrace.WithClientTrace(t.Context(), &httptrace.ClientTrace{
+			WroteRequest: func(httptrace.WroteRequestInfo) { reportSent() },
+		})
 		group.Go(func() (err error) {
-			infos[index], err = uploadPack(t.Context(), s, storetest.GenerateData(uint64(index), 8000))
+			defer reportSent()
+			infos[index], err = uploadPack(ctx, s, storetest.GenerateData(uint64(index), 8000))
 			return err
 		})
+		<-sent.Done()
 	}
+	cluster.SignalNode(1, syscall.SIGCONT)
+	cluster.SignalNode(2, syscall.SIGCONT)
 	require.NoError(t, group.Wait())
 	require.True(t, slices.ContainsFunc(infos, func(info pack.Info) bool { return info.ID != info.OriginalID }))
 
