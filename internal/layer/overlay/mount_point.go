@@ -12,6 +12,17 @@ import (
 	"github.com/nuvola-labs/tine/internal/mounttable"
 )
 
+// maxTableReadCount bounds the concurrent calls of readProcessTable, of which an unmount makes one for each copy.
+const maxTableReadCount = 4
+
+var tableReads = make(chan struct{}, maxTableReadCount)
+
+func readProcessTable(process string) (mounttable.Table, error) {
+	tableReads <- struct{}{}
+	defer func() { <-tableReads }()
+	return mounttable.Read(process)
+}
+
 // mountPoint is the directory on which the daemon attaches an overlay.
 type mountPoint struct {
 	path string
@@ -21,7 +32,7 @@ type mountPoint struct {
 
 func newMountPoint(path string) mountPoint {
 	return mountPoint{path: path, findParent: sync.OnceValue(func() *mountinfo.Info {
-		table, _ := mounttable.Read("self") // An empty table has no result.
+		table, _ := readProcessTable("self") // An empty table has no result.
 		return table.FindVisible(filepath.Dir(path))
 	})}
 }
@@ -57,7 +68,7 @@ func (p mountPoint) mayBeBeneath(found mountRecord, parent *mountinfo.Info) bool
 // findParent returns the mount that has the mount point of r, or nil if none of its processes shows that.
 func (r mountRecord) findParent() *mountinfo.Info {
 	for _, process := range r.processes {
-		table, err := mounttable.Read(process)
+		table, err := readProcessTable(process)
 		if err != nil {
 			continue
 		}

@@ -10,6 +10,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/nuvola-labs/tine/internal/fd"
+	"github.com/nuvola-labs/tine/internal/mounttable"
 )
 
 // mountRecord is a line of /proc/PID/mountinfo.
@@ -78,7 +79,14 @@ func (r mountRecord) openThroughProcess() (mount *Mount, process string) {
 // findMounts lists the mounts of the overlay called name in the namespaces of all processes.
 func findMounts(name Name) ([]mountRecord, error) { return findSelectedMounts(name.matches) }
 
+// namespaceReader reads the mount tables of all namespaces.
+var namespaceReader = mounttable.SharedReader[mountRecord]{Read: readAllNamespaces}
+
 func findSelectedMounts(isSelected func(Name) bool) ([]mountRecord, error) {
+	return namespaceReader.List(func(record mountRecord) bool { return isSelected(record.name) })
+}
+
+func readAllNamespaces(isSelected func(mountRecord) bool) ([]mountRecord, error) {
 	processes, err := fd.ListProcesses()
 	var namespaces []string
 	members := map[string][]string{}
@@ -95,7 +103,7 @@ func findSelectedMounts(isSelected func(Name) bool) ([]mountRecord, error) {
 		records, readErr := readNamespaceMounts(namespace, members[namespace])
 		err = errors.Join(err, readErr)
 		for _, record := range records {
-			if isSelected(record.name) {
+			if isSelected(record) {
 				matches = append(matches, record)
 			}
 		}

@@ -19,6 +19,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/nuvola-labs/tine/internal/fd"
+	"github.com/nuvola-labs/tine/internal/mounttable"
 )
 
 const (
@@ -50,8 +51,8 @@ func InstallBeneath(mountID string, target *os.File) (Placeholder, error) {
 	if err != nil {
 		return 0, err
 	}
-	mounts, err := mountinfo.GetMounts(func(mount *mountinfo.Info) (skip, stop bool) {
-		return mount.ID != targetID || mount.Source != sourcePrefix+mountID, mount.ID == targetID
+	mounts, err := tableReader.List(func(mount *mountinfo.Info) bool {
+		return mount.ID == targetID && mount.Source == sourcePrefix+mountID
 	})
 	if err != nil || len(mounts) == 0 {
 		return 0, errors.Join(fmt.Errorf("the overlay of mount %s is not at its path", mountID), err)
@@ -109,8 +110,15 @@ func moveMount(mount, target, flags int) error {
 	return os.NewSyscallError("move_mount", unix.MoveMount(mount, "", target, "", flags))
 }
 
+// tableReader reads the mount table of this namespace.
+var tableReader = mounttable.SharedReader[*mountinfo.Info]{
+	Read: func(isSelected func(*mountinfo.Info) bool) ([]*mountinfo.Info, error) {
+		return mountinfo.GetMounts(func(mount *mountinfo.Info) (skip, stop bool) { return !isSelected(mount), false })
+	},
+}
+
 func listMounts() ([]*mountinfo.Info, error) {
-	return mountinfo.GetMounts(mountinfo.FSTypeFilter(FilesystemType))
+	return tableReader.List(func(mount *mountinfo.Info) bool { return mount.FSType == FilesystemType })
 }
 
 // Candidates are the placeholders with the id of one mount, oldest first. Propagation makes copies of a placeholder,
