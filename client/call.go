@@ -112,22 +112,32 @@ func (c *Client) sendWithTimeout(
 		defer stop()
 		return c.send(ctx, kind&mutates != 0, requestID, attempt)
 	}
+	var unknownOutcome *Error
 	for deadline := time.Now().Add(c.config.Timeout); ; {
-		var lastErr error
+		var lastReply error
 		limitedCtx, stop := c.limitDuration(ctx, deadline)
 		failure := c.send(limitedCtx, kind&mutates != 0, requestID, func(ctx context.Context) error {
-			lastErr = attempt(ctx)
-			return lastErr
+			err := attempt(ctx)
+			if reply := errcode.FromConnect(err); reply != nil {
+				lastReply = reply
+			}
+			return err
 		})
 		stop()
-		if failure == nil || failure.Code != Unavailable || ctx.Err() != nil {
+		switch {
+		case failure == nil:
+			return nil
+		case failure.Code == OutcomeUnknown && requestID != "":
+			unknownOutcome = failure
+		case failure.Code != Unavailable:
 			return failure
 		}
 		var isExtended bool
-		deadline, isExtended = errcode.FindExtendedDeadline(errcode.FromConnect(lastErr), c.config.Timeout)
-		if callerDeadline, exists := ctx.Deadline(); !isExtended ||
+		deadline, isExtended = errcode.FindExtendedDeadline(lastReply, c.config.Timeout)
+		if callerDeadline, exists := ctx.Deadline(); !isExtended || ctx.Err() != nil || errcode.IsInterrupted(ctx) ||
 			(exists && time.Until(callerDeadline) < c.config.Timeout/10) {
-			return failure
+			// An Unavailable of a later attempt says nothing about an earlier one.
+			return cmp.Or(unknownOutcome, failure)
 		}
 	}
 }

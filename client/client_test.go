@@ -260,14 +260,35 @@ func TestProgressExtendsTimeoutUntilItStops(t *testing.T) {
 	require.EqualValues(t, 1000, lastCount)
 }
 
-// A mount replays the workspace's restores, which takes as long as they did, and every retry starts again.
-func TestForkIsRepeatedOnlyWithinTheTimeoutOfItsLastProgress(t *testing.T) {
-	failWithProgress := func(age time.Duration) step {
-		return func(context.Context) error {
-			return errcode.ToConnect(&errcode.ProgressError{Err: errcode.Unavailable, AdvancedAt: time.Now().Add(-age)})
-		}
+func failWithProgress(code errcode.Code, age time.Duration) step {
+	return func(context.Context) error {
+		return errcode.ToConnect(&errcode.ProgressError{Err: code, AdvancedAt: time.Now().Add(-age)})
 	}
-	daemon, c := startDaemon(t, time.Hour, failWithProgress(time.Minute), failWithProgress(time.Hour), succeed)
+}
+
+func TestForkWithAnUnknownOutcomeIsRepeatedWhileItAdvances(t *testing.T) {
+	advance := failWithProgress(errcode.OutcomeUnknown, 0)
+	_, c := startDaemon(t, time.Hour, advance, succeed)
+	_, err := c.Fork(t.Context(), nil)
+	require.NoError(t, err)
+
+	daemon, c := startDaemon(t, time.Hour, advance, failWith(errcode.Unavailable))
+	_, err = c.Fork(t.Context(), nil)
+	require.ErrorIs(t, err, client.OutcomeUnknown)
+	require.Len(t, daemon.getRequestIDs(), 2)
+}
+
+func TestInterruptedForkIsNotRepeated(t *testing.T) {
+	_, c := startDaemon(t, time.Hour, failWithProgress(errcode.Unavailable, 0), succeed)
+	interrupt := make(chan struct{})
+	close(interrupt)
+	_, err := c.Fork(errcode.WithInterrupt(t.Context(), interrupt), nil)
+	require.ErrorIs(t, err, client.Unavailable)
+}
+
+func TestForkIsRepeatedOnlyWithinTheTimeoutOfItsLastProgress(t *testing.T) {
+	daemon, c := startDaemon(t, time.Hour,
+		failWithProgress(errcode.Unavailable, time.Minute), failWithProgress(errcode.Unavailable, time.Hour), succeed)
 	_, err := c.Fork(t.Context(), nil)
 	require.ErrorIs(t, err, client.Unavailable)
 	requestIDs := daemon.getRequestIDs()
@@ -275,6 +296,7 @@ func TestForkIsRepeatedOnlyWithinTheTimeoutOfItsLastProgress(t *testing.T) {
 	require.Equal(t, requestIDs[0], requestIDs[1])
 }
 
+// A mount replays the workspace's restores, which takes as long as they did, and every retry starts again.
 func TestMountHasNoDeadline(t *testing.T) {
 	_, host := startDaemon(t, time.Minute, func(ctx context.Context) error {
 		if _, hasDeadline := ctx.Deadline(); hasDeadline {

@@ -1044,7 +1044,7 @@ type WaitForStoredResponse struct {
 	LastCompleteRef string `protobuf:"bytes,2,opt,name=last_complete_ref,json=lastCompleteRef,proto3" json:"last_complete_ref,omitempty"`
 	// The workspace's staged packs.
 	StagedCount uint64 `protobuf:"varint,3,opt,name=staged_count,json=stagedCount,proto3" json:"staged_count,omitempty"`
-	// How many packs, of any workspace, this leader has flushed that were staged before the workspace became awaited.
+	// Rises when the workspace's oldest staged pack is stored, or a pack that was staged before it became awaited.
 	FlushedCount  uint64 `protobuf:"varint,4,opt,name=flushed_count,json=flushedCount,proto3" json:"flushed_count,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache

@@ -117,9 +117,10 @@ func (r *runCommand) execute(ctx context.Context, arguments []string) (err error
 func (r *runCommand) runInFork(
 	interruptible context.Context, arguments []string, signals <-chan os.Signal,
 ) (output.Object, error) {
-	// A signal is for the command, and must not interrupt the cleanup. It interrupts only a fork that may wait long.
+	// A signal is for the command, and must not interrupt the cleanup. It cancels only a fork with --wait. Another
+	// fork ends with its running attempt, so that no mount stays without a process.
 	ctx := context.WithoutCancel(interruptible)
-	forkContext := ctx
+	forkContext := errcode.WithInterrupt(ctx, interruptible.Done())
 	if r.fork.Wait {
 		forkContext = interruptible
 	}

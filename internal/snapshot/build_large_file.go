@@ -57,6 +57,9 @@ func (b *builder) buildLargeFile(ctx context.Context, f file) (err error) {
 	if err != nil {
 		return err
 	}
+	if b.writer == nil {
+		return b.previewLargeFile(ctx, f, candidates)
+	}
 	size := uint64(f.change.Size)
 	var sameSize []candidate
 	// An edit in place is the usual reason for a candidate of the same size, and needs no search.
@@ -72,13 +75,7 @@ func (b *builder) buildLargeFile(ctx context.Context, f file) (err error) {
 	if err != nil {
 		return err
 	}
-	select {
-	case b.windowSlots <- struct{}{}:
-		defer func() { <-b.windowSlots }()
-	case <-ctx.Done():
-		return ctx.Err()
-	}
-	return readContent(f.change, func(content Content) (err error) {
+	return b.readLargeFile(ctx, f, func(content Content) (err error) {
 		if len(sameSize) > maxSimilarCount {
 			if err := b.addEqualFile(ctx, reusable, content, sameSize); err != nil {
 				return err
@@ -87,6 +84,30 @@ func (b *builder) buildLargeFile(ctx context.Context, f file) (err error) {
 		f.result.Ref, err = b.storeContent(ctx, content, f.change.Size, reusable)
 		return err
 	})
+}
+
+// previewLargeFile reads no index node of candidates, which an outage of the store would block. Digests need none.
+func (b *builder) previewLargeFile(ctx context.Context, f file, candidates []candidate) error {
+	return b.readLargeFile(ctx, f, func(content Content) (err error) {
+		f.result.Ref, err = b.storeContent(ctx, content, f.change.Size, nil)
+		for _, c := range slices.Backward(candidates) {
+			if c.entry.Ref.Digest == f.result.Ref.Digest && c.entry.Ref.Level == f.result.Ref.Level {
+				f.result.Ref = c.entry.Ref
+			}
+		}
+		return err
+	})
+}
+
+// readLargeFile calls read with the content of f, while it holds one of the windowSlots.
+func (b *builder) readLargeFile(ctx context.Context, f file, read func(Content) error) error {
+	select {
+	case b.windowSlots <- struct{}{}:
+		defer func() { <-b.windowSlots }()
+	case <-ctx.Done():
+		return ctx.Err()
+	}
+	return readContent(f.change, read)
 }
 
 // addEqualFile hashes content, and adds the parts of the one among sameSize that has that content to reusable.

@@ -63,19 +63,16 @@ func retryUntilStored(
 }
 
 // flushProgress has what the earlier responses of one wait have reported.
-type flushProgress struct{ minStagedCount, flushedCount uint64 }
+type flushProgress struct{ flushedCount *uint64 }
 
-// observe reports whether the workspace has fewer staged packs than ever, or the leader has flushed an earlier pack.
+// observe reports whether the leader's FlushedCount has risen. StagedCount is no measure of progress: it rises and
+// falls with the packs of later checkpoints.
 func (p *flushProgress) observe(response *controlv1.WaitForStoredResponse) (hasAdvanced bool) {
-	stagedCount := response.GetStagedCount()
-	if stagedCount == 0 {
+	if response.GetStagedCount() == 0 {
 		return false
 	}
-	if p.minStagedCount == 0 {
-		*p = flushProgress{minStagedCount: stagedCount, flushedCount: response.GetFlushedCount()}
-	}
-	hasAdvanced = stagedCount < p.minStagedCount || response.GetFlushedCount() > p.flushedCount
-	*p = flushProgress{minStagedCount: min(p.minStagedCount, stagedCount), flushedCount: response.GetFlushedCount()}
+	hasAdvanced = p.flushedCount != nil && response.GetFlushedCount() > *p.flushedCount
+	p.flushedCount = new(response.GetFlushedCount())
 	return hasAdvanced
 }
 

@@ -37,11 +37,15 @@ func TestWaitForStagedPacksLastsWhileTheirCountFalls(t *testing.T) {
 				getStagedCount := func() uint64 {
 					return test.stagedCounts[min(int(time.Since(startTime)/flushInterval), len(test.stagedCounts)-1)]
 				}
+				var flushedCount uint64
 				wait := func(
 					context.Context, *controlv1.WaitForStoredRequest,
 				) (*controlv1.WaitForStoredResponse, error) {
 					count := getStagedCount()
-					return &controlv1.WaitForStoredResponse{IsStored: count == 0, StagedCount: count}, nil
+					flushedCount = max(flushedCount, test.stagedCounts[0]-count)
+					return &controlv1.WaitForStoredResponse{
+						IsStored: count == 0, StagedCount: count, FlushedCount: flushedCount,
+					}, nil
 				}
 				ctx, cancel := context.WithTimeout(t.Context(), test.timeout)
 				defer cancel()
@@ -75,4 +79,12 @@ func TestFlushOfAnotherWorkspacesEarlierPackIsProgress(t *testing.T) {
 	require.True(t, observe(6))
 	require.False(t, observe(0), "a new leader")
 	require.True(t, observe(1))
+}
+
+func TestFlushOfALaterCheckpointIsNoProgress(t *testing.T) {
+	t.Parallel()
+	var progress flushProgress
+	for _, stagedCount := range []uint64{5, 4, 6, 2, 1} {
+		require.False(t, progress.observe(&controlv1.WaitForStoredResponse{StagedCount: stagedCount}))
+	}
 }

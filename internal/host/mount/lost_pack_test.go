@@ -158,6 +158,10 @@ func TestLayerOfAnUnmountInAnOutageIsKeptAfterALoss(t *testing.T) {
 	f.waitUntil("the check ends", func() bool { return m.getLifecycle().Phase != lifecycle.Unmounted })
 	require.Equal(t, lifecycle.Kept, m.getLifecycle().Phase)
 	c := f.newCall(rand.Text())
+	_, err := f.Unmount(t.Context(), c, &tinev1.UnmountRequest{RequestId: c.RequestID, Mount: "job"})
+	require.ErrorContains(t, err, "`tine rescue`")
+	require.ErrorContains(t, err, "the store has lost data of checkpoint job@1")
+	c = f.newCall(rand.Text())
 	request := &tinev1.RescueRequest{RequestId: c.RequestID, Mount: "job", Name: "rescued"}
 	rescued, err := f.Rescue(t.Context(), c, request)
 	require.NoError(t, err)

@@ -58,6 +58,8 @@ type Mount struct {
 	hasJobEnded atomic.Bool
 	// databaseGap is the cause that reportDatabaseGap has recorded, or nil.
 	databaseGap atomic.Pointer[string]
+	// keptCause is what the scan of the unmounted layer has found, or nil before lifecycle.Kept.
+	keptCause atomic.Pointer[string]
 
 	// operationLock serializes checkpoint, restore, rescue, unmount and deletion.
 	operationLock chan struct{}

@@ -1,6 +1,7 @@
 package mount
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -98,7 +99,7 @@ func (m *Mount) buildStatus(ctx context.Context, c *call.Call, page StatusPage) 
 		IsExcludedIncomplete: unsaved.isExcludedIncomplete,
 	}
 	if response.State != stateWritable {
-		response.Reason = m.explainState() + m.describeLostHead(ctx, c)
+		response.Reason = m.explainState() + cmp.Or(m.describeLostHead(ctx, c), m.describeKeptCause())
 	} else if isDisplaced(m.record, m.layer) {
 		response.Reason = displacedReason + ": " + displacedRemediation
 	}

@@ -91,7 +91,9 @@ func (m *Mount) unmount(ctx context.Context, c *call.Call, request *tinev1.Unmou
 		}
 		if !m.apply(lifecycle.BeginUnmount) {
 			return errcode.FailedPrecondition.Errorf(
-				"workspace %q is already unmounted: remove its layer with `tine discard`", m.getName())
+				"workspace %q is already unmounted, and its layer may hold the last copy of its files: "+
+					"keep them with `tine rescue` before `tine discard` removes it%s",
+				m.getName(), m.describeKeptCause())
 		}
 		err = m.detachAndCommit(ctx, c, request, &result)
 		if err != nil {

@@ -92,8 +92,17 @@ func (m *Mount) scanUnmounted() (isSaved bool, err error) {
 		return false, nil
 	}
 	m.lease.ReleaseKeepingPins(m.lifetime)
+	m.keptCause.Store(new(err.Error()))
 	m.apply(lifecycle.FindChanges)
 	m.manager.Logger.Warn("an unmounted layer has unsaved changes; save it with `tine rescue`, or discard it",
 		"workspace", m.getName(), "mount_id", m.record.ID, "cause", err)
 	return false, nil
+}
+
+// describeKeptCause returns what a status or a rejected unmount adds for a kept layer, and otherwise "".
+func (m *Mount) describeKeptCause() string {
+	if cause := m.keptCause.Load(); cause != nil {
+		return "; its layer was kept because " + *cause
+	}
+	return ""
 }

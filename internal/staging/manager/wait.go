@@ -37,11 +37,15 @@ type waiters struct {
 // workspaceWait is an unbroken series of waits for one workspace.
 type workspaceWait struct {
 	startedAt, awaitedAt time.Time
-	// flushedCount is WaitForStoredResponse.flushed_count. It omits newer packs, which could extend a wait forever.
+	// flushedCount is WaitForStoredResponse.flushed_count. It omits newer packs, which could extend a wait forever,
+	// unless all of the workspace's earlier ones are stored.
 	flushedCount uint64
 	// oldestIndex is that of the workspace's oldest staged pack, or 0. advancedAt is when it last changed, or zero.
 	oldestIndex uint64
 	advancedAt  time.Time
+	// earlierIndexes has the packs among the workspace's oldest that were staged before startedAt. Their host may store
+	// them in any order.
+	earlierIndexes []uint64
 }
 
 func (w workspaceWait) isExpired() bool { return time.Since(w.awaitedAt) >= waiterDuration }
@@ -68,7 +72,12 @@ func (w *waiters) markFlushed(staged *catalogv1.StagedPack) {
 	}
 }
 
-func (w *waiters) markAwaited(workspaceID, oldestIndex uint64) (flushedCount uint64) {
+// markAwaited continues the wait for a workspace, whose oldest staged packs are oldestPacks.
+func (w *waiters) markAwaited(workspaceID uint64, oldestPacks []*catalogv1.StagedPack) (flushedCount uint64) {
+	var oldestIndex uint64
+	if len(oldestPacks) > 0 {
+		oldestIndex = oldestPacks[0].GetIndex()
+	}
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
 	wait, exists := w.waits[workspaceID]
@@ -77,9 +86,21 @@ func (w *waiters) markAwaited(workspaceID, oldestIndex uint64) (flushedCount uin
 	}
 	if wait.isExpired() {
 		wait = workspaceWait{startedAt: time.Now()}
-	} else if wait.oldestIndex != 0 && wait.oldestIndex != oldestIndex {
-		wait.advancedAt = time.Now()
 	}
+	var earlierIndexes []uint64
+	for _, staged := range oldestPacks {
+		if staged.GetStagedAt() < wait.startedAt.UnixNano() {
+			earlierIndexes = append(earlierIndexes, staged.GetIndex())
+		}
+	}
+	isStored := func(index uint64) bool { return !slices.Contains(earlierIndexes, index) }
+	if wait.oldestIndex != 0 && wait.oldestIndex != oldestIndex {
+		wait.advancedAt = time.Now()
+		wait.flushedCount++
+	} else if slices.ContainsFunc(wait.earlierIndexes, isStored) {
+		wait.flushedCount++
+	}
+	wait.earlierIndexes = earlierIndexes
 	wait.awaitedAt = time.Now()
 	wait.oldestIndex = oldestIndex
 	w.waits[workspaceID] = wait
@@ -153,19 +174,17 @@ func (m *Manager) WaitForStored(
 	defer cancel()
 	for {
 		stored := m.waiters.getSignal()
-		var oldestIndex uint64
+		var oldestPacks []*catalogv1.StagedPack
 		err = m.readCatalog(func(reader *catalog.Reader, _ uint64) (err error) {
 			// The last query of a Reader also returns the errors of the earlier ones.
-			if rows, _ := reader.ListStagedPacksOf(checkpoint.GetWorkspaceId(), 1); len(rows) > 0 {
-				oldestIndex = rows[0].GetIndex()
-			}
+			oldestPacks, _ = reader.ListStagedPacksOf(checkpoint.GetWorkspaceId(), pageSize)
 			response, err = reader.DescribeStorage(checkpoint)
 			return err
 		})
 		if err != nil {
 			return nil, err
 		}
-		response.FlushedCount = m.waiters.markAwaited(checkpoint.GetWorkspaceId(), oldestIndex)
+		response.FlushedCount = m.waiters.markAwaited(checkpoint.GetWorkspaceId(), oldestPacks)
 		if response.GetIsStored() || ctx.Err() != nil {
 			return response, nil
 		}
