@@ -113,6 +113,9 @@ func (s *server) createBackup(ctx context.Context) (*backup.Manifest, error) {
 	if err := s.getBackups().PruneDeletions(ctx, time.Now()); err != nil {
 		s.config.Logger.Warn("cannot delete old records of pending deletions", "error", err)
 	}
+	if err := s.getBackups().EnsureReserve(ctx); err != nil {
+		s.config.Logger.Warn("cannot reserve space in the store for the record of a recovery", "error", err)
+	}
 	return manifest, nil
 }
 

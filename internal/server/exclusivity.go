@@ -131,13 +131,28 @@ func (s *server) checkRestores(ctx context.Context) error {
 		if leadership, _ := s.node.GetLeadership(); !leadership.IsLeader {
 			return &consensus.NotLeaderError{Leader: leadership.Leader}
 		}
-		if err := s.getBackups().RecordRestore(ctx, own); err != nil {
+		if err := s.recordRestore(ctx, own); err != nil {
 			return fmt.Errorf("record the catalog's restore, which must precede each audit and deletion; "+
 				"if the store is full, delete its oldest backups by hand: %w", err)
 		}
 	}
 	s.exclusivity.isRestoreRecorded.Store(true)
 	return s.exclusivity.getRejection()
+}
+
+// recordRestore makes room in a full store, if that has a reserve.
+func (s *server) recordRestore(ctx context.Context, own backup.Restore) error {
+	err := s.getBackups().RecordRestore(ctx, own)
+	if !errors.Is(err, errcode.NoSpace) {
+		return err
+	}
+	// This store bypasses guardDeletion, which needs the record.
+	unguarded := s.getBackups()
+	unguarded.Store = s.config.Store
+	if deleteErr := unguarded.DeleteReserves(ctx); deleteErr != nil {
+		return errors.Join(err, deleteErr)
+	}
+	return s.getBackups().RecordRestore(ctx, own)
 }
 
 // runRestoreChecks checks at the start, and then whenever this server leads or may be about to.
