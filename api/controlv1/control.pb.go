@@ -24,13 +24,14 @@ var File_tine_control_v1_control_proto protoreflect.FileDescriptor
 
 const file_tine_control_v1_control_proto_rawDesc = "" +
 	"\n" +
-	"\x1dtine/control/v1/control.proto\x12\x0ftine.control.v1\x1a\x1dtine/control/v1/cluster.proto\x1a\x1btine/control/v1/lease.proto\x1a\x1dtine/control/v1/staging.proto\x1a\x1ftine/control/v1/workspace.proto2\xc0\x15\n" +
+	"\x1dtine/control/v1/control.proto\x12\x0ftine.control.v1\x1a\x1dtine/control/v1/cluster.proto\x1a\x1btine/control/v1/lease.proto\x1a\x1dtine/control/v1/staging.proto\x1a\x1ftine/control/v1/workspace.proto2\x91\x16\n" +
 	"\x0eControlService\x12F\n" +
 	"\x05Renew\x12\x1d.tine.control.v1.RenewRequest\x1a\x1e.tine.control.v1.RenewResponse\x12R\n" +
 	"\tReconcile\x12!.tine.control.v1.ReconcileRequest\x1a\".tine.control.v1.ReconcileResponse\x12C\n" +
 	"\x04Fork\x12\x1c.tine.control.v1.ForkRequest\x1a\x1d.tine.control.v1.ForkResponse\x12L\n" +
 	"\aAcquire\x12\x1f.tine.control.v1.AcquireRequest\x1a .tine.control.v1.AcquireResponse\x12@\n" +
-	"\x03Pin\x12\x1b.tine.control.v1.PinRequest\x1a\x1c.tine.control.v1.PinResponse\x12L\n" +
+	"\x03Pin\x12\x1b.tine.control.v1.PinRequest\x1a\x1c.tine.control.v1.PinResponse\x12O\n" +
+	"\bActivate\x12 .tine.control.v1.ActivateRequest\x1a!.tine.control.v1.ActivateResponse\x12L\n" +
 	"\aRelease\x12\x1f.tine.control.v1.ReleaseRequest\x1a .tine.control.v1.ReleaseResponse\x12L\n" +
 	"\aPublish\x12\x1f.tine.control.v1.PublishRequest\x1a .tine.control.v1.PublishResponse\x12U\n" +
 	"\n" +
@@ -67,63 +68,65 @@ var file_tine_control_v1_control_proto_goTypes = []any{
 	(*ForkRequest)(nil),               // 2: tine.control.v1.ForkRequest
 	(*AcquireRequest)(nil),            // 3: tine.control.v1.AcquireRequest
 	(*PinRequest)(nil),                // 4: tine.control.v1.PinRequest
-	(*ReleaseRequest)(nil),            // 5: tine.control.v1.ReleaseRequest
-	(*PublishRequest)(nil),            // 6: tine.control.v1.PublishRequest
-	(*RetainHeadRequest)(nil),         // 7: tine.control.v1.RetainHeadRequest
-	(*ConfirmLeaseRequest)(nil),       // 8: tine.control.v1.ConfirmLeaseRequest
-	(*ConfirmCheckpointRequest)(nil),  // 9: tine.control.v1.ConfirmCheckpointRequest
-	(*LookupRequestRequest)(nil),      // 10: tine.control.v1.LookupRequestRequest
-	(*RegisterStagingRequest)(nil),    // 11: tine.control.v1.RegisterStagingRequest
-	(*RecordStoredRequest)(nil),       // 12: tine.control.v1.RecordStoredRequest
-	(*WaitForStoredRequest)(nil),      // 13: tine.control.v1.WaitForStoredRequest
-	(*ResolveRequest)(nil),            // 14: tine.control.v1.ResolveRequest
-	(*ListCheckpointsRequest)(nil),    // 15: tine.control.v1.ListCheckpointsRequest
-	(*ListWorkspacesRequest)(nil),     // 16: tine.control.v1.ListWorkspacesRequest
-	(*ListRetainedRequest)(nil),       // 17: tine.control.v1.ListRetainedRequest
-	(*DeleteWorkspaceRequest)(nil),    // 18: tine.control.v1.DeleteWorkspaceRequest
-	(*DeleteMatchingRequest)(nil),     // 19: tine.control.v1.DeleteMatchingRequest
-	(*SetOptionsRequest)(nil),         // 20: tine.control.v1.SetOptionsRequest
-	(*CollectRequest)(nil),            // 21: tine.control.v1.CollectRequest
-	(*SetCollectionRequest)(nil),      // 22: tine.control.v1.SetCollectionRequest
-	(*FindProbeRequest)(nil),          // 23: tine.control.v1.FindProbeRequest
-	(*ConfirmPackRequest)(nil),        // 24: tine.control.v1.ConfirmPackRequest
-	(*GetLeaderRequest)(nil),          // 25: tine.control.v1.GetLeaderRequest
-	(*GetClusterStatusRequest)(nil),   // 26: tine.control.v1.GetClusterStatusRequest
-	(*RemoveHostRequest)(nil),         // 27: tine.control.v1.RemoveHostRequest
-	(*AddServerRequest)(nil),          // 28: tine.control.v1.AddServerRequest
-	(*RemoveServerRequest)(nil),       // 29: tine.control.v1.RemoveServerRequest
-	(*BackupRequest)(nil),             // 30: tine.control.v1.BackupRequest
-	(*RenewResponse)(nil),             // 31: tine.control.v1.RenewResponse
-	(*ReconcileResponse)(nil),         // 32: tine.control.v1.ReconcileResponse
-	(*ForkResponse)(nil),              // 33: tine.control.v1.ForkResponse
-	(*AcquireResponse)(nil),           // 34: tine.control.v1.AcquireResponse
-	(*PinResponse)(nil),               // 35: tine.control.v1.PinResponse
-	(*ReleaseResponse)(nil),           // 36: tine.control.v1.ReleaseResponse
-	(*PublishResponse)(nil),           // 37: tine.control.v1.PublishResponse
-	(*RetainHeadResponse)(nil),        // 38: tine.control.v1.RetainHeadResponse
-	(*ConfirmLeaseResponse)(nil),      // 39: tine.control.v1.ConfirmLeaseResponse
-	(*ConfirmCheckpointResponse)(nil), // 40: tine.control.v1.ConfirmCheckpointResponse
-	(*LookupRequestResponse)(nil),     // 41: tine.control.v1.LookupRequestResponse
-	(*RegisterStagingResponse)(nil),   // 42: tine.control.v1.RegisterStagingResponse
-	(*RecordStoredResponse)(nil),      // 43: tine.control.v1.RecordStoredResponse
-	(*WaitForStoredResponse)(nil),     // 44: tine.control.v1.WaitForStoredResponse
-	(*ResolveResponse)(nil),           // 45: tine.control.v1.ResolveResponse
-	(*ListCheckpointsResponse)(nil),   // 46: tine.control.v1.ListCheckpointsResponse
-	(*ListWorkspacesResponse)(nil),    // 47: tine.control.v1.ListWorkspacesResponse
-	(*ListRetainedResponse)(nil),      // 48: tine.control.v1.ListRetainedResponse
-	(*DeleteWorkspaceResponse)(nil),   // 49: tine.control.v1.DeleteWorkspaceResponse
-	(*DeleteMatchingResponse)(nil),    // 50: tine.control.v1.DeleteMatchingResponse
-	(*SetOptionsResponse)(nil),        // 51: tine.control.v1.SetOptionsResponse
-	(*CollectResponse)(nil),           // 52: tine.control.v1.CollectResponse
-	(*SetCollectionResponse)(nil),     // 53: tine.control.v1.SetCollectionResponse
-	(*FindProbeResponse)(nil),         // 54: tine.control.v1.FindProbeResponse
-	(*ConfirmPackResponse)(nil),       // 55: tine.control.v1.ConfirmPackResponse
-	(*GetLeaderResponse)(nil),         // 56: tine.control.v1.GetLeaderResponse
-	(*GetClusterStatusResponse)(nil),  // 57: tine.control.v1.GetClusterStatusResponse
-	(*RemoveHostResponse)(nil),        // 58: tine.control.v1.RemoveHostResponse
-	(*AddServerResponse)(nil),         // 59: tine.control.v1.AddServerResponse
-	(*RemoveServerResponse)(nil),      // 60: tine.control.v1.RemoveServerResponse
-	(*BackupResponse)(nil),            // 61: tine.control.v1.BackupResponse
+	(*ActivateRequest)(nil),           // 5: tine.control.v1.ActivateRequest
+	(*ReleaseRequest)(nil),            // 6: tine.control.v1.ReleaseRequest
+	(*PublishRequest)(nil),            // 7: tine.control.v1.PublishRequest
+	(*RetainHeadRequest)(nil),         // 8: tine.control.v1.RetainHeadRequest
+	(*ConfirmLeaseRequest)(nil),       // 9: tine.control.v1.ConfirmLeaseRequest
+	(*ConfirmCheckpointRequest)(nil),  // 10: tine.control.v1.ConfirmCheckpointRequest
+	(*LookupRequestRequest)(nil),      // 11: tine.control.v1.LookupRequestRequest
+	(*RegisterStagingRequest)(nil),    // 12: tine.control.v1.RegisterStagingRequest
+	(*RecordStoredRequest)(nil),       // 13: tine.control.v1.RecordStoredRequest
+	(*WaitForStoredRequest)(nil),      // 14: tine.control.v1.WaitForStoredRequest
+	(*ResolveRequest)(nil),            // 15: tine.control.v1.ResolveRequest
+	(*ListCheckpointsRequest)(nil),    // 16: tine.control.v1.ListCheckpointsRequest
+	(*ListWorkspacesRequest)(nil),     // 17: tine.control.v1.ListWorkspacesRequest
+	(*ListRetainedRequest)(nil),       // 18: tine.control.v1.ListRetainedRequest
+	(*DeleteWorkspaceRequest)(nil),    // 19: tine.control.v1.DeleteWorkspaceRequest
+	(*DeleteMatchingRequest)(nil),     // 20: tine.control.v1.DeleteMatchingRequest
+	(*SetOptionsRequest)(nil),         // 21: tine.control.v1.SetOptionsRequest
+	(*CollectRequest)(nil),            // 22: tine.control.v1.CollectRequest
+	(*SetCollectionRequest)(nil),      // 23: tine.control.v1.SetCollectionRequest
+	(*FindProbeRequest)(nil),          // 24: tine.control.v1.FindProbeRequest
+	(*ConfirmPackRequest)(nil),        // 25: tine.control.v1.ConfirmPackRequest
+	(*GetLeaderRequest)(nil),          // 26: tine.control.v1.GetLeaderRequest
+	(*GetClusterStatusRequest)(nil),   // 27: tine.control.v1.GetClusterStatusRequest
+	(*RemoveHostRequest)(nil),         // 28: tine.control.v1.RemoveHostRequest
+	(*AddServerRequest)(nil),          // 29: tine.control.v1.AddServerRequest
+	(*RemoveServerRequest)(nil),       // 30: tine.control.v1.RemoveServerRequest
+	(*BackupRequest)(nil),             // 31: tine.control.v1.BackupRequest
+	(*RenewResponse)(nil),             // 32: tine.control.v1.RenewResponse
+	(*ReconcileResponse)(nil),         // 33: tine.control.v1.ReconcileResponse
+	(*ForkResponse)(nil),              // 34: tine.control.v1.ForkResponse
+	(*AcquireResponse)(nil),           // 35: tine.control.v1.AcquireResponse
+	(*PinResponse)(nil),               // 36: tine.control.v1.PinResponse
+	(*ActivateResponse)(nil),          // 37: tine.control.v1.ActivateResponse
+	(*ReleaseResponse)(nil),           // 38: tine.control.v1.ReleaseResponse
+	(*PublishResponse)(nil),           // 39: tine.control.v1.PublishResponse
+	(*RetainHeadResponse)(nil),        // 40: tine.control.v1.RetainHeadResponse
+	(*ConfirmLeaseResponse)(nil),      // 41: tine.control.v1.ConfirmLeaseResponse
+	(*ConfirmCheckpointResponse)(nil), // 42: tine.control.v1.ConfirmCheckpointResponse
+	(*LookupRequestResponse)(nil),     // 43: tine.control.v1.LookupRequestResponse
+	(*RegisterStagingResponse)(nil),   // 44: tine.control.v1.RegisterStagingResponse
+	(*RecordStoredResponse)(nil),      // 45: tine.control.v1.RecordStoredResponse
+	(*WaitForStoredResponse)(nil),     // 46: tine.control.v1.WaitForStoredResponse
+	(*ResolveResponse)(nil),           // 47: tine.control.v1.ResolveResponse
+	(*ListCheckpointsResponse)(nil),   // 48: tine.control.v1.ListCheckpointsResponse
+	(*ListWorkspacesResponse)(nil),    // 49: tine.control.v1.ListWorkspacesResponse
+	(*ListRetainedResponse)(nil),      // 50: tine.control.v1.ListRetainedResponse
+	(*DeleteWorkspaceResponse)(nil),   // 51: tine.control.v1.DeleteWorkspaceResponse
+	(*DeleteMatchingResponse)(nil),    // 52: tine.control.v1.DeleteMatchingResponse
+	(*SetOptionsResponse)(nil),        // 53: tine.control.v1.SetOptionsResponse
+	(*CollectResponse)(nil),           // 54: tine.control.v1.CollectResponse
+	(*SetCollectionResponse)(nil),     // 55: tine.control.v1.SetCollectionResponse
+	(*FindProbeResponse)(nil),         // 56: tine.control.v1.FindProbeResponse
+	(*ConfirmPackResponse)(nil),       // 57: tine.control.v1.ConfirmPackResponse
+	(*GetLeaderResponse)(nil),         // 58: tine.control.v1.GetLeaderResponse
+	(*GetClusterStatusResponse)(nil),  // 59: tine.control.v1.GetClusterStatusResponse
+	(*RemoveHostResponse)(nil),        // 60: tine.control.v1.RemoveHostResponse
+	(*AddServerResponse)(nil),         // 61: tine.control.v1.AddServerResponse
+	(*RemoveServerResponse)(nil),      // 62: tine.control.v1.RemoveServerResponse
+	(*BackupResponse)(nil),            // 63: tine.control.v1.BackupResponse
 }
 var file_tine_control_v1_control_proto_depIdxs = []int32{
 	0,  // 0: tine.control.v1.ControlService.Renew:input_type -> tine.control.v1.RenewRequest
@@ -131,65 +134,67 @@ var file_tine_control_v1_control_proto_depIdxs = []int32{
 	2,  // 2: tine.control.v1.ControlService.Fork:input_type -> tine.control.v1.ForkRequest
 	3,  // 3: tine.control.v1.ControlService.Acquire:input_type -> tine.control.v1.AcquireRequest
 	4,  // 4: tine.control.v1.ControlService.Pin:input_type -> tine.control.v1.PinRequest
-	5,  // 5: tine.control.v1.ControlService.Release:input_type -> tine.control.v1.ReleaseRequest
-	6,  // 6: tine.control.v1.ControlService.Publish:input_type -> tine.control.v1.PublishRequest
-	7,  // 7: tine.control.v1.ControlService.RetainHead:input_type -> tine.control.v1.RetainHeadRequest
-	8,  // 8: tine.control.v1.ControlService.ConfirmLease:input_type -> tine.control.v1.ConfirmLeaseRequest
-	9,  // 9: tine.control.v1.ControlService.ConfirmCheckpoint:input_type -> tine.control.v1.ConfirmCheckpointRequest
-	10, // 10: tine.control.v1.ControlService.LookupRequest:input_type -> tine.control.v1.LookupRequestRequest
-	11, // 11: tine.control.v1.ControlService.RegisterStaging:input_type -> tine.control.v1.RegisterStagingRequest
-	12, // 12: tine.control.v1.ControlService.RecordStored:input_type -> tine.control.v1.RecordStoredRequest
-	13, // 13: tine.control.v1.ControlService.WaitForStored:input_type -> tine.control.v1.WaitForStoredRequest
-	14, // 14: tine.control.v1.ControlService.Resolve:input_type -> tine.control.v1.ResolveRequest
-	15, // 15: tine.control.v1.ControlService.ListCheckpoints:input_type -> tine.control.v1.ListCheckpointsRequest
-	16, // 16: tine.control.v1.ControlService.ListWorkspaces:input_type -> tine.control.v1.ListWorkspacesRequest
-	17, // 17: tine.control.v1.ControlService.ListRetained:input_type -> tine.control.v1.ListRetainedRequest
-	18, // 18: tine.control.v1.ControlService.DeleteWorkspace:input_type -> tine.control.v1.DeleteWorkspaceRequest
-	19, // 19: tine.control.v1.ControlService.DeleteMatching:input_type -> tine.control.v1.DeleteMatchingRequest
-	20, // 20: tine.control.v1.ControlService.SetOptions:input_type -> tine.control.v1.SetOptionsRequest
-	21, // 21: tine.control.v1.ControlService.Collect:input_type -> tine.control.v1.CollectRequest
-	22, // 22: tine.control.v1.ControlService.SetCollection:input_type -> tine.control.v1.SetCollectionRequest
-	23, // 23: tine.control.v1.ControlService.FindProbe:input_type -> tine.control.v1.FindProbeRequest
-	24, // 24: tine.control.v1.ControlService.ConfirmPack:input_type -> tine.control.v1.ConfirmPackRequest
-	25, // 25: tine.control.v1.ControlService.GetLeader:input_type -> tine.control.v1.GetLeaderRequest
-	26, // 26: tine.control.v1.ControlService.GetClusterStatus:input_type -> tine.control.v1.GetClusterStatusRequest
-	27, // 27: tine.control.v1.ControlService.RemoveHost:input_type -> tine.control.v1.RemoveHostRequest
-	28, // 28: tine.control.v1.ControlService.AddServer:input_type -> tine.control.v1.AddServerRequest
-	29, // 29: tine.control.v1.ControlService.RemoveServer:input_type -> tine.control.v1.RemoveServerRequest
-	30, // 30: tine.control.v1.ControlService.Backup:input_type -> tine.control.v1.BackupRequest
-	31, // 31: tine.control.v1.ControlService.Renew:output_type -> tine.control.v1.RenewResponse
-	32, // 32: tine.control.v1.ControlService.Reconcile:output_type -> tine.control.v1.ReconcileResponse
-	33, // 33: tine.control.v1.ControlService.Fork:output_type -> tine.control.v1.ForkResponse
-	34, // 34: tine.control.v1.ControlService.Acquire:output_type -> tine.control.v1.AcquireResponse
-	35, // 35: tine.control.v1.ControlService.Pin:output_type -> tine.control.v1.PinResponse
-	36, // 36: tine.control.v1.ControlService.Release:output_type -> tine.control.v1.ReleaseResponse
-	37, // 37: tine.control.v1.ControlService.Publish:output_type -> tine.control.v1.PublishResponse
-	38, // 38: tine.control.v1.ControlService.RetainHead:output_type -> tine.control.v1.RetainHeadResponse
-	39, // 39: tine.control.v1.ControlService.ConfirmLease:output_type -> tine.control.v1.ConfirmLeaseResponse
-	40, // 40: tine.control.v1.ControlService.ConfirmCheckpoint:output_type -> tine.control.v1.ConfirmCheckpointResponse
-	41, // 41: tine.control.v1.ControlService.LookupRequest:output_type -> tine.control.v1.LookupRequestResponse
-	42, // 42: tine.control.v1.ControlService.RegisterStaging:output_type -> tine.control.v1.RegisterStagingResponse
-	43, // 43: tine.control.v1.ControlService.RecordStored:output_type -> tine.control.v1.RecordStoredResponse
-	44, // 44: tine.control.v1.ControlService.WaitForStored:output_type -> tine.control.v1.WaitForStoredResponse
-	45, // 45: tine.control.v1.ControlService.Resolve:output_type -> tine.control.v1.ResolveResponse
-	46, // 46: tine.control.v1.ControlService.ListCheckpoints:output_type -> tine.control.v1.ListCheckpointsResponse
-	47, // 47: tine.control.v1.ControlService.ListWorkspaces:output_type -> tine.control.v1.ListWorkspacesResponse
-	48, // 48: tine.control.v1.ControlService.ListRetained:output_type -> tine.control.v1.ListRetainedResponse
-	49, // 49: tine.control.v1.ControlService.DeleteWorkspace:output_type -> tine.control.v1.DeleteWorkspaceResponse
-	50, // 50: tine.control.v1.ControlService.DeleteMatching:output_type -> tine.control.v1.DeleteMatchingResponse
-	51, // 51: tine.control.v1.ControlService.SetOptions:output_type -> tine.control.v1.SetOptionsResponse
-	52, // 52: tine.control.v1.ControlService.Collect:output_type -> tine.control.v1.CollectResponse
-	53, // 53: tine.control.v1.ControlService.SetCollection:output_type -> tine.control.v1.SetCollectionResponse
-	54, // 54: tine.control.v1.ControlService.FindProbe:output_type -> tine.control.v1.FindProbeResponse
-	55, // 55: tine.control.v1.ControlService.ConfirmPack:output_type -> tine.control.v1.ConfirmPackResponse
-	56, // 56: tine.control.v1.ControlService.GetLeader:output_type -> tine.control.v1.GetLeaderResponse
-	57, // 57: tine.control.v1.ControlService.GetClusterStatus:output_type -> tine.control.v1.GetClusterStatusResponse
-	58, // 58: tine.control.v1.ControlService.RemoveHost:output_type -> tine.control.v1.RemoveHostResponse
-	59, // 59: tine.control.v1.ControlService.AddServer:output_type -> tine.control.v1.AddServerResponse
-	60, // 60: tine.control.v1.ControlService.RemoveServer:output_type -> tine.control.v1.RemoveServerResponse
-	61, // 61: tine.control.v1.ControlService.Backup:output_type -> tine.control.v1.BackupResponse
-	31, // [31:62] is the sub-list for method output_type
-	0,  // [0:31] is the sub-list for method input_type
+	5,  // 5: tine.control.v1.ControlService.Activate:input_type -> tine.control.v1.ActivateRequest
+	6,  // 6: tine.control.v1.ControlService.Release:input_type -> tine.control.v1.ReleaseRequest
+	7,  // 7: tine.control.v1.ControlService.Publish:input_type -> tine.control.v1.PublishRequest
+	8,  // 8: tine.control.v1.ControlService.RetainHead:input_type -> tine.control.v1.RetainHeadRequest
+	9,  // 9: tine.control.v1.ControlService.ConfirmLease:input_type -> tine.control.v1.ConfirmLeaseRequest
+	10, // 10: tine.control.v1.ControlService.ConfirmCheckpoint:input_type -> tine.control.v1.ConfirmCheckpointRequest
+	11, // 11: tine.control.v1.ControlService.LookupRequest:input_type -> tine.control.v1.LookupRequestRequest
+	12, // 12: tine.control.v1.ControlService.RegisterStaging:input_type -> tine.control.v1.RegisterStagingRequest
+	13, // 13: tine.control.v1.ControlService.RecordStored:input_type -> tine.control.v1.RecordStoredRequest
+	14, // 14: tine.control.v1.ControlService.WaitForStored:input_type -> tine.control.v1.WaitForStoredRequest
+	15, // 15: tine.control.v1.ControlService.Resolve:input_type -> tine.control.v1.ResolveRequest
+	16, // 16: tine.control.v1.ControlService.ListCheckpoints:input_type -> tine.control.v1.ListCheckpointsRequest
+	17, // 17: tine.control.v1.ControlService.ListWorkspaces:input_type -> tine.control.v1.ListWorkspacesRequest
+	18, // 18: tine.control.v1.ControlService.ListRetained:input_type -> tine.control.v1.ListRetainedRequest
+	19, // 19: tine.control.v1.ControlService.DeleteWorkspace:input_type -> tine.control.v1.DeleteWorkspaceRequest
+	20, // 20: tine.control.v1.ControlService.DeleteMatching:input_type -> tine.control.v1.DeleteMatchingRequest
+	21, // 21: tine.control.v1.ControlService.SetOptions:input_type -> tine.control.v1.SetOptionsRequest
+	22, // 22: tine.control.v1.ControlService.Collect:input_type -> tine.control.v1.CollectRequest
+	23, // 23: tine.control.v1.ControlService.SetCollection:input_type -> tine.control.v1.SetCollectionRequest
+	24, // 24: tine.control.v1.ControlService.FindProbe:input_type -> tine.control.v1.FindProbeRequest
+	25, // 25: tine.control.v1.ControlService.ConfirmPack:input_type -> tine.control.v1.ConfirmPackRequest
+	26, // 26: tine.control.v1.ControlService.GetLeader:input_type -> tine.control.v1.GetLeaderRequest
+	27, // 27: tine.control.v1.ControlService.GetClusterStatus:input_type -> tine.control.v1.GetClusterStatusRequest
+	28, // 28: tine.control.v1.ControlService.RemoveHost:input_type -> tine.control.v1.RemoveHostRequest
+	29, // 29: tine.control.v1.ControlService.AddServer:input_type -> tine.control.v1.AddServerRequest
+	30, // 30: tine.control.v1.ControlService.RemoveServer:input_type -> tine.control.v1.RemoveServerRequest
+	31, // 31: tine.control.v1.ControlService.Backup:input_type -> tine.control.v1.BackupRequest
+	32, // 32: tine.control.v1.ControlService.Renew:output_type -> tine.control.v1.RenewResponse
+	33, // 33: tine.control.v1.ControlService.Reconcile:output_type -> tine.control.v1.ReconcileResponse
+	34, // 34: tine.control.v1.ControlService.Fork:output_type -> tine.control.v1.ForkResponse
+	35, // 35: tine.control.v1.ControlService.Acquire:output_type -> tine.control.v1.AcquireResponse
+	36, // 36: tine.control.v1.ControlService.Pin:output_type -> tine.control.v1.PinResponse
+	37, // 37: tine.control.v1.ControlService.Activate:output_type -> tine.control.v1.ActivateResponse
+	38, // 38: tine.control.v1.ControlService.Release:output_type -> tine.control.v1.ReleaseResponse
+	39, // 39: tine.control.v1.ControlService.Publish:output_type -> tine.control.v1.PublishResponse
+	40, // 40: tine.control.v1.ControlService.RetainHead:output_type -> tine.control.v1.RetainHeadResponse
+	41, // 41: tine.control.v1.ControlService.ConfirmLease:output_type -> tine.control.v1.ConfirmLeaseResponse
+	42, // 42: tine.control.v1.ControlService.ConfirmCheckpoint:output_type -> tine.control.v1.ConfirmCheckpointResponse
+	43, // 43: tine.control.v1.ControlService.LookupRequest:output_type -> tine.control.v1.LookupRequestResponse
+	44, // 44: tine.control.v1.ControlService.RegisterStaging:output_type -> tine.control.v1.RegisterStagingResponse
+	45, // 45: tine.control.v1.ControlService.RecordStored:output_type -> tine.control.v1.RecordStoredResponse
+	46, // 46: tine.control.v1.ControlService.WaitForStored:output_type -> tine.control.v1.WaitForStoredResponse
+	47, // 47: tine.control.v1.ControlService.Resolve:output_type -> tine.control.v1.ResolveResponse
+	48, // 48: tine.control.v1.ControlService.ListCheckpoints:output_type -> tine.control.v1.ListCheckpointsResponse
+	49, // 49: tine.control.v1.ControlService.ListWorkspaces:output_type -> tine.control.v1.ListWorkspacesResponse
+	50, // 50: tine.control.v1.ControlService.ListRetained:output_type -> tine.control.v1.ListRetainedResponse
+	51, // 51: tine.control.v1.ControlService.DeleteWorkspace:output_type -> tine.control.v1.DeleteWorkspaceResponse
+	52, // 52: tine.control.v1.ControlService.DeleteMatching:output_type -> tine.control.v1.DeleteMatchingResponse
+	53, // 53: tine.control.v1.ControlService.SetOptions:output_type -> tine.control.v1.SetOptionsResponse
+	54, // 54: tine.control.v1.ControlService.Collect:output_type -> tine.control.v1.CollectResponse
+	55, // 55: tine.control.v1.ControlService.SetCollection:output_type -> tine.control.v1.SetCollectionResponse
+	56, // 56: tine.control.v1.ControlService.FindProbe:output_type -> tine.control.v1.FindProbeResponse
+	57, // 57: tine.control.v1.ControlService.ConfirmPack:output_type -> tine.control.v1.ConfirmPackResponse
+	58, // 58: tine.control.v1.ControlService.GetLeader:output_type -> tine.control.v1.GetLeaderResponse
+	59, // 59: tine.control.v1.ControlService.GetClusterStatus:output_type -> tine.control.v1.GetClusterStatusResponse
+	60, // 60: tine.control.v1.ControlService.RemoveHost:output_type -> tine.control.v1.RemoveHostResponse
+	61, // 61: tine.control.v1.ControlService.AddServer:output_type -> tine.control.v1.AddServerResponse
+	62, // 62: tine.control.v1.ControlService.RemoveServer:output_type -> tine.control.v1.RemoveServerResponse
+	63, // 63: tine.control.v1.ControlService.Backup:output_type -> tine.control.v1.BackupResponse
+	32, // [32:64] is the sub-list for method output_type
+	0,  // [0:32] is the sub-list for method input_type
 	0,  // [0:0] is the sub-list for extension type_name
 	0,  // [0:0] is the sub-list for extension extendee
 	0,  // [0:0] is the sub-list for field type_name

@@ -437,8 +437,10 @@ type Claim struct {
 	Checkpoints []*ClaimedCheckpoint `protobuf:"bytes,4,rep,name=checkpoints,proto3" json:"checkpoints,omitempty"`
 	// The host cannot open the mount's layer, and publishes nothing under this claim. synced_attempt is not checked.
 	IsAttemptUnknown bool `protobuf:"varint,5,opt,name=is_attempt_unknown,json=isAttemptUnknown,proto3" json:"is_attempt_unknown,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// The host's disk may still lack the mount. Any other claim has the effect of Activate.
+	IsProvisional bool `protobuf:"varint,6,opt,name=is_provisional,json=isProvisional,proto3" json:"is_provisional,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Claim) Reset() {
@@ -502,6 +504,13 @@ func (x *Claim) GetCheckpoints() []*ClaimedCheckpoint {
 func (x *Claim) GetIsAttemptUnknown() bool {
 	if x != nil {
 		return x.IsAttemptUnknown
+	}
+	return false
+}
+
+func (x *Claim) GetIsProvisional() bool {
+	if x != nil {
+		return x.IsProvisional
 	}
 	return false
 }
@@ -587,10 +596,11 @@ type ReconcileRequest struct {
 	IsPinOnly bool `protobuf:"varint,8,opt,name=is_pin_only,json=isPinOnly,proto3" json:"is_pin_only,omitempty"`
 	// The caller has had a session, and so knows every mount that its process has had since: each is claimed, is in
 	// ended_mount_ids, or has had its Release confirmed. Any other belongs to a copy of the running process.
-	KnowsAllMounts bool     `protobuf:"varint,9,opt,name=knows_all_mounts,json=knowsAllMounts,proto3" json:"knows_all_mounts,omitempty"`
-	EndedMountIds  []string `protobuf:"bytes,10,rep,name=ended_mount_ids,json=endedMountIds,proto3" json:"ended_mount_ids,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	KnowsAllMounts bool `protobuf:"varint,9,opt,name=knows_all_mounts,json=knowsAllMounts,proto3" json:"knows_all_mounts,omitempty"`
+	// Mounts that this process, or an earlier one on its disk, has removed with no confirmed Release.
+	EndedMountIds []string `protobuf:"bytes,10,rep,name=ended_mount_ids,json=endedMountIds,proto3" json:"ended_mount_ids,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ReconcileRequest) Reset() {
@@ -818,9 +828,11 @@ type ReconcileResponse struct {
 	// Attempts that begin in this session are above this number, and those of earlier sessions are below it.
 	AttemptBase uint64 `protobuf:"varint,4,opt,name=attempt_base,json=attemptBase,proto3" json:"attempt_base,omitempty"`
 	// A pack may be stored under a key number that follows one of these. The list changes only in a restore or recovery.
-	FlushBases    []uint64 `protobuf:"varint,5,rep,packed,name=flush_bases,json=flushBases,proto3" json:"flush_bases,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	FlushBases []uint64 `protobuf:"varint,5,rep,packed,name=flush_bases,json=flushBases,proto3" json:"flush_bases,omitempty"`
+	// The catalog has Activate. Otherwise no mount of this session may be provisional.
+	SupportsActivation bool `protobuf:"varint,6,opt,name=supports_activation,json=supportsActivation,proto3" json:"supports_activation,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *ReconcileResponse) Reset() {
@@ -886,6 +898,13 @@ func (x *ReconcileResponse) GetFlushBases() []uint64 {
 		return x.FlushBases
 	}
 	return nil
+}
+
+func (x *ReconcileResponse) GetSupportsActivation() bool {
+	if x != nil {
+		return x.SupportsActivation
+	}
+	return false
 }
 
 type ForkRequest struct {
@@ -1576,6 +1595,86 @@ func (x *ConfirmCheckpointResponse) GetIsIntact() bool {
 	return false
 }
 
+type ActivateRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Mount         *MountIdentity         `protobuf:"bytes,1,opt,name=mount,proto3" json:"mount,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ActivateRequest) Reset() {
+	*x = ActivateRequest{}
+	mi := &file_tine_control_v1_lease_proto_msgTypes[18]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ActivateRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ActivateRequest) ProtoMessage() {}
+
+func (x *ActivateRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_tine_control_v1_lease_proto_msgTypes[18]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ActivateRequest.ProtoReflect.Descriptor instead.
+func (*ActivateRequest) Descriptor() ([]byte, []int) {
+	return file_tine_control_v1_lease_proto_rawDescGZIP(), []int{18}
+}
+
+func (x *ActivateRequest) GetMount() *MountIdentity {
+	if x != nil {
+		return x.Mount
+	}
+	return nil
+}
+
+type ActivateResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ActivateResponse) Reset() {
+	*x = ActivateResponse{}
+	mi := &file_tine_control_v1_lease_proto_msgTypes[19]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ActivateResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ActivateResponse) ProtoMessage() {}
+
+func (x *ActivateResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_tine_control_v1_lease_proto_msgTypes[19]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ActivateResponse.ProtoReflect.Descriptor instead.
+func (*ActivateResponse) Descriptor() ([]byte, []int) {
+	return file_tine_control_v1_lease_proto_rawDescGZIP(), []int{19}
+}
+
 type RetainHeadRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Mount *MountIdentity         `protobuf:"bytes,1,opt,name=mount,proto3" json:"mount,omitempty"`
@@ -1595,7 +1694,7 @@ type RetainHeadRequest struct {
 
 func (x *RetainHeadRequest) Reset() {
 	*x = RetainHeadRequest{}
-	mi := &file_tine_control_v1_lease_proto_msgTypes[18]
+	mi := &file_tine_control_v1_lease_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1607,7 +1706,7 @@ func (x *RetainHeadRequest) String() string {
 func (*RetainHeadRequest) ProtoMessage() {}
 
 func (x *RetainHeadRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tine_control_v1_lease_proto_msgTypes[18]
+	mi := &file_tine_control_v1_lease_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1620,7 +1719,7 @@ func (x *RetainHeadRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RetainHeadRequest.ProtoReflect.Descriptor instead.
 func (*RetainHeadRequest) Descriptor() ([]byte, []int) {
-	return file_tine_control_v1_lease_proto_rawDescGZIP(), []int{18}
+	return file_tine_control_v1_lease_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *RetainHeadRequest) GetMount() *MountIdentity {
@@ -1673,7 +1772,7 @@ type RetainHeadResponse struct {
 
 func (x *RetainHeadResponse) Reset() {
 	*x = RetainHeadResponse{}
-	mi := &file_tine_control_v1_lease_proto_msgTypes[19]
+	mi := &file_tine_control_v1_lease_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1685,7 +1784,7 @@ func (x *RetainHeadResponse) String() string {
 func (*RetainHeadResponse) ProtoMessage() {}
 
 func (x *RetainHeadResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tine_control_v1_lease_proto_msgTypes[19]
+	mi := &file_tine_control_v1_lease_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1698,7 +1797,7 @@ func (x *RetainHeadResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RetainHeadResponse.ProtoReflect.Descriptor instead.
 func (*RetainHeadResponse) Descriptor() ([]byte, []int) {
-	return file_tine_control_v1_lease_proto_rawDescGZIP(), []int{19}
+	return file_tine_control_v1_lease_proto_rawDescGZIP(), []int{21}
 }
 
 type PublishRequest struct {
@@ -1742,7 +1841,7 @@ type PublishRequest struct {
 
 func (x *PublishRequest) Reset() {
 	*x = PublishRequest{}
-	mi := &file_tine_control_v1_lease_proto_msgTypes[20]
+	mi := &file_tine_control_v1_lease_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1754,7 +1853,7 @@ func (x *PublishRequest) String() string {
 func (*PublishRequest) ProtoMessage() {}
 
 func (x *PublishRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tine_control_v1_lease_proto_msgTypes[20]
+	mi := &file_tine_control_v1_lease_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1767,7 +1866,7 @@ func (x *PublishRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PublishRequest.ProtoReflect.Descriptor instead.
 func (*PublishRequest) Descriptor() ([]byte, []int) {
-	return file_tine_control_v1_lease_proto_rawDescGZIP(), []int{20}
+	return file_tine_control_v1_lease_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *PublishRequest) GetRequestId() string {
@@ -1938,7 +2037,7 @@ type PublishResponse struct {
 
 func (x *PublishResponse) Reset() {
 	*x = PublishResponse{}
-	mi := &file_tine_control_v1_lease_proto_msgTypes[21]
+	mi := &file_tine_control_v1_lease_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1950,7 +2049,7 @@ func (x *PublishResponse) String() string {
 func (*PublishResponse) ProtoMessage() {}
 
 func (x *PublishResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tine_control_v1_lease_proto_msgTypes[21]
+	mi := &file_tine_control_v1_lease_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1963,7 +2062,7 @@ func (x *PublishResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PublishResponse.ProtoReflect.Descriptor instead.
 func (*PublishResponse) Descriptor() ([]byte, []int) {
-	return file_tine_control_v1_lease_proto_rawDescGZIP(), []int{21}
+	return file_tine_control_v1_lease_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *PublishResponse) GetCheckpoint() *Checkpoint {
@@ -2042,7 +2141,7 @@ type ConfirmLeaseRequest struct {
 
 func (x *ConfirmLeaseRequest) Reset() {
 	*x = ConfirmLeaseRequest{}
-	mi := &file_tine_control_v1_lease_proto_msgTypes[22]
+	mi := &file_tine_control_v1_lease_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2054,7 +2153,7 @@ func (x *ConfirmLeaseRequest) String() string {
 func (*ConfirmLeaseRequest) ProtoMessage() {}
 
 func (x *ConfirmLeaseRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tine_control_v1_lease_proto_msgTypes[22]
+	mi := &file_tine_control_v1_lease_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2067,7 +2166,7 @@ func (x *ConfirmLeaseRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ConfirmLeaseRequest.ProtoReflect.Descriptor instead.
 func (*ConfirmLeaseRequest) Descriptor() ([]byte, []int) {
-	return file_tine_control_v1_lease_proto_rawDescGZIP(), []int{22}
+	return file_tine_control_v1_lease_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *ConfirmLeaseRequest) GetMount() *MountIdentity {
@@ -2106,7 +2205,7 @@ type ConfirmLeaseResponse struct {
 
 func (x *ConfirmLeaseResponse) Reset() {
 	*x = ConfirmLeaseResponse{}
-	mi := &file_tine_control_v1_lease_proto_msgTypes[23]
+	mi := &file_tine_control_v1_lease_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2118,7 +2217,7 @@ func (x *ConfirmLeaseResponse) String() string {
 func (*ConfirmLeaseResponse) ProtoMessage() {}
 
 func (x *ConfirmLeaseResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tine_control_v1_lease_proto_msgTypes[23]
+	mi := &file_tine_control_v1_lease_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2131,7 +2230,7 @@ func (x *ConfirmLeaseResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ConfirmLeaseResponse.ProtoReflect.Descriptor instead.
 func (*ConfirmLeaseResponse) Descriptor() ([]byte, []int) {
-	return file_tine_control_v1_lease_proto_rawDescGZIP(), []int{23}
+	return file_tine_control_v1_lease_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *ConfirmLeaseResponse) GetCheckpoint() *Checkpoint {
@@ -2178,7 +2277,7 @@ type LookupRequestRequest struct {
 
 func (x *LookupRequestRequest) Reset() {
 	*x = LookupRequestRequest{}
-	mi := &file_tine_control_v1_lease_proto_msgTypes[24]
+	mi := &file_tine_control_v1_lease_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2190,7 +2289,7 @@ func (x *LookupRequestRequest) String() string {
 func (*LookupRequestRequest) ProtoMessage() {}
 
 func (x *LookupRequestRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tine_control_v1_lease_proto_msgTypes[24]
+	mi := &file_tine_control_v1_lease_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2203,7 +2302,7 @@ func (x *LookupRequestRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LookupRequestRequest.ProtoReflect.Descriptor instead.
 func (*LookupRequestRequest) Descriptor() ([]byte, []int) {
-	return file_tine_control_v1_lease_proto_rawDescGZIP(), []int{24}
+	return file_tine_control_v1_lease_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *LookupRequestRequest) GetRequestId() string {
@@ -2230,13 +2329,15 @@ type LookupRequestResponse struct {
 	Fingerprint uint64 `protobuf:"fixed64,20,opt,name=fingerprint,proto3" json:"fingerprint,omitempty"`
 	// For a fork, that of the ForkRequest.
 	SourceFingerprint uint64 `protobuf:"fixed64,21,opt,name=source_fingerprint,json=sourceFingerprint,proto3" json:"source_fingerprint,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	// A Reconcile has released mount_id while it was provisional, so no caller has had that mount.
+	IsMountAbandoned bool `protobuf:"varint,22,opt,name=is_mount_abandoned,json=isMountAbandoned,proto3" json:"is_mount_abandoned,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *LookupRequestResponse) Reset() {
 	*x = LookupRequestResponse{}
-	mi := &file_tine_control_v1_lease_proto_msgTypes[25]
+	mi := &file_tine_control_v1_lease_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2248,7 +2349,7 @@ func (x *LookupRequestResponse) String() string {
 func (*LookupRequestResponse) ProtoMessage() {}
 
 func (x *LookupRequestResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tine_control_v1_lease_proto_msgTypes[25]
+	mi := &file_tine_control_v1_lease_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2261,7 +2362,7 @@ func (x *LookupRequestResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LookupRequestResponse.ProtoReflect.Descriptor instead.
 func (*LookupRequestResponse) Descriptor() ([]byte, []int) {
-	return file_tine_control_v1_lease_proto_rawDescGZIP(), []int{25}
+	return file_tine_control_v1_lease_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *LookupRequestResponse) GetKind() string {
@@ -2327,6 +2428,13 @@ func (x *LookupRequestResponse) GetSourceFingerprint() uint64 {
 	return 0
 }
 
+func (x *LookupRequestResponse) GetIsMountAbandoned() bool {
+	if x != nil {
+		return x.IsMountAbandoned
+	}
+	return false
+}
+
 var File_tine_control_v1_lease_proto protoreflect.FileDescriptor
 
 const file_tine_control_v1_lease_proto_rawDesc = "" +
@@ -2360,13 +2468,14 @@ const file_tine_control_v1_lease_proto_rawDesc = "" +
 	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"W\n" +
 	"\rSessionHolder\x12!\n" +
 	"\fpeer_address\x18\x01 \x01(\tR\vpeerAddress\x12#\n" +
-	"\rrenewal_count\x18\x02 \x01(\x04R\frenewalCount\"\xd6\x01\n" +
+	"\rrenewal_count\x18\x02 \x01(\x04R\frenewalCount\"\xfd\x01\n" +
 	"\x05Claim\x12\x19\n" +
 	"\bmount_id\x18\x01 \x01(\tR\amountId\x12%\n" +
 	"\x0esynced_attempt\x18\x02 \x01(\x04R\rsyncedAttempt\x12\x17\n" +
 	"\ais_lost\x18\x03 \x01(\bR\x06isLost\x12D\n" +
 	"\vcheckpoints\x18\x04 \x03(\v2\".tine.control.v1.ClaimedCheckpointR\vcheckpoints\x12,\n" +
-	"\x12is_attempt_unknown\x18\x05 \x01(\bR\x10isAttemptUnknown\"w\n" +
+	"\x12is_attempt_unknown\x18\x05 \x01(\bR\x10isAttemptUnknown\x12%\n" +
+	"\x0eis_provisional\x18\x06 \x01(\bR\risProvisional\"w\n" +
 	"\x11ClaimedCheckpoint\x12-\n" +
 	"\x02id\x18\x01 \x01(\v2\x1d.tine.control.v1.CheckpointIDR\x02id\x12\x16\n" +
 	"\x06digest\x18\x02 \x01(\fR\x06digest\x12\x1b\n" +
@@ -2394,14 +2503,15 @@ const file_tine_control_v1_lease_proto_rawDesc = "" +
 	"\x04base\x18\x06 \x01(\v2\x1b.tine.control.v1.CheckpointR\x04base\x12\x16\n" +
 	"\x06reason\x18\a \x01(\tR\x06reason\x126\n" +
 	"\x17is_published_unverified\x18\b \x01(\bR\x15isPublishedUnverified\x12'\n" +
-	"\x0fpublished_nonce\x18\t \x01(\x06R\x0epublishedNonce\"\xd6\x01\n" +
+	"\x0fpublished_nonce\x18\t \x01(\x06R\x0epublishedNonce\"\x87\x02\n" +
 	"\x11ReconcileResponse\x12\x18\n" +
 	"\asession\x18\x01 \x01(\x04R\asession\x126\n" +
 	"\aresults\x18\x02 \x03(\v2\x1c.tine.control.v1.ClaimResultR\aresults\x12+\n" +
 	"\x11grace_nanoseconds\x18\x03 \x01(\x03R\x10graceNanoseconds\x12!\n" +
 	"\fattempt_base\x18\x04 \x01(\x04R\vattemptBase\x12\x1f\n" +
 	"\vflush_bases\x18\x05 \x03(\x04R\n" +
-	"flushBases\"\xf4\x01\n" +
+	"flushBases\x12/\n" +
+	"\x13supports_activation\x18\x06 \x01(\bR\x12supportsActivation\"\xf4\x01\n" +
 	"\vForkRequest\x12\x1d\n" +
 	"\n" +
 	"request_id\x18\x01 \x01(\tR\trequestId\x12\x10\n" +
@@ -2457,7 +2567,10 @@ const file_tine_control_v1_lease_proto_rawDesc = "" +
 	"\x18ConfirmCheckpointRequest\x12-\n" +
 	"\x02id\x18\x01 \x01(\v2\x1d.tine.control.v1.CheckpointIDR\x02id\"8\n" +
 	"\x19ConfirmCheckpointResponse\x12\x1b\n" +
-	"\tis_intact\x18\x01 \x01(\bR\bisIntact\"\x8d\x02\n" +
+	"\tis_intact\x18\x01 \x01(\bR\bisIntact\"G\n" +
+	"\x0fActivateRequest\x124\n" +
+	"\x05mount\x18\x01 \x01(\v2\x1e.tine.control.v1.MountIdentityR\x05mount\"\x12\n" +
+	"\x10ActivateResponse\"\x8d\x02\n" +
 	"\x11RetainHeadRequest\x124\n" +
 	"\x05mount\x18\x01 \x01(\v2\x1e.tine.control.v1.MountIdentityR\x05mount\x12\x1a\n" +
 	"\bsequence\x18\x02 \x01(\x04R\bsequence\x12=\n" +
@@ -2521,7 +2634,7 @@ const file_tine_control_v1_lease_proto_rawDesc = "" +
 	"\vfingerprint\x18\x14 \x01(\x06R\vfingerprint\"5\n" +
 	"\x14LookupRequestRequest\x12\x1d\n" +
 	"\n" +
-	"request_id\x18\x01 \x01(\tR\trequestId\"\xd6\x02\n" +
+	"request_id\x18\x01 \x01(\tR\trequestId\"\x84\x03\n" +
 	"\x15LookupRequestResponse\x12\x12\n" +
 	"\x04kind\x18\x01 \x01(\tR\x04kind\x12!\n" +
 	"\fworkspace_id\x18\x02 \x01(\x04R\vworkspaceId\x12\x1c\n" +
@@ -2533,7 +2646,8 @@ const file_tine_control_v1_lease_proto_rawDesc = "" +
 	"\aattempt\x18\x06 \x01(\x04R\aattempt\x12%\n" +
 	"\x0euploaded_bytes\x18\a \x01(\x04R\ruploadedBytes\x12 \n" +
 	"\vfingerprint\x18\x14 \x01(\x06R\vfingerprint\x12-\n" +
-	"\x12source_fingerprint\x18\x15 \x01(\x06R\x11sourceFingerprint*\x86\x01\n" +
+	"\x12source_fingerprint\x18\x15 \x01(\x06R\x11sourceFingerprint\x12,\n" +
+	"\x12is_mount_abandoned\x18\x16 \x01(\bR\x10isMountAbandoned*\x86\x01\n" +
 	"\n" +
 	"ClaimState\x12\x1b\n" +
 	"\x17CLAIM_STATE_UNSPECIFIED\x10\x00\x12\x14\n" +
@@ -2559,7 +2673,7 @@ func file_tine_control_v1_lease_proto_rawDescGZIP() []byte {
 }
 
 var file_tine_control_v1_lease_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_tine_control_v1_lease_proto_msgTypes = make([]protoimpl.MessageInfo, 27)
+var file_tine_control_v1_lease_proto_msgTypes = make([]protoimpl.MessageInfo, 29)
 var file_tine_control_v1_lease_proto_goTypes = []any{
 	(ClaimState)(0),                   // 0: tine.control.v1.ClaimState
 	(RestoreStep)(0),                  // 1: tine.control.v1.RestoreStep
@@ -2581,78 +2695,81 @@ var file_tine_control_v1_lease_proto_goTypes = []any{
 	(*ReleaseResponse)(nil),           // 17: tine.control.v1.ReleaseResponse
 	(*ConfirmCheckpointRequest)(nil),  // 18: tine.control.v1.ConfirmCheckpointRequest
 	(*ConfirmCheckpointResponse)(nil), // 19: tine.control.v1.ConfirmCheckpointResponse
-	(*RetainHeadRequest)(nil),         // 20: tine.control.v1.RetainHeadRequest
-	(*RetainHeadResponse)(nil),        // 21: tine.control.v1.RetainHeadResponse
-	(*PublishRequest)(nil),            // 22: tine.control.v1.PublishRequest
-	(*PublishResponse)(nil),           // 23: tine.control.v1.PublishResponse
-	(*ConfirmLeaseRequest)(nil),       // 24: tine.control.v1.ConfirmLeaseRequest
-	(*ConfirmLeaseResponse)(nil),      // 25: tine.control.v1.ConfirmLeaseResponse
-	(*LookupRequestRequest)(nil),      // 26: tine.control.v1.LookupRequestRequest
-	(*LookupRequestResponse)(nil),     // 27: tine.control.v1.LookupRequestResponse
-	nil,                               // 28: tine.control.v1.RenewResponse.LostReasonsEntry
-	(*Peer)(nil),                      // 29: tine.control.v1.Peer
-	(*StagingServers)(nil),            // 30: tine.control.v1.StagingServers
-	(*Pack)(nil),                      // 31: tine.control.v1.Pack
-	(*CheckpointID)(nil),              // 32: tine.control.v1.CheckpointID
-	(*Workspace)(nil),                 // 33: tine.control.v1.Workspace
-	(*Checkpoint)(nil),                // 34: tine.control.v1.Checkpoint
-	(*WorkspaceOptions)(nil),          // 35: tine.control.v1.WorkspaceOptions
-	(*MountIdentity)(nil),             // 36: tine.control.v1.MountIdentity
-	(*RewriteHint)(nil),               // 37: tine.control.v1.RewriteHint
-	(Purpose)(0),                      // 38: tine.control.v1.Purpose
-	(*timestamppb.Timestamp)(nil),     // 39: google.protobuf.Timestamp
-	(*PackID)(nil),                    // 40: tine.control.v1.PackID
-	(*Staging)(nil),                   // 41: tine.control.v1.Staging
+	(*ActivateRequest)(nil),           // 20: tine.control.v1.ActivateRequest
+	(*ActivateResponse)(nil),          // 21: tine.control.v1.ActivateResponse
+	(*RetainHeadRequest)(nil),         // 22: tine.control.v1.RetainHeadRequest
+	(*RetainHeadResponse)(nil),        // 23: tine.control.v1.RetainHeadResponse
+	(*PublishRequest)(nil),            // 24: tine.control.v1.PublishRequest
+	(*PublishResponse)(nil),           // 25: tine.control.v1.PublishResponse
+	(*ConfirmLeaseRequest)(nil),       // 26: tine.control.v1.ConfirmLeaseRequest
+	(*ConfirmLeaseResponse)(nil),      // 27: tine.control.v1.ConfirmLeaseResponse
+	(*LookupRequestRequest)(nil),      // 28: tine.control.v1.LookupRequestRequest
+	(*LookupRequestResponse)(nil),     // 29: tine.control.v1.LookupRequestResponse
+	nil,                               // 30: tine.control.v1.RenewResponse.LostReasonsEntry
+	(*Peer)(nil),                      // 31: tine.control.v1.Peer
+	(*StagingServers)(nil),            // 32: tine.control.v1.StagingServers
+	(*Pack)(nil),                      // 33: tine.control.v1.Pack
+	(*CheckpointID)(nil),              // 34: tine.control.v1.CheckpointID
+	(*Workspace)(nil),                 // 35: tine.control.v1.Workspace
+	(*Checkpoint)(nil),                // 36: tine.control.v1.Checkpoint
+	(*WorkspaceOptions)(nil),          // 37: tine.control.v1.WorkspaceOptions
+	(*MountIdentity)(nil),             // 38: tine.control.v1.MountIdentity
+	(*RewriteHint)(nil),               // 39: tine.control.v1.RewriteHint
+	(Purpose)(0),                      // 40: tine.control.v1.Purpose
+	(*timestamppb.Timestamp)(nil),     // 41: google.protobuf.Timestamp
+	(*PackID)(nil),                    // 42: tine.control.v1.PackID
+	(*Staging)(nil),                   // 43: tine.control.v1.Staging
 }
 var file_tine_control_v1_lease_proto_depIdxs = []int32{
-	28, // 0: tine.control.v1.RenewResponse.lost_reasons:type_name -> tine.control.v1.RenewResponse.LostReasonsEntry
-	29, // 1: tine.control.v1.RenewResponse.peers:type_name -> tine.control.v1.Peer
+	30, // 0: tine.control.v1.RenewResponse.lost_reasons:type_name -> tine.control.v1.RenewResponse.LostReasonsEntry
+	31, // 1: tine.control.v1.RenewResponse.peers:type_name -> tine.control.v1.Peer
 	4,  // 2: tine.control.v1.RenewResponse.other_instance:type_name -> tine.control.v1.SessionHolder
-	30, // 3: tine.control.v1.RenewResponse.staging_servers:type_name -> tine.control.v1.StagingServers
-	31, // 4: tine.control.v1.RenewResponse.missing_packs:type_name -> tine.control.v1.Pack
+	32, // 3: tine.control.v1.RenewResponse.staging_servers:type_name -> tine.control.v1.StagingServers
+	33, // 4: tine.control.v1.RenewResponse.missing_packs:type_name -> tine.control.v1.Pack
 	6,  // 5: tine.control.v1.Claim.checkpoints:type_name -> tine.control.v1.ClaimedCheckpoint
-	32, // 6: tine.control.v1.ClaimedCheckpoint.id:type_name -> tine.control.v1.CheckpointID
+	34, // 6: tine.control.v1.ClaimedCheckpoint.id:type_name -> tine.control.v1.CheckpointID
 	5,  // 7: tine.control.v1.ReconcileRequest.claims:type_name -> tine.control.v1.Claim
 	0,  // 8: tine.control.v1.ClaimResult.state:type_name -> tine.control.v1.ClaimState
-	33, // 9: tine.control.v1.ClaimResult.workspace:type_name -> tine.control.v1.Workspace
-	34, // 10: tine.control.v1.ClaimResult.published:type_name -> tine.control.v1.Checkpoint
-	34, // 11: tine.control.v1.ClaimResult.base:type_name -> tine.control.v1.Checkpoint
+	35, // 9: tine.control.v1.ClaimResult.workspace:type_name -> tine.control.v1.Workspace
+	36, // 10: tine.control.v1.ClaimResult.published:type_name -> tine.control.v1.Checkpoint
+	36, // 11: tine.control.v1.ClaimResult.base:type_name -> tine.control.v1.Checkpoint
 	8,  // 12: tine.control.v1.ReconcileResponse.results:type_name -> tine.control.v1.ClaimResult
-	35, // 13: tine.control.v1.ForkRequest.options:type_name -> tine.control.v1.WorkspaceOptions
-	36, // 14: tine.control.v1.ForkRequest.mount:type_name -> tine.control.v1.MountIdentity
-	33, // 15: tine.control.v1.ForkResponse.workspace:type_name -> tine.control.v1.Workspace
-	37, // 16: tine.control.v1.ForkResponse.rewrite_hint:type_name -> tine.control.v1.RewriteHint
-	36, // 17: tine.control.v1.AcquireRequest.mount:type_name -> tine.control.v1.MountIdentity
-	38, // 18: tine.control.v1.AcquireRequest.purpose:type_name -> tine.control.v1.Purpose
-	35, // 19: tine.control.v1.AcquireRequest.options:type_name -> tine.control.v1.WorkspaceOptions
-	33, // 20: tine.control.v1.AcquireResponse.workspace:type_name -> tine.control.v1.Workspace
-	37, // 21: tine.control.v1.AcquireResponse.rewrite_hint:type_name -> tine.control.v1.RewriteHint
-	36, // 22: tine.control.v1.PinRequest.mount:type_name -> tine.control.v1.MountIdentity
+	37, // 13: tine.control.v1.ForkRequest.options:type_name -> tine.control.v1.WorkspaceOptions
+	38, // 14: tine.control.v1.ForkRequest.mount:type_name -> tine.control.v1.MountIdentity
+	35, // 15: tine.control.v1.ForkResponse.workspace:type_name -> tine.control.v1.Workspace
+	39, // 16: tine.control.v1.ForkResponse.rewrite_hint:type_name -> tine.control.v1.RewriteHint
+	38, // 17: tine.control.v1.AcquireRequest.mount:type_name -> tine.control.v1.MountIdentity
+	40, // 18: tine.control.v1.AcquireRequest.purpose:type_name -> tine.control.v1.Purpose
+	37, // 19: tine.control.v1.AcquireRequest.options:type_name -> tine.control.v1.WorkspaceOptions
+	35, // 20: tine.control.v1.AcquireResponse.workspace:type_name -> tine.control.v1.Workspace
+	39, // 21: tine.control.v1.AcquireResponse.rewrite_hint:type_name -> tine.control.v1.RewriteHint
+	38, // 22: tine.control.v1.PinRequest.mount:type_name -> tine.control.v1.MountIdentity
 	1,  // 23: tine.control.v1.PinRequest.restore_step:type_name -> tine.control.v1.RestoreStep
-	34, // 24: tine.control.v1.PinResponse.checkpoint:type_name -> tine.control.v1.Checkpoint
-	35, // 25: tine.control.v1.PinResponse.options:type_name -> tine.control.v1.WorkspaceOptions
-	36, // 26: tine.control.v1.ReleaseRequest.mount:type_name -> tine.control.v1.MountIdentity
-	32, // 27: tine.control.v1.ConfirmCheckpointRequest.id:type_name -> tine.control.v1.CheckpointID
-	36, // 28: tine.control.v1.RetainHeadRequest.mount:type_name -> tine.control.v1.MountIdentity
-	39, // 29: tine.control.v1.RetainHeadRequest.restore_time:type_name -> google.protobuf.Timestamp
-	36, // 30: tine.control.v1.PublishRequest.mount:type_name -> tine.control.v1.MountIdentity
-	31, // 31: tine.control.v1.PublishRequest.packs:type_name -> tine.control.v1.Pack
-	32, // 32: tine.control.v1.PublishRequest.sources:type_name -> tine.control.v1.CheckpointID
-	40, // 33: tine.control.v1.PublishRequest.unconfirmed_packs:type_name -> tine.control.v1.PackID
-	41, // 34: tine.control.v1.PublishRequest.staging:type_name -> tine.control.v1.Staging
-	32, // 35: tine.control.v1.PublishRequest.restore_target:type_name -> tine.control.v1.CheckpointID
-	34, // 36: tine.control.v1.PublishResponse.checkpoint:type_name -> tine.control.v1.Checkpoint
-	35, // 37: tine.control.v1.PublishResponse.options:type_name -> tine.control.v1.WorkspaceOptions
-	37, // 38: tine.control.v1.PublishResponse.rewrite_hint:type_name -> tine.control.v1.RewriteHint
-	36, // 39: tine.control.v1.ConfirmLeaseRequest.mount:type_name -> tine.control.v1.MountIdentity
-	34, // 40: tine.control.v1.ConfirmLeaseResponse.checkpoint:type_name -> tine.control.v1.Checkpoint
-	35, // 41: tine.control.v1.ConfirmLeaseResponse.options:type_name -> tine.control.v1.WorkspaceOptions
-	34, // 42: tine.control.v1.LookupRequestResponse.checkpoint:type_name -> tine.control.v1.Checkpoint
-	43, // [43:43] is the sub-list for method output_type
-	43, // [43:43] is the sub-list for method input_type
-	43, // [43:43] is the sub-list for extension type_name
-	43, // [43:43] is the sub-list for extension extendee
-	0,  // [0:43] is the sub-list for field type_name
+	36, // 24: tine.control.v1.PinResponse.checkpoint:type_name -> tine.control.v1.Checkpoint
+	37, // 25: tine.control.v1.PinResponse.options:type_name -> tine.control.v1.WorkspaceOptions
+	38, // 26: tine.control.v1.ReleaseRequest.mount:type_name -> tine.control.v1.MountIdentity
+	34, // 27: tine.control.v1.ConfirmCheckpointRequest.id:type_name -> tine.control.v1.CheckpointID
+	38, // 28: tine.control.v1.ActivateRequest.mount:type_name -> tine.control.v1.MountIdentity
+	38, // 29: tine.control.v1.RetainHeadRequest.mount:type_name -> tine.control.v1.MountIdentity
+	41, // 30: tine.control.v1.RetainHeadRequest.restore_time:type_name -> google.protobuf.Timestamp
+	38, // 31: tine.control.v1.PublishRequest.mount:type_name -> tine.control.v1.MountIdentity
+	33, // 32: tine.control.v1.PublishRequest.packs:type_name -> tine.control.v1.Pack
+	34, // 33: tine.control.v1.PublishRequest.sources:type_name -> tine.control.v1.CheckpointID
+	42, // 34: tine.control.v1.PublishRequest.unconfirmed_packs:type_name -> tine.control.v1.PackID
+	43, // 35: tine.control.v1.PublishRequest.staging:type_name -> tine.control.v1.Staging
+	34, // 36: tine.control.v1.PublishRequest.restore_target:type_name -> tine.control.v1.CheckpointID
+	36, // 37: tine.control.v1.PublishResponse.checkpoint:type_name -> tine.control.v1.Checkpoint
+	37, // 38: tine.control.v1.PublishResponse.options:type_name -> tine.control.v1.WorkspaceOptions
+	39, // 39: tine.control.v1.PublishResponse.rewrite_hint:type_name -> tine.control.v1.RewriteHint
+	38, // 40: tine.control.v1.ConfirmLeaseRequest.mount:type_name -> tine.control.v1.MountIdentity
+	36, // 41: tine.control.v1.ConfirmLeaseResponse.checkpoint:type_name -> tine.control.v1.Checkpoint
+	37, // 42: tine.control.v1.ConfirmLeaseResponse.options:type_name -> tine.control.v1.WorkspaceOptions
+	36, // 43: tine.control.v1.LookupRequestResponse.checkpoint:type_name -> tine.control.v1.Checkpoint
+	44, // [44:44] is the sub-list for method output_type
+	44, // [44:44] is the sub-list for method input_type
+	44, // [44:44] is the sub-list for extension type_name
+	44, // [44:44] is the sub-list for extension extendee
+	0,  // [0:44] is the sub-list for field type_name
 }
 
 func init() { file_tine_control_v1_lease_proto_init() }
@@ -2668,7 +2785,7 @@ func file_tine_control_v1_lease_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_tine_control_v1_lease_proto_rawDesc), len(file_tine_control_v1_lease_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   27,
+			NumMessages:   29,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

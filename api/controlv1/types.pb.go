@@ -650,7 +650,10 @@ type MountIdentity struct {
 	HostId  string                 `protobuf:"bytes,1,opt,name=host_id,json=hostId,proto3" json:"host_id,omitempty"`
 	Session uint64                 `protobuf:"varint,2,opt,name=session,proto3" json:"session,omitempty"`
 	// Chosen by the host and never reused; at most 64 bytes.
-	MountId       string `protobuf:"bytes,3,opt,name=mount_id,json=mountId,proto3" json:"mount_id,omitempty"`
+	MountId string `protobuf:"bytes,3,opt,name=mount_id,json=mountId,proto3" json:"mount_id,omitempty"`
+	// In the mount's first call: no caller gets the mount before Activate. Until then any Reconcile that does not claim
+	// it releases it, also that of another instance.
+	IsProvisional bool `protobuf:"varint,4,opt,name=is_provisional,json=isProvisional,proto3" json:"is_provisional,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -704,6 +707,13 @@ func (x *MountIdentity) GetMountId() string {
 		return x.MountId
 	}
 	return ""
+}
+
+func (x *MountIdentity) GetIsProvisional() bool {
+	if x != nil {
+		return x.IsProvisional
+	}
+	return false
 }
 
 type PackID struct {
@@ -1011,11 +1021,12 @@ const file_tine_control_v1_types_proto_rawDesc = "" +
 	"\ahost_id\x18\x01 \x01(\tR\x06hostId\x12\x1b\n" +
 	"\thost_name\x18\x02 \x01(\tR\bhostName\x12\x19\n" +
 	"\bmount_id\x18\x03 \x01(\tR\amountId\x122\n" +
-	"\apurpose\x18\x04 \x01(\x0e2\x18.tine.control.v1.PurposeR\apurpose\"]\n" +
+	"\apurpose\x18\x04 \x01(\x0e2\x18.tine.control.v1.PurposeR\apurpose\"\x84\x01\n" +
 	"\rMountIdentity\x12\x17\n" +
 	"\ahost_id\x18\x01 \x01(\tR\x06hostId\x12\x18\n" +
 	"\asession\x18\x02 \x01(\x04R\asession\x12\x19\n" +
-	"\bmount_id\x18\x03 \x01(\tR\amountId\"q\n" +
+	"\bmount_id\x18\x03 \x01(\tR\amountId\x12%\n" +
+	"\x0eis_provisional\x18\x04 \x01(\bR\risProvisional\"q\n" +
 	"\x06PackID\x12!\n" +
 	"\fworkspace_id\x18\x01 \x01(\x04R\vworkspaceId\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12\x18\n" +

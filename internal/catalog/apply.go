@@ -115,6 +115,8 @@ func (t *transaction) execute() (any, error) {
 		return t.acquireLease(operation.Acquire)
 	case *catalogv1.Command_Pin:
 		return t.pinCheckpoint(operation.Pin)
+	case *catalogv1.Command_Activate:
+		return t.activateMount(operation.Activate)
 	case *catalogv1.Command_Release:
 		return t.releaseMount(operation.Release)
 	case *catalogv1.Command_Publish:

@@ -151,6 +151,8 @@ func checkCommand(command *catalogv1.Command) error {
 	case *catalogv1.Command_Pin:
 		r := operation.Pin
 		return cmp.Or(CheckRequestID(r.GetRequestId()), checkMountIdentity(r.GetMount()), checkRef(r.GetRef()))
+	case *catalogv1.Command_Activate:
+		return checkMountIdentity(operation.Activate.GetMount())
 	case *catalogv1.Command_Release:
 		return checkMountIdentity(operation.Release.GetMount())
 	case *catalogv1.Command_RetainHead:

@@ -80,7 +80,7 @@ func (t *transaction) getOrCreateMount(host *catalogv1.Host, mountID string) *ca
 	}
 	host.MountCount++
 	t.putHost(host)
-	return &catalogv1.Mount{HostId: host.GetId(), Id: mountID}
+	return &catalogv1.Mount{HostId: host.GetId(), Id: mountID, IsProvisional: t.startsProvisionalMount()}
 }
 
 // deleteMount ends a mount's lease and pins. The caller stores host.

@@ -154,6 +154,7 @@ func (t *transaction) appendCheckpoint(
 	mount.Published = getCheckpointID(checkpoint)
 	mount.ClosedAttempt = request.GetAttempt()
 	mount.PublishedNonce = request.GetNonce()
+	mount.IsProvisional = false
 	t.putMount(mount)
 	if target := request.GetRestoreTarget(); target.GetWorkspaceId() == workspace.GetId() {
 		workspace.RestoreTargets = removeSequence(workspace.GetRestoreTargets(), target.GetSequence())

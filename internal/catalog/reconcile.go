@@ -29,6 +29,7 @@ func (t *transaction) reconcileHost(request *controlv1.ReconcileRequest) (*contr
 	attemptBase := uint64(host.GetAttemptPrefix()) << attemptCounterBits
 	return &controlv1.ReconcileResponse{
 		Session: host.GetSession(), AttemptBase: attemptBase, FlushBases: t.cluster.GetFlushBases(),
+		SupportsActivation: !t.isBeforeVersion4(),
 	}, nil
 }
 
@@ -59,6 +60,7 @@ func (t *transaction) startSession(host *catalogv1.Host, request *controlv1.Reco
 		claims[claim.GetMountId()] = claim
 	}
 	mounts := t.listMounts(host.GetId())
+	t.resolveProvisionalMounts(host, mounts, claims)
 	isForeign := t.selectForeignMounts(host, mounts, request)
 	hasWrapped := false
 	if !t.isVersion1() {

@@ -12,6 +12,7 @@ import (
 // A session with a new instance id is that of a rebooted host, of an old disk, or of a clone whose original is only
 // stalled. The catalog cannot tell which, so the mounts that it does not claim may still hold unsaved changes. Their
 // pins move to an expired host id, until the replaced process pins them itself, or an operator removes the id.
+// A reboot leaves no such mount: a new one is provisional until it is on the disk, and the disk lists the ended ones.
 
 const replacedInstanceReason = "another daemon with the same host id has replaced its session"
 
@@ -40,7 +41,7 @@ func (t *transaction) selectForeignMounts(
 	}
 	isForeign := map[string]bool{}
 	for _, mount := range mounts {
-		isForeign[mount.GetId()] = mayHaveFiles(mount)
+		isForeign[mount.GetId()] = mayHaveFiles(mount) && !mount.GetIsProvisional()
 	}
 	for _, id := range request.GetEndedMountIds() {
 		delete(isForeign, id)

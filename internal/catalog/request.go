@@ -211,6 +211,7 @@ func (r *Reader) LookupRequest(request *controlv1.LookupRequestRequest) (*contro
 		Fingerprint:   stored.GetFingerprint(),
 
 		SourceFingerprint: stored.GetSourceFingerprint(),
+		IsMountAbandoned:  r.isMountAbandoned(stored),
 	}
 	return response, r.err
 }

@@ -62,6 +62,13 @@ func (c *Client) Pin(ctx context.Context, request *controlv1.PinRequest) (*contr
 	return invoke(ctx, c, p, service.Pin, ensureRequestID(request))
 }
 
+// Activate ends the provisional state of a mount.
+func (c *Client) Activate(
+	ctx context.Context, request *controlv1.ActivateRequest,
+) (*controlv1.ActivateResponse, error) {
+	return invoke(ctx, c, policy{name: "Activate", isMutating: true}, service.Activate, request)
+}
+
 // Release ends a mount's lease and pins.
 func (c *Client) Release(ctx context.Context, request *controlv1.ReleaseRequest) (*controlv1.ReleaseResponse, error) {
 	return invoke(ctx, c, policy{name: "Release", isMutating: true}, service.Release, request)

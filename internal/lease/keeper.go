@@ -29,6 +29,7 @@ type Service interface {
 	Fork(ctx context.Context, request *controlv1.ForkRequest) (*controlv1.ForkResponse, error)
 	Acquire(ctx context.Context, request *controlv1.AcquireRequest) (*controlv1.AcquireResponse, error)
 	Pin(ctx context.Context, request *controlv1.PinRequest) (*controlv1.PinResponse, error)
+	Activate(ctx context.Context, request *controlv1.ActivateRequest) (*controlv1.ActivateResponse, error)
 	Release(ctx context.Context, request *controlv1.ReleaseRequest) (*controlv1.ReleaseResponse, error)
 	Publish(ctx context.Context, request *controlv1.PublishRequest) (*controlv1.PublishResponse, error)
 	RetainHead(ctx context.Context, request *controlv1.RetainHeadRequest) (*controlv1.RetainHeadResponse, error)
@@ -97,6 +98,8 @@ type Keeper struct {
 	unsavedFlushBases []uint64
 	// attemptBase is that of session.
 	attemptBase uint64
+	// supportsActivation is that of session. callSemaphore guards it.
+	supportsActivation bool
 	// sessionToken is in every Reconcile since the one that started session. It is empty if there has been none.
 	sessionToken string
 	duplicates   duplicateDetector

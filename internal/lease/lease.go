@@ -75,6 +75,8 @@ type Lease struct {
 	mountID string
 
 	state State
+	// isProvisional is true from the first request until Activate is called.
+	isProvisional bool
 	// attempt is the highest attempt that has begun.
 	attempt uint64
 	// sentDigest is that of the last Publish, which may have committed without a reply.
@@ -166,8 +168,9 @@ func (k *Keeper) openWithID(
 	ctx context.Context, mountID string, claimsInDoubt bool,
 	send func(ctx context.Context, l *Lease, identity *controlv1.MountIdentity) error,
 ) (opened *Lease, err error) {
-	l := &Lease{keeper: k, mountID: mountID}
+	l := &Lease{keeper: k, mountID: mountID, isProvisional: true}
 	err = l.call(ctx, func(ctx context.Context, identity *controlv1.MountIdentity) error {
+		identity.IsProvisional = k.supportsActivation
 		err := send(ctx, l, identity)
 		isInDoubt := errcode.Classify(err) == errcode.OutcomeUnknown
 		l.update(func() {
@@ -181,4 +184,17 @@ func (k *Keeper) openWithID(
 		return err
 	})
 	return opened, err
+}
+
+// Activate must follow the durable record of a new mount, and succeed before a job gets that. Until then the service
+// releases the lease and its pins as soon as any daemon with this host id reconciles without it. It may be repeated.
+func (l *Lease) Activate(ctx context.Context) error {
+	l.update(func() { l.isProvisional = false })
+	return l.call(ctx, func(ctx context.Context, identity *controlv1.MountIdentity) error {
+		if !l.keeper.supportsActivation {
+			return nil
+		}
+		_, err := l.keeper.config.Service.Activate(ctx, &controlv1.ActivateRequest{Mount: identity})
+		return err
+	})
 }

@@ -113,6 +113,7 @@ func (k *Keeper) reconcile(ctx context.Context) error {
 	}
 	k.session = response.GetSession()
 	k.attemptBase = response.GetAttemptBase()
+	k.supportsActivation = response.GetSupportsActivation()
 	k.sessionToken = ""
 	k.isReconciled = len(k.reconcileSignal) == 0 // Otherwise the claims have changed since the request.
 	k.extendDeadline(sentAt, response.GetGraceNanoseconds())
@@ -147,14 +148,15 @@ func (k *Keeper) buildReconcileRequest(expectedSession uint64) (*controlv1.Recon
 		HostId: k.config.HostID, ExpectedSession: expectedSession, PeerAddress: k.config.PeerAddress,
 		InstanceId: k.config.InstanceID, SessionToken: k.sessionToken,
 	}
-	if k.session != 0 && len(k.endedMountIDs) <= catalog.MaxClaimCount {
-		request.KnowsAllMounts = true
-		request.EndedMountIds = slices.Collect(maps.Keys(k.endedMountIDs))
-	}
+	endedIDs := slices.Collect(maps.Keys(k.endedMountIDs))
+	request.EndedMountIds = endedIDs[:min(len(endedIDs), catalog.MaxClaimCount)]
+	request.KnowsAllMounts = k.session != 0 && len(endedIDs) <= catalog.MaxClaimCount
 	var claimed []*Lease
 	for _, l := range k.leases {
 		claimed = append(claimed, l)
-		claim := &controlv1.Claim{MountId: l.mountID, SyncedAttempt: l.attempt, IsLost: l.state.Phase == Lost}
+		claim := &controlv1.Claim{
+			MountId: l.mountID, SyncedAttempt: l.attempt, IsLost: l.state.Phase == Lost, IsProvisional: l.isProvisional,
+		}
 		if l.attempt == UnknownAttempt {
 			claim.SyncedAttempt = 0
 			claim.IsAttemptUnknown = true

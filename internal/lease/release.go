@@ -18,6 +18,20 @@ func (l *Lease) Release(ctx context.Context) {
 	l.sendRelease(ctx, false)
 }
 
+// AdoptEnded is Adopt for a mount that an earlier process has removed. The next reconciliation releases it.
+func (k *Keeper) AdoptEnded(mountID string) {
+	k.mutex.Lock()
+	defer k.mutex.Unlock()
+	k.endedMountIDs[mountID] = true
+}
+
+// MayHavePins reports whether mountID has been opened or adopted, and the service has not confirmed its release.
+func (k *Keeper) MayHavePins(mountID string) bool {
+	k.mutex.Lock()
+	defer k.mutex.Unlock()
+	return k.leases[mountID] != nil || k.endedMountIDs[mountID]
+}
+
 // ReleaseKeepingPins is Release for the lease alone, which is then Lost. The pins remain until Release.
 func (l *Lease) ReleaseKeepingPins(ctx context.Context) {
 	var wasHeld bool

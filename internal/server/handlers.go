@@ -33,6 +33,13 @@ func (s *server) Pin(
 	return executeCall[controlv1.PinResponse](ctx, s, request.Header(), command)
 }
 
+func (s *server) Activate(
+	ctx context.Context, request *connect.Request[controlv1.ActivateRequest],
+) (*connect.Response[controlv1.ActivateResponse], error) {
+	command := &catalogv1.Command{Operation: &catalogv1.Command_Activate{Activate: request.Msg}}
+	return executeCall[controlv1.ActivateResponse](ctx, s, request.Header(), command)
+}
+
 func (s *server) Release(
 	ctx context.Context, request *connect.Request[controlv1.ReleaseRequest],
 ) (*connect.Response[controlv1.ReleaseResponse], error) {

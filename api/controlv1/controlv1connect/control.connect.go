@@ -44,6 +44,8 @@ const (
 	ControlServiceAcquireProcedure = "/tine.control.v1.ControlService/Acquire"
 	// ControlServicePinProcedure is the fully-qualified name of the ControlService's Pin RPC.
 	ControlServicePinProcedure = "/tine.control.v1.ControlService/Pin"
+	// ControlServiceActivateProcedure is the fully-qualified name of the ControlService's Activate RPC.
+	ControlServiceActivateProcedure = "/tine.control.v1.ControlService/Activate"
 	// ControlServiceReleaseProcedure is the fully-qualified name of the ControlService's Release RPC.
 	ControlServiceReleaseProcedure = "/tine.control.v1.ControlService/Release"
 	// ControlServicePublishProcedure is the fully-qualified name of the ControlService's Publish RPC.
@@ -130,6 +132,8 @@ type ControlServiceClient interface {
 	Acquire(context.Context, *connect.Request[controlv1.AcquireRequest]) (*connect.Response[controlv1.AcquireResponse], error)
 	// Pin resolves a ref and protects it from collection until the mount is released.
 	Pin(context.Context, *connect.Request[controlv1.PinRequest]) (*connect.Response[controlv1.PinResponse], error)
+	// Activate ends the provisional state of a mount whose record is durable on its host. It is idempotent.
+	Activate(context.Context, *connect.Request[controlv1.ActivateRequest]) (*connect.Response[controlv1.ActivateResponse], error)
 	// Release ends a mount's lease and pins. It is idempotent.
 	Release(context.Context, *connect.Request[controlv1.ReleaseRequest]) (*connect.Response[controlv1.ReleaseResponse], error)
 	// Publish appends a checkpoint. A lost lease or stale epoch is fenced; a parent that is not the head, or a closed
@@ -213,6 +217,12 @@ func NewControlServiceClient(httpClient connect.HTTPClient, baseURL string, opts
 			httpClient,
 			baseURL+ControlServicePinProcedure,
 			connect.WithSchema(controlServiceMethods.ByName("Pin")),
+			connect.WithClientOptions(opts...),
+		),
+		activate: connect.NewClient[controlv1.ActivateRequest, controlv1.ActivateResponse](
+			httpClient,
+			baseURL+ControlServiceActivateProcedure,
+			connect.WithSchema(controlServiceMethods.ByName("Activate")),
 			connect.WithClientOptions(opts...),
 		),
 		release: connect.NewClient[controlv1.ReleaseRequest, controlv1.ReleaseResponse](
@@ -381,6 +391,7 @@ type controlServiceClient struct {
 	fork              *connect.Client[controlv1.ForkRequest, controlv1.ForkResponse]
 	acquire           *connect.Client[controlv1.AcquireRequest, controlv1.AcquireResponse]
 	pin               *connect.Client[controlv1.PinRequest, controlv1.PinResponse]
+	activate          *connect.Client[controlv1.ActivateRequest, controlv1.ActivateResponse]
 	release           *connect.Client[controlv1.ReleaseRequest, controlv1.ReleaseResponse]
 	publish           *connect.Client[controlv1.PublishRequest, controlv1.PublishResponse]
 	retainHead        *connect.Client[controlv1.RetainHeadRequest, controlv1.RetainHeadResponse]
@@ -432,6 +443,11 @@ func (c *controlServiceClient) Acquire(ctx context.Context, req *connect.Request
 // Pin calls tine.control.v1.ControlService.Pin.
 func (c *controlServiceClient) Pin(ctx context.Context, req *connect.Request[controlv1.PinRequest]) (*connect.Response[controlv1.PinResponse], error) {
 	return c.pin.CallUnary(ctx, req)
+}
+
+// Activate calls tine.control.v1.ControlService.Activate.
+func (c *controlServiceClient) Activate(ctx context.Context, req *connect.Request[controlv1.ActivateRequest]) (*connect.Response[controlv1.ActivateResponse], error) {
+	return c.activate.CallUnary(ctx, req)
 }
 
 // Release calls tine.control.v1.ControlService.Release.
@@ -575,6 +591,8 @@ type ControlServiceHandler interface {
 	Acquire(context.Context, *connect.Request[controlv1.AcquireRequest]) (*connect.Response[controlv1.AcquireResponse], error)
 	// Pin resolves a ref and protects it from collection until the mount is released.
 	Pin(context.Context, *connect.Request[controlv1.PinRequest]) (*connect.Response[controlv1.PinResponse], error)
+	// Activate ends the provisional state of a mount whose record is durable on its host. It is idempotent.
+	Activate(context.Context, *connect.Request[controlv1.ActivateRequest]) (*connect.Response[controlv1.ActivateResponse], error)
 	// Release ends a mount's lease and pins. It is idempotent.
 	Release(context.Context, *connect.Request[controlv1.ReleaseRequest]) (*connect.Response[controlv1.ReleaseResponse], error)
 	// Publish appends a checkpoint. A lost lease or stale epoch is fenced; a parent that is not the head, or a closed
@@ -654,6 +672,12 @@ func NewControlServiceHandler(svc ControlServiceHandler, opts ...connect.Handler
 		ControlServicePinProcedure,
 		svc.Pin,
 		connect.WithSchema(controlServiceMethods.ByName("Pin")),
+		connect.WithHandlerOptions(opts...),
+	)
+	controlServiceActivateHandler := connect.NewUnaryHandler(
+		ControlServiceActivateProcedure,
+		svc.Activate,
+		connect.WithSchema(controlServiceMethods.ByName("Activate")),
 		connect.WithHandlerOptions(opts...),
 	)
 	controlServiceReleaseHandler := connect.NewUnaryHandler(
@@ -824,6 +848,8 @@ func NewControlServiceHandler(svc ControlServiceHandler, opts ...connect.Handler
 			controlServiceAcquireHandler.ServeHTTP(w, r)
 		case ControlServicePinProcedure:
 			controlServicePinHandler.ServeHTTP(w, r)
+		case ControlServiceActivateProcedure:
+			controlServiceActivateHandler.ServeHTTP(w, r)
 		case ControlServiceReleaseProcedure:
 			controlServiceReleaseHandler.ServeHTTP(w, r)
 		case ControlServicePublishProcedure:
@@ -903,6 +929,10 @@ func (UnimplementedControlServiceHandler) Acquire(context.Context, *connect.Requ
 
 func (UnimplementedControlServiceHandler) Pin(context.Context, *connect.Request[controlv1.PinRequest]) (*connect.Response[controlv1.PinResponse], error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("tine.control.v1.ControlService.Pin is not implemented"))
+}
+
+func (UnimplementedControlServiceHandler) Activate(context.Context, *connect.Request[controlv1.ActivateRequest]) (*connect.Response[controlv1.ActivateResponse], error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("tine.control.v1.ControlService.Activate is not implemented"))
 }
 
 func (UnimplementedControlServiceHandler) Release(context.Context, *connect.Request[controlv1.ReleaseRequest]) (*connect.Response[controlv1.ReleaseResponse], error) {

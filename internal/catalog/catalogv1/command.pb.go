@@ -59,6 +59,7 @@ type Command struct {
 	//	*Command_SetCollection
 	//	*Command_RemoveHost
 	//	*Command_RetainHead
+	//	*Command_Activate
 	//	*Command_Lapse
 	//	*Command_Fence
 	//	*Command_ExpireRequests
@@ -295,6 +296,15 @@ func (x *Command) GetRetainHead() *controlv1.RetainHeadRequest {
 	if x != nil {
 		if x, ok := x.Operation.(*Command_RetainHead); ok {
 			return x.RetainHead
+		}
+	}
+	return nil
+}
+
+func (x *Command) GetActivate() *controlv1.ActivateRequest {
+	if x != nil {
+		if x, ok := x.Operation.(*Command_Activate); ok {
+			return x.Activate
 		}
 	}
 	return nil
@@ -541,6 +551,10 @@ type Command_RetainHead struct {
 	RetainHead *controlv1.RetainHeadRequest `protobuf:"bytes,21,opt,name=retain_head,json=retainHead,proto3,oneof"`
 }
 
+type Command_Activate struct {
+	Activate *controlv1.ActivateRequest `protobuf:"bytes,22,opt,name=activate,proto3,oneof"`
+}
+
 type Command_Lapse struct {
 	Lapse *Lapse `protobuf:"bytes,30,opt,name=lapse,proto3,oneof"`
 }
@@ -648,6 +662,8 @@ func (*Command_SetCollection) isCommand_Operation() {}
 func (*Command_RemoveHost) isCommand_Operation() {}
 
 func (*Command_RetainHead) isCommand_Operation() {}
+
+func (*Command_Activate) isCommand_Operation() {}
 
 func (*Command_Lapse) isCommand_Operation() {}
 
@@ -1966,7 +1982,7 @@ var File_tine_catalog_v1_command_proto protoreflect.FileDescriptor
 
 const file_tine_catalog_v1_command_proto_rawDesc = "" +
 	"\n" +
-	"\x1dtine/catalog/v1/command.proto\x12\x0ftine.catalog.v1\x1a\x1atine/catalog/v1/rows.proto\x1a\x1dtine/control/v1/cluster.proto\x1a\x1btine/control/v1/lease.proto\x1a\x1btine/control/v1/types.proto\x1a\x1ftine/control/v1/workspace.proto\"\x8a\x14\n" +
+	"\x1dtine/catalog/v1/command.proto\x12\x0ftine.catalog.v1\x1a\x1atine/catalog/v1/rows.proto\x1a\x1dtine/control/v1/cluster.proto\x1a\x1btine/control/v1/lease.proto\x1a\x1btine/control/v1/types.proto\x1a\x1ftine/control/v1/workspace.proto\"\xca\x14\n" +
 	"\aCommand\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12\x12\n" +
 	"\x04time\x18\x02 \x01(\x03R\x04time\x12\x16\n" +
@@ -1993,7 +2009,8 @@ const file_tine_catalog_v1_command_proto_rawDesc = "" +
 	"\vremove_host\x18\x14 \x01(\v2\".tine.control.v1.RemoveHostRequestH\x00R\n" +
 	"removeHost\x12E\n" +
 	"\vretain_head\x18\x15 \x01(\v2\".tine.control.v1.RetainHeadRequestH\x00R\n" +
-	"retainHead\x12.\n" +
+	"retainHead\x12>\n" +
+	"\bactivate\x18\x16 \x01(\v2 .tine.control.v1.ActivateRequestH\x00R\bactivate\x12.\n" +
 	"\x05lapse\x18\x1e \x01(\v2\x16.tine.catalog.v1.LapseH\x00R\x05lapse\x12.\n" +
 	"\x05fence\x18\x1f \x01(\v2\x16.tine.catalog.v1.FenceH\x00R\x05fence\x12J\n" +
 	"\x0fexpire_requests\x18  \x01(\v2\x1f.tine.catalog.v1.ExpireRequestsH\x00R\x0eexpireRequests\x12P\n" +
@@ -2170,10 +2187,11 @@ var file_tine_catalog_v1_command_proto_goTypes = []any{
 	(*controlv1.SetCollectionRequest)(nil),   // 33: tine.control.v1.SetCollectionRequest
 	(*controlv1.RemoveHostRequest)(nil),      // 34: tine.control.v1.RemoveHostRequest
 	(*controlv1.RetainHeadRequest)(nil),      // 35: tine.control.v1.RetainHeadRequest
-	(*controlv1.CheckpointID)(nil),           // 36: tine.control.v1.CheckpointID
-	(*controlv1.PackID)(nil),                 // 37: tine.control.v1.PackID
-	(*Frontier)(nil),                         // 38: tine.catalog.v1.Frontier
-	(*controlv1.RewriteHint)(nil),            // 39: tine.control.v1.RewriteHint
+	(*controlv1.ActivateRequest)(nil),        // 36: tine.control.v1.ActivateRequest
+	(*controlv1.CheckpointID)(nil),           // 37: tine.control.v1.CheckpointID
+	(*controlv1.PackID)(nil),                 // 38: tine.control.v1.PackID
+	(*Frontier)(nil),                         // 39: tine.catalog.v1.Frontier
+	(*controlv1.RewriteHint)(nil),            // 40: tine.control.v1.RewriteHint
 }
 var file_tine_catalog_v1_command_proto_depIdxs = []int32{
 	24, // 0: tine.catalog.v1.Command.reconcile:type_name -> tine.control.v1.ReconcileRequest
@@ -2188,48 +2206,49 @@ var file_tine_catalog_v1_command_proto_depIdxs = []int32{
 	33, // 9: tine.catalog.v1.Command.set_collection:type_name -> tine.control.v1.SetCollectionRequest
 	34, // 10: tine.catalog.v1.Command.remove_host:type_name -> tine.control.v1.RemoveHostRequest
 	35, // 11: tine.catalog.v1.Command.retain_head:type_name -> tine.control.v1.RetainHeadRequest
-	1,  // 12: tine.catalog.v1.Command.lapse:type_name -> tine.catalog.v1.Lapse
-	2,  // 13: tine.catalog.v1.Command.fence:type_name -> tine.catalog.v1.Fence
-	7,  // 14: tine.catalog.v1.Command.expire_requests:type_name -> tine.catalog.v1.ExpireRequests
-	8,  // 15: tine.catalog.v1.Command.expire_workspaces:type_name -> tine.catalog.v1.ExpireWorkspaces
-	13, // 16: tine.catalog.v1.Command.collect:type_name -> tine.catalog.v1.Collect
-	3,  // 17: tine.catalog.v1.Command.bind_store:type_name -> tine.catalog.v1.BindStore
-	4,  // 18: tine.catalog.v1.Command.record_audit:type_name -> tine.catalog.v1.RecordAudit
-	5,  // 19: tine.catalog.v1.Command.expire_hosts:type_name -> tine.catalog.v1.ExpireHosts
-	9,  // 20: tine.catalog.v1.Command.begin_backup:type_name -> tine.catalog.v1.BeginBackup
-	10, // 21: tine.catalog.v1.Command.end_backup:type_name -> tine.catalog.v1.EndBackup
-	6,  // 22: tine.catalog.v1.Command.repeat_removal:type_name -> tine.catalog.v1.RepeatRemoval
-	11, // 23: tine.catalog.v1.Command.release_backup:type_name -> tine.catalog.v1.ReleaseBackup
-	12, // 24: tine.catalog.v1.Command.release_earlier_backups:type_name -> tine.catalog.v1.ReleaseEarlierBackups
-	15, // 25: tine.catalog.v1.Command.register_staging:type_name -> tine.catalog.v1.RegisterStaging
-	16, // 26: tine.catalog.v1.Command.retire_staging:type_name -> tine.catalog.v1.RetireStaging
-	17, // 27: tine.catalog.v1.Command.begin_flush:type_name -> tine.catalog.v1.BeginFlush
-	18, // 28: tine.catalog.v1.Command.record_stored:type_name -> tine.catalog.v1.RecordStored
-	22, // 29: tine.catalog.v1.Command.record_lost:type_name -> tine.catalog.v1.RecordLost
-	23, // 30: tine.catalog.v1.Command.roll_back:type_name -> tine.catalog.v1.RollBack
-	20, // 31: tine.catalog.v1.Command.begin_copy:type_name -> tine.catalog.v1.BeginCopy
-	21, // 32: tine.catalog.v1.Command.record_copy:type_name -> tine.catalog.v1.RecordCopy
-	36, // 33: tine.catalog.v1.RecordAudit.intact:type_name -> tine.control.v1.CheckpointID
-	36, // 34: tine.catalog.v1.RecordAudit.corrupt:type_name -> tine.control.v1.CheckpointID
-	36, // 35: tine.catalog.v1.RecordAudit.cursor:type_name -> tine.control.v1.CheckpointID
-	14, // 36: tine.catalog.v1.Collect.workspaces:type_name -> tine.catalog.v1.WorkspaceCollection
-	37, // 37: tine.catalog.v1.Collect.released_packs:type_name -> tine.control.v1.PackID
-	37, // 38: tine.catalog.v1.WorkspaceCollection.dead_packs:type_name -> tine.control.v1.PackID
-	37, // 39: tine.catalog.v1.WorkspaceCollection.deferred_packs:type_name -> tine.control.v1.PackID
-	38, // 40: tine.catalog.v1.WorkspaceCollection.frontiers:type_name -> tine.catalog.v1.Frontier
-	37, // 41: tine.catalog.v1.WorkspaceCollection.sparse_packs:type_name -> tine.control.v1.PackID
-	39, // 42: tine.catalog.v1.WorkspaceCollection.rewrite_hint:type_name -> tine.control.v1.RewriteHint
-	37, // 43: tine.catalog.v1.BeginFlush.packs:type_name -> tine.control.v1.PackID
-	19, // 44: tine.catalog.v1.RecordStored.packs:type_name -> tine.catalog.v1.StoredPack
-	37, // 45: tine.catalog.v1.StoredPack.id:type_name -> tine.control.v1.PackID
-	37, // 46: tine.catalog.v1.BeginCopy.id:type_name -> tine.control.v1.PackID
-	19, // 47: tine.catalog.v1.RecordCopy.pack:type_name -> tine.catalog.v1.StoredPack
-	37, // 48: tine.catalog.v1.RecordLost.packs:type_name -> tine.control.v1.PackID
-	49, // [49:49] is the sub-list for method output_type
-	49, // [49:49] is the sub-list for method input_type
-	49, // [49:49] is the sub-list for extension type_name
-	49, // [49:49] is the sub-list for extension extendee
-	0,  // [0:49] is the sub-list for field type_name
+	36, // 12: tine.catalog.v1.Command.activate:type_name -> tine.control.v1.ActivateRequest
+	1,  // 13: tine.catalog.v1.Command.lapse:type_name -> tine.catalog.v1.Lapse
+	2,  // 14: tine.catalog.v1.Command.fence:type_name -> tine.catalog.v1.Fence
+	7,  // 15: tine.catalog.v1.Command.expire_requests:type_name -> tine.catalog.v1.ExpireRequests
+	8,  // 16: tine.catalog.v1.Command.expire_workspaces:type_name -> tine.catalog.v1.ExpireWorkspaces
+	13, // 17: tine.catalog.v1.Command.collect:type_name -> tine.catalog.v1.Collect
+	3,  // 18: tine.catalog.v1.Command.bind_store:type_name -> tine.catalog.v1.BindStore
+	4,  // 19: tine.catalog.v1.Command.record_audit:type_name -> tine.catalog.v1.RecordAudit
+	5,  // 20: tine.catalog.v1.Command.expire_hosts:type_name -> tine.catalog.v1.ExpireHosts
+	9,  // 21: tine.catalog.v1.Command.begin_backup:type_name -> tine.catalog.v1.BeginBackup
+	10, // 22: tine.catalog.v1.Command.end_backup:type_name -> tine.catalog.v1.EndBackup
+	6,  // 23: tine.catalog.v1.Command.repeat_removal:type_name -> tine.catalog.v1.RepeatRemoval
+	11, // 24: tine.catalog.v1.Command.release_backup:type_name -> tine.catalog.v1.ReleaseBackup
+	12, // 25: tine.catalog.v1.Command.release_earlier_backups:type_name -> tine.catalog.v1.ReleaseEarlierBackups
+	15, // 26: tine.catalog.v1.Command.register_staging:type_name -> tine.catalog.v1.RegisterStaging
+	16, // 27: tine.catalog.v1.Command.retire_staging:type_name -> tine.catalog.v1.RetireStaging
+	17, // 28: tine.catalog.v1.Command.begin_flush:type_name -> tine.catalog.v1.BeginFlush
+	18, // 29: tine.catalog.v1.Command.record_stored:type_name -> tine.catalog.v1.RecordStored
+	22, // 30: tine.catalog.v1.Command.record_lost:type_name -> tine.catalog.v1.RecordLost
+	23, // 31: tine.catalog.v1.Command.roll_back:type_name -> tine.catalog.v1.RollBack
+	20, // 32: tine.catalog.v1.Command.begin_copy:type_name -> tine.catalog.v1.BeginCopy
+	21, // 33: tine.catalog.v1.Command.record_copy:type_name -> tine.catalog.v1.RecordCopy
+	37, // 34: tine.catalog.v1.RecordAudit.intact:type_name -> tine.control.v1.CheckpointID
+	37, // 35: tine.catalog.v1.RecordAudit.corrupt:type_name -> tine.control.v1.CheckpointID
+	37, // 36: tine.catalog.v1.RecordAudit.cursor:type_name -> tine.control.v1.CheckpointID
+	14, // 37: tine.catalog.v1.Collect.workspaces:type_name -> tine.catalog.v1.WorkspaceCollection
+	38, // 38: tine.catalog.v1.Collect.released_packs:type_name -> tine.control.v1.PackID
+	38, // 39: tine.catalog.v1.WorkspaceCollection.dead_packs:type_name -> tine.control.v1.PackID
+	38, // 40: tine.catalog.v1.WorkspaceCollection.deferred_packs:type_name -> tine.control.v1.PackID
+	39, // 41: tine.catalog.v1.WorkspaceCollection.frontiers:type_name -> tine.catalog.v1.Frontier
+	38, // 42: tine.catalog.v1.WorkspaceCollection.sparse_packs:type_name -> tine.control.v1.PackID
+	40, // 43: tine.catalog.v1.WorkspaceCollection.rewrite_hint:type_name -> tine.control.v1.RewriteHint
+	38, // 44: tine.catalog.v1.BeginFlush.packs:type_name -> tine.control.v1.PackID
+	19, // 45: tine.catalog.v1.RecordStored.packs:type_name -> tine.catalog.v1.StoredPack
+	38, // 46: tine.catalog.v1.StoredPack.id:type_name -> tine.control.v1.PackID
+	38, // 47: tine.catalog.v1.BeginCopy.id:type_name -> tine.control.v1.PackID
+	19, // 48: tine.catalog.v1.RecordCopy.pack:type_name -> tine.catalog.v1.StoredPack
+	38, // 49: tine.catalog.v1.RecordLost.packs:type_name -> tine.control.v1.PackID
+	50, // [50:50] is the sub-list for method output_type
+	50, // [50:50] is the sub-list for method input_type
+	50, // [50:50] is the sub-list for extension type_name
+	50, // [50:50] is the sub-list for extension extendee
+	0,  // [0:50] is the sub-list for field type_name
 }
 
 func init() { file_tine_catalog_v1_command_proto_init() }
@@ -2251,6 +2270,7 @@ func file_tine_catalog_v1_command_proto_init() {
 		(*Command_SetCollection)(nil),
 		(*Command_RemoveHost)(nil),
 		(*Command_RetainHead)(nil),
+		(*Command_Activate)(nil),
 		(*Command_Lapse)(nil),
 		(*Command_Fence)(nil),
 		(*Command_ExpireRequests)(nil),

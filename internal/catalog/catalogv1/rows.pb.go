@@ -589,7 +589,9 @@ type Mount struct {
 	// Its lease had PURPOSE_IMPORT. It is false before format version 3.
 	IsImport bool `protobuf:"varint,12,opt,name=is_import,json=isImport,proto3" json:"is_import,omitempty"`
 	// A call that only reads, such as an export, created the row. It is false before format version 4.
-	IsReader      bool `protobuf:"varint,13,opt,name=is_reader,json=isReader,proto3" json:"is_reader,omitempty"`
+	IsReader bool `protobuf:"varint,13,opt,name=is_reader,json=isReader,proto3" json:"is_reader,omitempty"`
+	// MountIdentity.is_provisional, until the host activates or claims the mount, or publishes from it.
+	IsProvisional bool `protobuf:"varint,14,opt,name=is_provisional,json=isProvisional,proto3" json:"is_provisional,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -715,6 +717,13 @@ func (x *Mount) GetIsReader() bool {
 	return false
 }
 
+func (x *Mount) GetIsProvisional() bool {
+	if x != nil {
+		return x.IsProvisional
+	}
+	return false
+}
+
 type Lease struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	HostId  string                 `protobuf:"bytes,1,opt,name=host_id,json=hostId,proto3" json:"host_id,omitempty"`
@@ -822,6 +831,8 @@ type Workspace struct {
 	RestoreTargets []uint64 `protobuf:"varint,22,rep,packed,name=restore_targets,json=restoreTargets,proto3" json:"restore_targets,omitempty"`
 	// The expired lease that an import replaced. Its mount can get it back until an import publishes.
 	ReplacedLease *Lease `protobuf:"bytes,23,opt,name=replaced_lease,json=replacedLease,proto3" json:"replaced_lease,omitempty"`
+	// The last mount whose lease a Reconcile ended while it was provisional.
+	AbandonedMountId string `protobuf:"bytes,24,opt,name=abandoned_mount_id,json=abandonedMountId,proto3" json:"abandoned_mount_id,omitempty"`
 	// The last checkpoint before the first one with a staged or lost pack; absent if there is no such pack.
 	CompleteSequence *uint64 `protobuf:"varint,30,opt,name=complete_sequence,json=completeSequence,proto3,oneof" json:"complete_sequence,omitempty"`
 	// Set from RecordLost until RollBack. complete_sequence does not advance meanwhile.
@@ -1021,6 +1032,13 @@ func (x *Workspace) GetReplacedLease() *Lease {
 		return x.ReplacedLease
 	}
 	return nil
+}
+
+func (x *Workspace) GetAbandonedMountId() string {
+	if x != nil {
+		return x.AbandonedMountId
+	}
+	return ""
 }
 
 func (x *Workspace) GetCompleteSequence() uint64 {
@@ -1966,7 +1984,7 @@ const file_tine_catalog_v1_rows_proto_rawDesc = "" +
 	"\vaudit_index\x18\x01 \x01(\x04R\n" +
 	"auditIndex\x12\x1d\n" +
 	"\n" +
-	"is_corrupt\x18\x02 \x01(\bR\tisCorrupt\"\xfd\x03\n" +
+	"is_corrupt\x18\x02 \x01(\bR\tisCorrupt\"\xa4\x04\n" +
 	"\x05Mount\x12\x17\n" +
 	"\ahost_id\x18\x01 \x01(\tR\x06hostId\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\tR\x02id\x12!\n" +
@@ -1983,12 +2001,13 @@ const file_tine_catalog_v1_rows_proto_rawDesc = "" +
 	" \x01(\bR\x0fisReadOnlyMount\x12\"\n" +
 	"\ris_from_claim\x18\v \x01(\bR\visFromClaim\x12\x1b\n" +
 	"\tis_import\x18\f \x01(\bR\bisImport\x12\x1b\n" +
-	"\tis_reader\x18\r \x01(\bR\bisReader\"\x85\x01\n" +
+	"\tis_reader\x18\r \x01(\bR\bisReader\x12%\n" +
+	"\x0eis_provisional\x18\x0e \x01(\bR\risProvisional\"\x85\x01\n" +
 	"\x05Lease\x12\x17\n" +
 	"\ahost_id\x18\x01 \x01(\tR\x06hostId\x12\x19\n" +
 	"\bmount_id\x18\x02 \x01(\tR\amountId\x122\n" +
 	"\apurpose\x18\x03 \x01(\x0e2\x18.tine.control.v1.PurposeR\apurpose\x12\x14\n" +
-	"\x05index\x18\x04 \x01(\x04R\x05index\"\xae\b\n" +
+	"\x05index\x18\x04 \x01(\x04R\x05index\"\xdc\b\n" +
 	"\tWorkspace\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x14\n" +
@@ -2019,7 +2038,8 @@ const file_tine_catalog_v1_rows_proto_rawDesc = "" +
 	"\tage_start\x18\x14 \x01(\x03R\bageStart\x12?\n" +
 	"\x0fdiscarded_lease\x18\x15 \x01(\v2\x16.tine.catalog.v1.LeaseR\x0ediscardedLease\x12'\n" +
 	"\x0frestore_targets\x18\x16 \x03(\x04R\x0erestoreTargets\x12=\n" +
-	"\x0ereplaced_lease\x18\x17 \x01(\v2\x16.tine.catalog.v1.LeaseR\rreplacedLease\x120\n" +
+	"\x0ereplaced_lease\x18\x17 \x01(\v2\x16.tine.catalog.v1.LeaseR\rreplacedLease\x12,\n" +
+	"\x12abandoned_mount_id\x18\x18 \x01(\tR\x10abandonedMountId\x120\n" +
 	"\x11complete_sequence\x18\x1e \x01(\x04H\x01R\x10completeSequence\x88\x01\x01\x12\"\n" +
 	"\rhas_lost_pack\x18\x1f \x01(\bR\vhasLostPack\x12#\n" +
 	"\rfork_sequence\x18( \x01(\x04R\fforkSequenceB\x10\n" +

@@ -20,6 +20,7 @@ import (
 type Lease interface {
 	GetMountID() string
 	GetState() lease.State
+	Activate(ctx context.Context) error
 	AddPin(ctx context.Context, ref string) (*controlv1.Checkpoint, error)
 	PinRestoreTarget(ctx context.Context, request *controlv1.PinRequest) (*controlv1.Checkpoint, error)
 	Confirm(ctx context.Context, requestID string) (*controlv1.ConfirmLeaseResponse, error)

@@ -67,6 +67,7 @@ func (a *abandonedForks) remove(requestID string, expected *abandonedFork) {
 }
 
 // findAbandonedHead returns the first checkpoint of the workspace that a try of abandoned has created, or nil.
+// abandoned is nil if the worker knows of no such try. Only the catalog can then tell that one has never had a mount.
 func (g *Manager) findAbandonedHead(
 	ctx context.Context, c *call.Call, requestID string, abandoned *abandonedFork,
 ) (*controlv1.Checkpoint, error) {
@@ -78,7 +79,9 @@ func (g *Manager) findAbandonedHead(
 	result, err := call.Control(ctx, c, g.Catalog.Control.LookupRequest, request)
 	if err != nil && !errors.Is(err, errcode.NotFound) {
 		return nil, err
-	} else if !slices.Contains(abandoned.mountIDs, result.GetMountId()) {
+	}
+	isKnown := abandoned != nil && slices.Contains(abandoned.mountIDs, result.GetMountId())
+	if !isKnown && (result.GetKind() != "fork" || !result.GetIsMountAbandoned()) {
 		return nil, nil
 	}
 	return result.GetCheckpoint(), nil
@@ -88,9 +91,6 @@ func (g *Manager) findAbandonedHead(
 func (g *Manager) isFirstMount(
 	ctx context.Context, c *call.Call, abandoned *abandonedFork, held checkpoint.Lease,
 ) bool {
-	if abandoned == nil {
-		return false
-	}
 	head, _ := g.findAbandonedHead(ctx, c, c.RequestID, abandoned) // Without proof the workspace stays.
 	return head != nil && held.GetState().Epoch == head.GetEpoch()+1
 }
@@ -124,11 +124,14 @@ func (g *Manager) deleteAbandonedFork(
 func (g *Manager) undoAbandonedFork(ctx context.Context, c *call.Call, forkErr error) error {
 	abandoned := g.abandonedForks.get(c.RequestID)
 	code := errcode.Classify(forkErr)
-	if abandoned == nil || forkErr == nil || code == errcode.Unavailable || code == errcode.OutcomeUnknown ||
-		code == errcode.LeaseHeld {
+	if forkErr == nil || code == errcode.Unavailable || code == errcode.OutcomeUnknown || code == errcode.LeaseHeld {
 		return forkErr
 	}
-	if isKept, err := g.deleteAbandonedFork(ctx, c, c.RequestID, abandoned); isKept || err != nil {
+	if abandoned == nil && (c.Request == nil || !c.Request.IsRepeated() || g.findOpenedMount(c) != nil) {
+		return forkErr
+	}
+	// The catalog's proof outlasts this call, so with that alone every repetition would have an unknown outcome.
+	if isKept, err := g.deleteAbandonedFork(ctx, c, c.RequestID, abandoned); err != nil || isKept && abandoned != nil {
 		return errcode.OutcomeUnknown.Errorf("the workspace of an earlier try may remain: %w", forkErr)
 	}
 	return forkErr

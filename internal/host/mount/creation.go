@@ -2,6 +2,7 @@ package mount
 
 import (
 	"context"
+	"os"
 	"sync"
 
 	"github.com/nuvola-labs/tine/internal/failpoint"
@@ -17,6 +18,9 @@ func (m *Mount) beginCreation(ctx context.Context, o *opening) (finishCreation f
 		return nil, err
 	}
 	m.record.LayerIntent = &intent
+	if err := os.WriteFile(g.getProvisionalPath(m.record.ID), nil, 0o600); err != nil {
+		return nil, err
+	}
 	flush, err := g.Records.CreateMount(m.record)
 	if err != nil {
 		return nil, err

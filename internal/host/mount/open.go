@@ -109,6 +109,10 @@ func (g *Manager) openMount(ctx context.Context, c *call.Call, request openReque
 		_ = o.target.Close() // It was opened read-only.
 	}
 	if err == nil {
+		if err := m.activate(ctx, c); err != nil {
+			return Info{}, o.addLastingEffects(m.classifyOpenError(err))
+		}
+		o.timer.endStep("activation")
 		if err := m.finishReplays(ctx, c); err != nil {
 			// The mount has been writable, and visible to other processes, during the replay.
 			ctx, cancel := c.WithIdleTimeout(context.WithoutCancel(ctx))
@@ -153,6 +157,9 @@ func (o *opening) addLastingEffects(err error) error {
 // finishRepeated lets a restarted worker confirm the lease first, so that the retry of a fork gets a writable mount.
 // A mount that was fenced after it had become ready is a result. One that was fenced during its replay is not.
 func (m *Mount) finishRepeated(ctx context.Context, c *call.Call) (Info, error) {
+	if err := m.activate(ctx, c); err != nil {
+		return Info{}, m.classifyOpenError(err)
+	}
 	if m.lease.GetState().Phase == lease.Unconfirmed {
 		_, _ = call.Control(ctx, c, m.lease.Confirm, "") // The state says how that went.
 	}

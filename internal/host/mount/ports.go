@@ -146,6 +146,9 @@ type Records interface {
 	SaveDeletion(deletion record.Deletion) error
 	ListDeletions() []record.Deletion
 	DropDeletion(mountID string) error
+	SaveTombstone(mountID string) error
+	ListTombstones() (mountIDs []string)
+	DropTombstone(mountID string) error
 }
 
 // Lower is the part of a lowerfs.Filesystem that mounts use.

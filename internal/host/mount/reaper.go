@@ -24,7 +24,8 @@ func (g *Manager) runReaper(ctx context.Context) {
 		if g.Leases.GetStatus().Err != nil {
 			continue
 		}
-		err := errors.Join(g.reapMounts(ctx), g.reapUnrecovered(ctx), g.reapWorkspaces(ctx), g.reapAbandonedForks(ctx))
+		err := errors.Join(g.reapTombstones(),
+			g.reapMounts(ctx), g.reapUnrecovered(ctx), g.reapWorkspaces(ctx), g.reapAbandonedForks(ctx))
 		if err != nil && ctx.Err() == nil {
 			g.Logger.Warn("cannot remove a discarded fork, or that of an exited process, yet", "error", err)
 		}

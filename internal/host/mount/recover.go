@@ -65,6 +65,7 @@ func (g *Manager) Recover(ctx context.Context) error {
 	}
 	_ = group.Wait() // The goroutines report their own errors.
 	g.recoverDeletions()
+	g.recoverTombstones()
 	mountDirectory, _ := filepath.EvalSymlinks(g.MountDirectory) // No parent is empty.
 	g.removeOrphans(func(path string) bool { return filepath.Dir(path) == mountDirectory })
 	if err := os.WriteFile(g.SealedPath, nil, 0o600); err != nil {
@@ -113,6 +114,7 @@ func (g *Manager) recoverMount(ctx context.Context, found recovered) error {
 	case "":
 		return errNoRecord
 	case record.Removed:
+		g.Catalog.Keeper.AdoptEnded(found.id)
 		g.deleteClosedLayer(ctx, found.id)
 		g.removePlaceholder(g.choosePlaceholder(found))
 		return nil

@@ -124,6 +124,8 @@ func (g *Manager) startRecordDeletion(id string, layerErr error) {
 // deleteRecord ends a removal. If the layer's deletion failed with layerErr, the record stays for the next start.
 // The record outlasts the layer, because a layer that a power loss brought back without one would be kept.
 func (g *Manager) deleteRecord(id string, layerErr error) {
+	g.saveTombstone(id)
+	_ = os.Remove(g.getProvisionalPath(id)) // Most mounts have none by now.
 	err := layerErr
 	if err == nil {
 		err = g.Layers.CommitDeletions()
