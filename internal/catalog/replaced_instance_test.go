@@ -63,16 +63,16 @@ func TestWorkspaceOfAStalledOriginalDoesNotExpire(t *testing.T) {
 	require.EqualValues(t, 1, requireResponse[uint64](f, "", expiry))
 }
 
-func TestWorkspaceOfAMountThatARebootInterruptedExpires(t *testing.T) {
+func TestWorkspaceOfAMountThatAnOldDiskLacksExpires(t *testing.T) {
 	t.Parallel()
-	if knownbug.ExpectFailure(t, "reboot-keeps-expiring-workspace", "the workspace has outlived its TTL") {
+	if knownbug.ExpectFailure(t, "old-disk-leaks-pins", "the workspace has outlived its TTL") {
 		return
 	}
 	f := newFixture(t)
 	host := f.newHost("a")
-	host.startInstance("first boot")
+	host.startInstance("lost disk")
 	expiry := &catalogv1.ExpireWorkspaces{WorkspaceIds: []uint64{host.mountExpiring().workspace.GetId()}}
-	host.startInstance("second boot")
+	host.startInstance("old disk")
 	f.now = f.now.Add(2 * time.Hour)
 	require.EqualValues(t, 1, requireResponse[uint64](f, "", expiry), "the workspace has outlived its TTL")
 }

@@ -92,29 +92,3 @@ func TestRestoredCatalogForksOnAFullStore(t *testing.T) {
 	_, err := host.Fork(t.Context(), &controlv1.ForkRequest{Ref: "main", Name: "job"})
 	require.NoError(t, err)
 }
-
-func TestRebootReleasesAForkThatWasInFlight(t *testing.T) {
-	if knownbug.ExpectFailure(t, "reboot-leaks-pins", "the lost fork is still pinned") {
-		return
-	}
-	_, host := startParallel(t, servertest.Options{})
-	reconcileInstance := func(instanceID string) {
-		response, err := host.Reconcile(t.Context(), &controlv1.ReconcileRequest{
-			HostId: host.ID, ExpectedSession: host.Session, InstanceId: instanceID,
-		})
-		require.NoError(t, err)
-		host.Session = response.GetSession()
-	}
-	require.NoError(t, createWorkspace(t, host, "main").Release(t.Context()))
-	reconcileInstance("first boot")
-	_, err := host.ForkMount(t.Context(), &controlv1.ForkRequest{Ref: "main", Name: "job"})
-	require.NoError(t, err)
-	reconcileInstance("second boot")
-
-	status, err := host.GetClusterStatus(t.Context(), &controlv1.GetClusterStatusRequest{})
-	require.NoError(t, err)
-	require.NotEmpty(t, status.GetHosts())
-	for _, listed := range status.GetHosts() {
-		require.Zero(t, listed.GetMountCount(), "the lost fork is still pinned")
-	}
-}

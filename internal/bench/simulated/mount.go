@@ -44,6 +44,10 @@ func (h *Host) Fork(ctx context.Context, ref, name string, labels map[string]str
 	if err != nil {
 		return nil, err
 	}
+	if err := held.Activate(ctx); err != nil {
+		held.Release(ctx)
+		return nil, err
+	}
 	root, err := tree.DecodeRoot(held.GetState().Head.GetRoot())
 	return &Mount{h, held, root}, err
 }

@@ -185,7 +185,10 @@ func (f *fixture) runWithFailure(op operation, failingStep string, shouldRepeat 
 	if err != nil {
 		require.ErrorContains(f, err, cause.Error())
 		content := f.checkStatus(name)
-		require.True(f, content == op.before || (content == op.after && op.before != "" && op.after != ""),
+		isInactive := strings.HasPrefix(failingStep, "Activate")
+		require.True(f, !isInactive || errcode.Classify(err) == errcode.OutcomeUnknown, "%v", err)
+		mayBeAfter := op.after != "" && (op.before != "" || isInactive)
+		require.True(f, content == op.before || (content == op.after && mayBeAfter),
 			"the mount holds %q after %v", content, err)
 	}
 	if err != nil && shouldRepeat {

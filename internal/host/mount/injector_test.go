@@ -123,6 +123,12 @@ func (s faultyService) Pin(ctx context.Context, r *controlv1.PinRequest) (*contr
 	return runCommit(ctx, s.injector, "Pin", s.Service.Pin, r)
 }
 
+func (s faultyService) Activate(
+	ctx context.Context, r *controlv1.ActivateRequest,
+) (*controlv1.ActivateResponse, error) {
+	return runCommit(ctx, s.injector, "Activate", s.Service.Activate, r)
+}
+
 func (s faultyService) Publish(ctx context.Context, r *controlv1.PublishRequest) (*controlv1.PublishResponse, error) {
 	return runCommit(ctx, s.injector, "Publish", s.Service.Publish, r)
 }

@@ -9,7 +9,6 @@ import (
 
 	"github.com/nuvola-labs/tine/api/tinev1"
 	"github.com/nuvola-labs/tine/internal/errcode"
-	"github.com/nuvola-labs/tine/internal/knownbug"
 )
 
 // runFork forks "main" with name as the request id and the workspace's name, while failingStep fails.
@@ -100,24 +99,38 @@ func TestRepeatedForkThatCannotBeMountedGetsAFinalError(t *testing.T) {
 	t.Parallel()
 	f := startFixture(t)
 	f.faults.cause = errcode.FailedPrecondition
-	require.Equal(t, errcode.OutcomeUnknown, f.runFork("job", "ForkReply#1", 0))
-	f.abandonedForks.remove("job", f.abandonedForks.get("job")) // A restart loses this entry.
+	require.Empty(t, f.runFork("job", "", 0))
+	require.NoError(t, runUnmount(false)(f, f.newCall("unmount"), "job"))
+	f.waitForCleanup()
 	f.faults.start("Mount#1")
 	request := &tinev1.ForkRequest{RequestId: "job", Ref: "main", Name: "job"}
 	_, err := f.Fork(f.Context(), f.newCall("job"), request, nil)
 	require.Equal(t, errcode.FailedPrecondition, errcode.Classify(err), "%v", err)
 	require.ErrorContains(t, err, "the workspace that an earlier try has forked stays")
+	require.True(t, f.hasWorkspace("job"))
 }
 
 func TestFailedRepetitionAfterARestartDeletesTheWorkspaceOfALostReply(t *testing.T) {
 	t.Parallel()
-	if knownbug.ExpectFailure(t, "repeated-failed-fork-keeps-workspace", "the failed fork left its workspace") {
-		return
-	}
 	f := startFixture(t)
 	f.faults.cause = errcode.FailedPrecondition
 	require.Equal(t, errcode.OutcomeUnknown, f.runFork("job", "ForkReply#1", 0))
 	f.abandonedForks.remove("job", f.abandonedForks.get("job")) // A restart loses this entry.
 	require.Equal(t, errcode.FailedPrecondition, f.runFork("job", "Mount#1", 0))
 	require.False(t, f.hasWorkspace("job"), "the failed fork left its workspace")
+
+	require.Equal(t, errcode.OutcomeUnknown, f.runFork("before-lease", "ForkReply#1", 0))
+	f.abandonedForks.remove("before-lease", f.abandonedForks.get("before-lease"))
+	f.CheckStore = func() error { return errcode.FailedPrecondition.Errorf("%w", errInjected) }
+	require.Equal(t, errcode.FailedPrecondition, f.runFork("before-lease", "", 0))
+	require.False(t, f.hasWorkspace("before-lease"), "the failed fork left its workspace")
+}
+
+func TestForkSucceedsOnlyOnceItsMountIsActivated(t *testing.T) {
+	t.Parallel()
+	f := startFixture(t)
+	require.Equal(t, errcode.OutcomeUnknown, f.runFork("job", "Activate#1", 0))
+	require.Equal(t, errcode.OutcomeUnknown, f.runFork("job", "ActivateReply#1", 0))
+	require.Empty(t, f.runFork("job", "", 0))
+	require.Empty(t, f.runFork("job", "Activate#1", 0), "the repetition of a successful fork needs the catalog")
 }
