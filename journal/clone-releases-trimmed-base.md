@@ -10,7 +10,7 @@ The alert for lapsed hosts counts them after 30 days.
 
 | The session is taken by | Mounts that another process may have |
 |---|---|
-| Another instance id: a copy of the disk, an old disk, or a reboot | All that are not claimed |
+| Another instance id: a copy of the disk, an old disk, or a reboot | All that are activated, and neither claimed nor reported as ended |
 | A process that has had a session, which may be a copy of a running machine | Those that it has neither claimed nor ended itself. It lists the ended ones whose release is not confirmed |
 
 Imports, exports and unmounted mounts have no files to keep, and are released at once.
@@ -27,7 +27,7 @@ That round now removes the `replaced-…` ids as the manual says, and then requi
 Keeping the pins of every unclaimed mount was built. It passes the test of this case, and fails `TestOnlyMountsOfAnotherInstanceKeepTheirPins`: each crash of a worker with a fork or a release in flight
 then leaves pins, and a workspace that never expires, until an operator acts. That is far more common, so it was not kept.
 
-**Cost.** After a reboot, a mount that was being made or released keeps its garbage and [its workspace](reboot-keeps-expiring-workspace.md) until `remove-host`. So do the later mounts of an old disk. `tine delete NAME` still works.
+**Cost.** The later mounts of [an old disk](old-disk-leaks-pins.md) keep their garbage and their workspaces until `remove-host`. Those that a reboot interrupted [did too, at first](reboot-leaks-pins.md). `tine delete NAME` still works.
 
 **Tests.** `TestCloneReleasesNoBaseThatOnlyItsOriginalHolds`, `TestWorkspaceOfAStalledOriginalDoesNotExpire`, `TestOriginalFindsItsBaseAfterAnyStall`, `TestPinsOfAReplacedInstanceEnd`,
 `TestOnlyMountsOfAnotherInstanceKeepTheirPins`, `TestRunningCloneReleasesOnlyItsOwnMounts` and `TestOldPinsOfAReplacedInstanceNeedAnOperator`.

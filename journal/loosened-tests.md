@@ -88,7 +88,7 @@ A fourth model, which wrote none of these changes, read each of them up to 5a5eb
 | `TestDrainTrimsNoCheckpointOfAMountInUse` lets an idle mount with excluded files be saved (165687a9) | The fix requires that, and `--keep-last` trims it like any idle mount. The mount in use is checked as before, and so is its warning now |
 | A guest boots again (f4357d8c) | Only if qemu exits with 0 before a line that precedes all of Tine's code. The cause of that one failure is still unknown |
 | The benchmark omits a canceled renewal (36eed53a) | Only the host's `Stop` cancels one, and a timeout still counts |
-| The suite removes replaced instances before it checks deletions; their pins no longer expire (ae7a3185) | That is the [operator's step](clone-releases-trimmed-base.md) which the fix requires, and only in rounds that lose disks. It can hide a needless pin there, [a known issue](reboot-keeps-expiring-workspace.md), but no loss |
+| The suite removes replaced instances before it checks deletions; their pins no longer expire (ae7a3185) | That is the [operator's step](clone-releases-trimmed-base.md) which the fix requires, and only in rounds that lose disks. It can hide a needless pin there, [a known issue](old-disk-leaks-pins.md), but no loss |
 | The collector's soak test loses no reply during its first import | That import is setup, and may rightly fail as `unavailable` |
 | `TestBackupWithAStagedPackRestoresWhole` stages its pack after the backup has begun (8cc3d4f5) | A backup now waits for earlier packs, so only this order reaches the tested case |
 | `TestIDsGrowWhicheverBackupIsRestored` counts restores, not their records | The count is only a wait. The ids are checked as before |

@@ -28,17 +28,21 @@ Without them, a repetition that fails after its lease is `outcome_unknown` unles
 unchanged, whose id is then repeated. Neither the epoch nor the request log tells that from a lost reply, since the first
 try may have been on another host.
 
-## Still open
+## After a restart
 
-The mount ids are in memory. After a restart of the worker, a repetition that fails leaves the workspace, and `tine delete` removes it.
-`TestFailedRepetitionAfterARestartDeletesTheWorkspaceOfALostReply` is expected to fail. No fix was built: the mount id would have to be on the disk before each fork is sent.
+The mount ids are in memory, so at first a repetition that failed after a restart of the worker left the workspace. Writing each id to the disk
+would not have been enough: an old disk would then call a mount unfinished that had been acknowledged and unmounted.
+
+The catalog now has the first proof itself. A mount is [provisional](reboot-leaks-pins.md) until its host has recorded it, and no caller gets it before.
+If a reconciliation releases it in that state, the workspace's row names it, and the lookup of the request id says so.
 [A fork with an owner process](crashed-fork-keeps-owned-workspace.md) also has a record on the disk.
 
 ## Cost
 
-None for a fork that gets its reply.
+A repeated fork that has no mount, or that fails, makes one more lookup.
 
 ## Tests
 
-`TestFailedRepetitionDeletesTheWorkspaceOfALostReply`, `TestOwnerExitDeletesTheWorkspaceOfALostReply` and
+`TestFailedRepetitionDeletesTheWorkspaceOfALostReply`, `TestFailedRepetitionAfterARestartDeletesTheWorkspaceOfALostReply`,
+`TestOwnerExitDeletesTheWorkspaceOfALostReply` and
 `TestFailedRepetitionKeepsAWorkspaceThatHasHadAMount` in `internal/host/mount`.

@@ -7,6 +7,6 @@
 **Fix.** A failure that the request itself causes keeps its code: `invalid_argument`, `failed_precondition`, `not_found`, `already_exists`, `permission_denied` and `unsupported`.
 Its message says that the workspace stays, or that the earlier mount is fenced. A cause that may end, such as `no_space`, still gives `outcome_unknown`, and a repetition after its end succeeds.
 
-**Rejected.** Deleting that workspace needs proof that it never had a mount, which a restarted worker lacks. A record before each fork's lease would give it, for a flush in every fork.
+Deleting that workspace needs proof that it never had a mount. The catalog [has that now](repeated-failed-fork-keeps-workspace.md#after-a-restart) for a lost reply, so only a workspace that has had a mount stays.
 
 **Test.** `TestRepeatedForkThatCannotBeMountedGetsAFinalError`. The tester's reproduction passes.
