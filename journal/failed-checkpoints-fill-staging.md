@@ -6,8 +6,8 @@ A model tester retried three checkpoints of 6 MB 30 times each in a store outage
 
 **Fix.** Only a build's sole pack is staged, which is what the manual promises. A build with several packs waits for the store anyway.
 
-**Still open.** A pack also stays unpublished if it reaches only a minority, or the leader is lost between staging and publication. Those still take space until the mount's next checkpoint,
-and the status does not count them. `gc.TestStatusCountsAnUnpublishedStagedPack` is expected to fail.
-No fix was built. The status comes from the catalog, which never sees such a pack, so it would need a new field with each server's own usage.
+**The status.** A pack also stays unpublished if it reaches only a minority, or the leader is lost between staging and publication. It takes space until the mount's next checkpoint.
+The status came from the catalog, which never sees such a pack. The leader already asked each follower for its state, which has the use of its file.
+`cluster status` now reports that for each server, and so does `tine_staging_used_bytes`. Adding it to `pack_bytes` was rejected: that counts acknowledged data which the store lacks, and operators wait for it to reach 0.
 
-**Test.** `checkpoint.TestBuildThatNeedsTheStoreStagesNothing`. The tester's reproduction passes.
+**Tests.** `checkpoint.TestBuildThatNeedsTheStoreStagesNothing` and `gc.TestStatusCountsAnUnpublishedStagedPack`. The tester's reproduction passes.

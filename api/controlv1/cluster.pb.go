@@ -731,10 +731,12 @@ type ServerStatus struct {
 	Name    string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
 	Address string                 `protobuf:"bytes,2,opt,name=address,proto3" json:"address,omitempty"`
 	// "leader", "follower", "learner", "rejoining", "repairing" or "unreachable".
-	State         string `protobuf:"bytes,3,opt,name=state,proto3" json:"state,omitempty"`
-	MatchIndex    uint64 `protobuf:"varint,4,opt,name=match_index,json=matchIndex,proto3" json:"match_index,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	State      string `protobuf:"bytes,3,opt,name=state,proto3" json:"state,omitempty"`
+	MatchIndex uint64 `protobuf:"varint,4,opt,name=match_index,json=matchIndex,proto3" json:"match_index,omitempty"`
+	// The space in use in its staging file, with the packs that no checkpoint has published. 0 if it does not reply.
+	StagingUsedBytes uint64 `protobuf:"varint,5,opt,name=staging_used_bytes,json=stagingUsedBytes,proto3" json:"staging_used_bytes,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *ServerStatus) Reset() {
@@ -791,6 +793,13 @@ func (x *ServerStatus) GetState() string {
 func (x *ServerStatus) GetMatchIndex() uint64 {
 	if x != nil {
 		return x.MatchIndex
+	}
+	return 0
+}
+
+func (x *ServerStatus) GetStagingUsedBytes() uint64 {
+	if x != nil {
+		return x.StagingUsedBytes
 	}
 	return 0
 }
@@ -1533,13 +1542,14 @@ const file_tine_control_v1_cluster_proto_rawDesc = "" +
 	"\x0eleader_address\x18\x03 \x01(\tR\rleaderAddress\x12\x1b\n" +
 	"\tis_leader\x18\x04 \x01(\bR\bisLeader\x12\x12\n" +
 	"\x04name\x18\x05 \x01(\tR\x04name\"\x19\n" +
-	"\x17GetClusterStatusRequest\"s\n" +
+	"\x17GetClusterStatusRequest\"\xa1\x01\n" +
 	"\fServerStatus\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x18\n" +
 	"\aaddress\x18\x02 \x01(\tR\aaddress\x12\x14\n" +
 	"\x05state\x18\x03 \x01(\tR\x05state\x12\x1f\n" +
 	"\vmatch_index\x18\x04 \x01(\x04R\n" +
-	"matchIndex\"\xc9\x01\n" +
+	"matchIndex\x12,\n" +
+	"\x12staging_used_bytes\x18\x05 \x01(\x04R\x10stagingUsedBytes\"\xc9\x01\n" +
 	"\n" +
 	"HostStatus\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x12\n" +

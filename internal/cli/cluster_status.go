@@ -45,7 +45,7 @@ func (a *application) printClusterStatus(status *controlv1.GetClusterStatusRespo
 		refs := strings.Join(status.GetCorruptCheckpoints(), " ")
 		summary.AddRow("Corrupt", fmt.Sprintf("%d checkpoints: %s", count, refs))
 	}
-	addStagingRows(summary, status.GetStaging())
+	addStagingRows(summary, status.GetStaging(), status.GetServers())
 	summary.Flush()
 
 	a.printLine("")
@@ -70,7 +70,7 @@ func (a *application) printClusterStatus(status *controlv1.GetClusterStatusRespo
 	hosts.Flush()
 }
 
-func addStagingRows(summary *output.Table, staging *controlv1.StagingStatus) {
+func addStagingRows(summary *output.Table, staging *controlv1.StagingStatus, servers []*controlv1.ServerStatus) {
 	if staging == nil {
 		return
 	}
@@ -83,6 +83,13 @@ func addStagingRows(summary *output.Table, staging *controlv1.StagingStatus) {
 		text += "; full in " + formatSeconds(staging.GetSecondsLeft())
 	}
 	summary.AddRow("Staged", text)
+	var usedBytes uint64
+	for _, server := range servers {
+		usedBytes = max(usedBytes, server.GetStagingUsedBytes())
+	}
+	if usedBytes > 0 {
+		summary.AddRow("Staging files", output.FormatBytes(usedBytes)+" in use in the fullest, with unpublished packs")
+	}
 	if refs := staging.GetStuckRefs(); len(refs) > 0 {
 		summary.AddRow("Cannot flush", strings.Join(refs, " "))
 	}

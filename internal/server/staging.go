@@ -3,7 +3,6 @@ package server
 import (
 	"context"
 	"path/filepath"
-	"slices"
 
 	"connectrpc.com/connect"
 
@@ -64,20 +63,9 @@ func (s *server) describeStaging(ctx context.Context, status *controlv1.GetClust
 	if status.GetStaging() == nil {
 		return err
 	}
-	var followers []string
-	for _, member := range status.GetServers() {
-		if member.GetState() == "follower" {
-			followers = append(followers, member.GetName())
-		}
-	}
 	ctx, cancel := context.WithTimeout(ctx, maxElectionWait)
 	defer cancel()
-	repaired := s.staging.SelectRepaired(ctx, followers)
-	for _, member := range status.GetServers() {
-		if member.GetState() == "follower" && !slices.Contains(repaired, member.GetName()) {
-			member.State = "repairing"
-		}
-	}
+	s.staging.DescribeServers(ctx, status.GetServers())
 	return nil
 }
 

@@ -21,6 +21,8 @@ func (c stagingCollector) Collect(samples chan<- prometheus.Metric) {
 	status, _ := c.staging.GetStatus() // After an error the replica has stopped, which its own metrics show.
 	emit("tine_staging_packs", gauge, float64(status.GetPackCount()), "Packs that are not known to be in the store.")
 	emit("tine_staging_pack_bytes", gauge, float64(status.GetPackBytes()), "Total size of the staged packs.")
+	emit("tine_staging_used_bytes", gauge, float64(c.staging.GetState().GetUsedBytes()),
+		"Space in use in this server's staging file, with unpublished packs.")
 	emit("tine_staging_capacity_bytes", gauge, float64(status.GetCapacityBytes()), "Limit on the staged bytes.")
 	emit("tine_staging_oldest_pack_seconds", gauge, status.GetOldestSeconds(), "Age of the oldest staged pack.")
 	emit("tine_staging_stuck_packs", gauge, float64(len(status.GetStuckRefs())),

@@ -130,30 +130,51 @@ func (m *Manager) CheckHealth() error {
 	return err
 }
 
-// selectServers returns those of names that reply with a state that isSelected accepts.
-func (m *Manager) selectServers(
-	ctx context.Context, names []string, isSelected func(*controlv1.GetStateResponse) bool,
-) []string {
-	selected := make([]string, len(names))
+// fetchStates returns the state of each of the servers names, or nil for one that does not reply.
+func (m *Manager) fetchStates(ctx context.Context, names []string) []*controlv1.GetStateResponse {
+	states := make([]*controlv1.GetStateResponse, len(names))
 	var requests sync.WaitGroup
 	for index, name := range names {
 		requests.Go(func() {
-			state := m.GetState()
+			states[index] = m.GetState()
 			if name != m.config.ServerName {
-				state, _ = m.peers.GetState(ctx, name) // The state is nil after an error.
-			}
-			if state != nil && isSelected(state) {
-				selected[index] = name
+				states[index], _ = m.peers.GetState(ctx, name) // The state is nil after an error.
 			}
 		})
 	}
 	requests.Wait()
-	return slices.DeleteFunc(selected, func(name string) bool { return name == "" })
+	return states
 }
 
-// SelectRepaired returns those of the servers names that report that they are repaired.
-func (m *Manager) SelectRepaired(ctx context.Context, names []string) []string {
-	return m.selectServers(ctx, names, isRepaired)
+// selectServers returns those of names that reply with a state that isSelected accepts.
+func (m *Manager) selectServers(
+	ctx context.Context, names []string, isSelected func(*controlv1.GetStateResponse) bool,
+) (selected []string) {
+	for index, state := range m.fetchStates(ctx, names) {
+		if state != nil && isSelected(state) {
+			selected = append(selected, names[index])
+		}
+	}
+	return selected
+}
+
+// DescribeServers adds the use of its staging file to the leader and each follower, and marks the followers that do
+// not report that they are repaired.
+func (m *Manager) DescribeServers(ctx context.Context, servers []*controlv1.ServerStatus) {
+	var asked []*controlv1.ServerStatus
+	var names []string
+	for _, server := range servers {
+		if server.GetState() == "follower" || server.GetName() == m.config.ServerName {
+			asked = append(asked, server)
+			names = append(names, server.GetName())
+		}
+	}
+	for index, state := range m.fetchStates(ctx, names) {
+		asked[index].StagingUsedBytes = state.GetUsedBytes()
+		if asked[index].GetState() == "follower" && (state == nil || !isRepaired(state)) {
+			asked[index].State = "repairing"
+		}
+	}
 }
 
 // RetireServer returns nil once no staged pack depends on the member name. It runs on the leader, and needs no store.
