@@ -150,7 +150,7 @@ func TestCorruptObjectNeverReachesAJob(t *testing.T) {
 	)
 	verified := second.tryTine("verify", "--all")
 	require.Equal(t, 1, verified.exitStatus)
-	require.EqualValues(t, 1, verified.ErrorCount)
+	require.EqualValues(t, 2, verified.ErrorCount, "the import and its fork each have one")
 	second.requireError("corrupt", "altered", "export", "main", second.newDirectory())
 }
 

@@ -73,3 +73,20 @@ func TestVerifyAllSkipsAWorkspaceThatIsCollectedMeanwhile(t *testing.T) {
 	require.Zero(t, waitForVerify().exitStatus)
 	require.Less(t, b.first.sumMetric("tine_store_read_requests_total"), 300.0)
 }
+
+func TestVerifyAllNamesEachCheckpointThatSharesACorruptDirectory(t *testing.T) {
+	t.Parallel()
+	h, _ := startHosts(t, devcluster.Options{ServerCount: 1})
+	h.importScript("intact", "echo intact > file")
+	h.importScript("main", "mkdir -p shared/inner; head -c 200000 /dev/urandom > shared/inner/file")
+	for _, name := range []string{"first", "second"} {
+		h.runScript(h.runTine("fork", "main", "--name", name).Path, "echo "+name+" > file")
+		h.runTine("checkpoint", name)
+	}
+	h.deleteLargestPack()
+	report := h.runScript("", "tine verify --all --json || true")
+	for _, ref := range []string{"main@1", "first@0", "first@1", "second@0", "second@1"} {
+		require.Contains(t, report, ref+", path")
+	}
+	require.NotContains(t, report, "intact@")
+}

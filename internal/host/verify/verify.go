@@ -39,6 +39,7 @@ const (
 	maxRememberedCount    = 7_000_000
 	maxSnapshotBlobCount  = 100_000
 	maxReportedErrorCount = 100
+	maxFailureCount       = 1_000_000
 )
 
 var errNotRetained = errors.New("the checkpoint is no longer retained")
@@ -73,6 +74,9 @@ func Run(
 	v.staged = staged
 	if request.GetAll() {
 		err = v.verifyAll(ctx)
+		if err == nil && v.response.GetErrorCount() > 0 {
+			err = v.reportSharedFailures(ctx)
+		}
 	} else {
 		verifyPinned := func(retained *controlv1.Checkpoint, _ tree.Entry) error {
 			_, err := v.verifyCheckpoint(ctx, retained, nil)
@@ -103,6 +107,9 @@ func (v *verifier) verifyAll(ctx context.Context) error {
 		case !isCurrent:
 			v.response = before
 			v.visitedNodes = newObjectSet(maxRememberedCount)
+			for _, listed := range page.GetCheckpoints() {
+				delete(v.reportedIDs, getCheckpointID(listed))
+			}
 		case page.GetNextPageToken() == "":
 			return nil
 		default:
@@ -176,6 +183,10 @@ type verifier struct {
 
 	mutex    sync.Mutex
 	response *tinev1.VerifyResponse
+	// failures has each corrupt object, and in reportSharedFailures each node above one.
+	failures map[objectKey]*failure
+	// reportedIDs is the set of the checkpoints that have an error in response.
+	reportedIDs map[checkpointID]bool
 }
 
 func newVerifier(c *call.Call, source pack.Source, verifiesAll bool) *verifier {
@@ -186,6 +197,7 @@ func newVerifier(c *call.Call, source pack.Source, verifiesAll bool) *verifier {
 	config := snapshot.ReaderConfig{RetryTimeout: datapath.APIRetryTimeout, FrameCacheBytes: verifyCacheBytes / 2}
 	return &verifier{
 		call: c, response: &tinev1.VerifyResponse{},
+		failures: map[objectKey]*failure{}, reportedIDs: map[checkpointID]bool{},
 		reader:          snapshot.NewReader(source, config),
 		readAheadReader: snapshot.NewReader(readAheadSource{source}, config),
 		visitedNodes:    newObjectSet(maxRememberedCount), intactBlobs: newObjectSet(blobCount),
@@ -209,11 +221,10 @@ func (v *verifier) verifyCheckpoint(
 		v.mutex.Lock()
 		defer v.mutex.Unlock()
 		hasErrors = true
-		v.response.ErrorCount++
-		if len(v.response.GetErrors()) < maxReportedErrorCount {
-			v.response.Errors = append(v.response.Errors, strings.ToValidUTF8(fmt.Sprintf("%s, path %q: %v",
-				checkpoint.FormatRef(retained), object.Path, err), "\uFFFD"))
+		if len(v.failures) < maxFailureCount {
+			v.failures[v.intactBlobs.computeKey(object.Ref)] = &failure{err: err}
 		}
+		v.addError(retained, object.Path, err)
 		return nil
 	}
 	if retained.GetIncomplete() {
@@ -226,6 +237,16 @@ func (v *verifier) verifyCheckpoint(
 		err = v.traceRoot(ctx, root.Ref, recordFailure)
 	}
 	return hasErrors, err
+}
+
+// addError needs v.mutex.
+func (v *verifier) addError(retained *controlv1.Checkpoint, path string, err error) {
+	v.reportedIDs[getCheckpointID(retained)] = true
+	v.response.ErrorCount++
+	if len(v.response.GetErrors()) < maxReportedErrorCount {
+		v.response.Errors = append(v.response.Errors,
+			strings.ToValidUTF8(fmt.Sprintf("%s, path %q: %v", checkpoint.FormatRef(retained), path, err), "\uFFFD"))
+	}
 }
 
 // traceRoot reads each object under root that no earlier trace has read, and passes its error to recordFailure.
