@@ -6,6 +6,12 @@
 
 **Fix.** If the request log shows an earlier try that may have taken effect, those rejections are `outcome_unknown`, and say to run `tine log` on another host. A new request keeps its error.
 
-**Cost.** No repetition on that host gives the outcome.
+**That was half a fix.** The manual promises that the request id gives the outcome, and that another host knows each call that changed the catalog. But a checkpoint that was repeated
+on another host gave `not_found`, also in 0.2.0: a host looked an id up only if its own request log had it. So no host gave the outcome.
+A connected host that has no such mount now looks the id up, and returns its checkpoint if the workspace's name and the arguments match. That covers restores and advances too.
+
+The excluded host itself still says `outcome_unknown`, which is true, and names the remedy. It cannot do more: a removed certificate must be rejected for every call, reads included.
+
+**Cost.** One lookup before a `not_found` for a missing mount.
 
 **Tests.** `TestCheckpointThatCommittedBeforeItsHostWasRemovedHasNoFinalError` and `TestRepetitionOnAnExcludedHostHasNoFinalError`.

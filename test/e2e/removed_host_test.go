@@ -21,5 +21,8 @@ func TestCheckpointThatCommittedBeforeItsHostWasRemovedHasNoFinalError(t *testin
 	step.resume()
 	require.Equal(t, "outcome_unknown", waitForReply().Error.Code)
 	h.requireError("outcome_unknown", "on another host", "checkpoint", "job", "--request-id", "save")
+	other.requireError("not_found", "", "checkpoint", "main", "--request-id", "save")
+	require.EqualValues(t, 1, other.runTine("checkpoint", "job", "--request-id", "save").Sequence)
+	other.requireError("not_found", "", "checkpoint", "job", "--request-id", "never-sent")
 	other.runScript("", "tine export job - | tar -xO ./file | grep -x work")
 }

@@ -62,6 +62,12 @@ func (g *Manager) findMountToSave(
 		if result, isFound, err := g.findPublishedFinally(ctx, c); isFound || err != nil {
 			return nil, result, err
 		}
+	} else if errors.Is(err, errcode.NotFound) && g.Leases.GetStatus().Err == nil {
+		// The first try may have been on a host that can no longer ask, because it was removed or replaced.
+		result, isFound, lookupErr := g.Catalog.FindPublished(ctx, c, selector)
+		if isFound || (lookupErr != nil && !errors.Is(lookupErr, errcode.InvalidArgument)) {
+			return nil, result, lookupErr
+		}
 	}
 	if err == nil {
 		err = m.lease.GetState().CheckHeld()
