@@ -829,7 +829,7 @@ type ReconcileResponse struct {
 	AttemptBase uint64 `protobuf:"varint,4,opt,name=attempt_base,json=attemptBase,proto3" json:"attempt_base,omitempty"`
 	// A pack may be stored under a key number that follows one of these. The list changes only in a restore or recovery.
 	FlushBases []uint64 `protobuf:"varint,5,rep,packed,name=flush_bases,json=flushBases,proto3" json:"flush_bases,omitempty"`
-	// The catalog has Activate. Otherwise no mount of this session may be provisional.
+	// The catalog has Activate. Otherwise no mount may be provisional until the next Reconcile.
 	SupportsActivation bool `protobuf:"varint,6,opt,name=supports_activation,json=supportsActivation,proto3" json:"supports_activation,omitempty"`
 	unknownFields      protoimpl.UnknownFields
 	sizeCache          protoimpl.SizeCache
