@@ -236,6 +236,7 @@ func (w *writer) upload(edits contents, sources ...*controlv1.Checkpoint) (*cont
 			return w.fixture.store.Put(ctx, id.Key(w.fixture.cluster.ClusterID), data)
 		},
 	}}
+	config.OptionalReadTimeout = time.Hour // With the default, a slow machine rewrites less.
 	if w.getHead() != nil {
 		head, err := tree.DecodeRoot(w.getHead().GetRoot())
 		if err != nil {

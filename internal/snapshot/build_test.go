@@ -11,6 +11,7 @@ import (
 	"sync"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -40,6 +41,7 @@ func (f *fixture) newReader() *snapshot.Reader {
 func (f *fixture) build(change snapshot.Change, config snapshot.BuildConfig) *snapshot.BuildResult {
 	f.Helper()
 	config.Packs = f.packs.GetWriterConfig()
+	config.OptionalReadTimeout = time.Hour // With the default, a slow machine rewrites and reuses less.
 	result, err := snapshot.Build(f.Context(), f.newReader(), change, config)
 	require.NoError(f, err)
 	decoded, err := tree.DecodeRoot(tree.EncodeRoot(result.Root))
