@@ -10,7 +10,6 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
-	"github.com/nuvola-labs/tine/api/controlv1"
 	"github.com/nuvola-labs/tine/internal/backup"
 	"github.com/nuvola-labs/tine/internal/server"
 	"github.com/nuvola-labs/tine/internal/server/servertest"
@@ -20,23 +19,21 @@ import (
 func TestBackupThatAnotherLeaderHasEndedGetsNoManifest(t *testing.T) {
 	health := &server.Health{}
 	var isArmed atomic.Bool
-	cluster, host := startParallel(t, servertest.Options{Configure: func(_ int, config *server.Config) {
+	cluster, _ := startParallel(t, servertest.Options{Configure: func(_ int, config *server.Config) {
 		config.Health = health
 		// A backup lists the manifests after it has begun.
 		config.Store = store.WithInterceptor(config.Store,
 			func(ctx context.Context, operation store.Operation, key string, proceed func() error) error {
 				if operation == store.OperationList && strings.Contains(key, "/manifests/") && isArmed.Load() {
-					assert.NoError(t, health.EndRunningBackup(context.WithoutCancel(ctx)))
+					assert.NoError(t, health.EndRunningBackup(ctx))
 				}
 				return proceed()
 			})
 	}})
 	isArmed.Store(true)
-	ctx, cancel := context.WithTimeout(t.Context(), 2*time.Second) // The client repeats the backup until then.
-	defer cancel()
-	_, err := host.Backup(ctx, &controlv1.BackupRequest{})
+	err := health.CreateBackup(t.Context())
 	isArmed.Store(false)
-	require.Error(t, err)
+	require.ErrorContains(t, err, "another leader has ended the backup")
 	names, err := backup.Repository{Store: cluster.Store, ClusterID: cluster.ClusterID}.ListNames(t.Context())
 	require.NoError(t, err)
 	require.Empty(t, names)

@@ -25,6 +25,12 @@ func (h *Health) EndRunningBackup(ctx context.Context) error {
 	return s.endBackup(ctx, cluster.GetBackupBeginIndex(), "")
 }
 
+// CreateBackup does the work of one try of Backup.
+func (h *Health) CreateBackup(ctx context.Context) error {
+	_, err := h.server.Load().createBackup(ctx)
+	return err
+}
+
 // BackUpBehindAnother does the work of Backup while another backup has the slot.
 func (h *Health) BackUpBehindAnother(ctx context.Context, timeout time.Duration) error {
 	s := h.server.Load()
