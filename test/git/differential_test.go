@@ -31,6 +31,11 @@ const (
 	buildScript = `make -s; cat saved.o build/output
 		until touch ../clock; [ ../clock -nt saved.o -a ../clock -nt build/output ]; do :; done`
 
+	// statusWithoutMonitor takes the untracked files from a second command, which has no untracked cache and writes
+	// nothing. Without a monitor, git on any filesystem can miss a directory's second change within one second.
+	statusWithoutMonitor = `git -c core.fsmonitor=false status --porcelain >../status; sed '/^??/d' ../status
+		git -c core.fsmonitor=false -c core.untrackedCache=false --no-optional-locks status --porcelain`
+
 	// listFiles prints the type, execute bit and content of every file that is not git's or the build's.
 	listFiles = `find . -name .git -prune -o -name build -prune -o -name saved.o -o ! -type d -printf '%p %y %l' \
 		\( -perm -100 -printf 'x' -o -true \) \( -type f -execdir cksum {} \; -o -printf '\n' \) | sort`
@@ -98,8 +103,7 @@ func (r *differentialRun) runStep(step int) {
 		r.compare(buildScript)
 	default:
 		observations := []string{
-			"", "git status --porcelain", "git -c core.fsmonitor=false status --porcelain", "git diff HEAD",
-			gittest.Observation,
+			"", "git status --porcelain", statusWithoutMonitor, "git diff HEAD", gittest.Observation,
 		}
 		operation := gittest.GenerateOperation(r.random, step, lowerFilesystemOperations...)
 		r.compare(operation + "\n" + observations[r.random.IntN(len(observations))])
@@ -148,7 +152,7 @@ func (r *differentialRun) restore(index int) {
 // compareWithState resets the clone to a state that the mount has just taken. A copy has no valid stat data, so the
 // mount's is compared with what was valid at the checkpoint.
 func (r *differentialRun) compareWithState(index int) {
-	r.run(fmt.Sprintf(`rm -rf plain/checkout plain/saved plain/clock; cp -a plain/%d plain/checkout
+	r.run(fmt.Sprintf(`rm -rf plain/checkout plain/saved plain/clock plain/status; cp -a plain/%d plain/checkout
 		rm -rf plain/checkout/build
 		chown -hR %[2]d:%[2]d plain plain/checkout`, index, r.ownerID))
 	r.runAsOwner("plain/checkout", "git update-index -q --unmerged --refresh >/dev/null || true")

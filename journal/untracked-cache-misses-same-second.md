@@ -1,0 +1,19 @@
+# Without the fsmonitor, `git status` can list the wrong untracked files of a directory that changed twice in one second
+
+A model developer found it by repeating `TestMountAgreesWithAPlainClone` at a load of about 300. After `git stash` had replaced the file `a/a` by a directory, `git -c core.fsmonitor=false status` still printed `?? a/a` in the mount.
+
+**Cause.** A mount turns on git's untracked cache, which a plain clone lacks. Without a reply from the hook, git validates a cached listing by the directory's stat data, in whole seconds.
+It distrusts a listing that is as new as the index, but a command that lists nothing can rewrite the index in a later second. The stale listing then looks valid.
+The same steps on ext4, with `core.untrackedCache=true` and no Tine, gave the same line with git 2.39.5 and with the newest release. So the fault is git's, and Tine's settings expose it.
+
+It needs `core.fsmonitor=false`, or a hook that gets no reply. With a reply, git lists each changed directory again. No stored data is affected.
+
+**Open.** No fix was built, for lack of time. `TestStatusWithoutTheMonitorSeesTwoChangesInOneSecond` is expected to fail. It repeats its first steps until they fall in one second.
+
+| Option | Why it was not built |
+|---|---|
+| Turn the untracked cache off | Every status would list every directory, also with the monitor |
+| Discard the cache when a git without the monitor starts | The daemon would change `.git` for a command that only reads, and cannot act while it is down |
+
+**The test that found it** asserted more than git guarantees, and so failed by chance. It still runs the same command with the same seeds, and compares its tracked lines. The untracked ones come from a second command without the cache.
+Waiting for the next second before each change would have added up to two minutes. `TestUntrackedCacheIsValidWithoutTheMonitor` does wait, and checks the cache without the monitor after an import, a checkpoint, a fork and restores.
