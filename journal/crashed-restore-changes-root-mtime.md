@@ -21,10 +21,14 @@ Test: `TestCrashedRestoreLeavesNoMtimeOfItsOwnOnTheRoot`. Both of its cases fail
 A read-only switch between the two calls left the new mtime too. The mount now remembers both mtimes, and the next try sets the first back unless a job has changed the root since.
 Test: `restore.TestReadOnlySwitchLeavesNoMtimeOfTheRestoreOnTheRoot`, whose three cases of a repair fail without it.
 
-## Still open
+## Below the root
 
 A model found the same two calls below the root. A directory that the target lacks is emptied in place if its path exceeds 180 bytes or it holds an excluded file, and is removed after the commit if it is empty.
-A crash or a switch just after that removal leaves a new mtime on its parent, so the restore's checkpoint differs from the target in that mtime.
-`restore.TestInterruptedCleanUpLeavesNoMtimeOnTheParentOfARemovedDirectory` is expected to fail.
+A crash or a switch just after that removal left a new mtime on its parent, so the restore's checkpoint differed from the target in that mtime.
 
-No fix was built. The journal has the parent's mtime, but a resumed clean-up cannot tell its own change from a job's later one, and would hide the latter.
+The journal has the parent's mtime, but setting that blindly would hide a job's later change. So before each removal the clean-up writes an extended attribute on its own directory: the parent's mtime, the time, and a sum of the hashes of the names that will remain.
+A resumed clean-up sets the mtime back only if the names are the same, and the present mtime lies between that time and the ctime. A file for this record would have looked like a job's entry in that directory.
+
+It costs two calls for each such directory, and one listing of each parent. If a job has changed that one parent between the interruption and the repair, and left its names as they were, that mtime is undone too, as on the root.
+
+Test: `restore.TestInterruptedCleanUpLeavesNoMtimeOnTheParentOfARemovedDirectory`. Its case without a job failed before the fix, and the others check that a job's mtime stays.

@@ -1,4 +1,4 @@
-# In a fork, `git worktree repair` and then `git worktree remove --force` delete the files of a linked worktree of the parent, if that is outside the mount and the parent is unmounted, or the daemon does not see git start
+# In a fork, `git worktree repair` and then `git worktree remove --force` delete the files of a linked worktree of the parent, if the daemon does not see git start or has no record of that worktree
 
 A model tester showed it with a parent that was mounted where the fork's job could write. Unsaved files of that worktree were lost.
 After the `repair`, the parent's commits also went into the fork. Once the parent's path was gone, `git worktree prune` broke the fork's own worktree.
@@ -20,16 +20,19 @@ It acts only for root and the file's owner, because a process chooses its own vi
 But git can harm only what is on its own host. So the worker remembers the last 256 paths at which a checkpoint has saved a `worktrees/ID/gitdir` file, and each new mount holds the opens of those directories that it has.
 That needs no name `.git`, so it applies to bare repositories and submodules too. The cost is a lookup for each remembered path in each new mount, which can fetch directories in the background, and none on a host without such repositories.
 
+**Fixed** later still for an unmounted parent, by [a record of each worktree's owner](job-removes-running-jobs-worktree.md). The remembered paths are now stored beside those records, so they survive a restart.
+If `gitdir` cannot be rewritten, as in a read-only mount, the daemon denies the open for `move`, `remove` and `repair`. git then stops, or finds no worktree.
+
 **Open** in these cases. There a fork is like a copy of a clone by `cp -a`, in which git deletes the same files.
 
 | Case | Obstacle |
 |---|---|
-| A worktree outside the mount, whose repository is not mounted | The built check finds no other repository. git's files are then byte for byte those of a later mount of the same workspace, in which `repair` must take the worktree |
-| A nested repository that the running worker has not seen in a checkpoint, as after its restart; one that the fork has renamed, or that a container mounts alone | The remembered paths do not lead to it |
-| A read-only mount | The file cannot be rewritten |
+| A repository that the fork has renamed or copied, or that a container mounts alone | The built search by remembered paths does not lead to it |
+| A worktree outside the mount that no checkpoint of this release has saved on this host, and whose repository is unmounted or at the fork's own path | git's files are then byte for byte those of a later mount of the same workspace, in which `repair` must take the worktree |
 | No fanotify, a hidden process, a restarting worker, or a cold host that has not found `.git` yet | No event names the process |
 
 Until a `git worktree` command has run, other commands such as `git checkout` still print the parent's path.
 
-**Tests.** `TestRemovingARepairedWorktreeInAForkKeepsTheParentsFiles`, `TestWorktreeCommandsInAForkUseItsOwnWorktree` and `TestRemovingARepairedWorktreeOfANestedRepositoryKeepsTheParentsFiles` failed before their fixes.
-`TestRemovingARepairedWorktreeOfAnUnmountedParentKeepsItsFiles` is expected to fail.
+**Tests.** `TestRemovingARepairedWorktreeInAForkKeepsTheParentsFiles`, `TestWorktreeCommandsInAForkUseItsOwnWorktree`, `TestRemovingARepairedWorktreeOfANestedRepositoryKeepsTheParentsFiles`
+and `TestRemovingARepairedWorktreeOfAnUnmountedParentKeepsItsFiles` failed before their fixes. `TestOutsideWorktreeIsKeptAfterARestartAndInAReadOnlyMount` covers the last two changes.
+`TestRemovingARepairedWorktreeOfARenamedRepositoryKeepsTheParentsFiles` is expected to fail.

@@ -1,10 +1,11 @@
-# After `mount --force`, one `git worktree list` keeps `git worktree repair` from finding the workspace's own outside worktree
+# After `mount --force`, one `git worktree list` kept `git worktree repair` from finding the workspace's own outside worktree
 
-A model tester listed the worktrees in the new mount while the fenced one still existed, and then discarded that. `repair` did nothing, and git called the worktree prunable. `git worktree repair PATH` still works.
+A model tester listed the worktrees in the new mount while the fenced one still existed, and then discarded that. `repair` did nothing, and git called the worktree prunable. `git worktree repair PATH` still worked.
 
-**Cause.** The fenced mount counts as [another repository that has the worktree](fork-without-worktree-copy.md), so `gitdir` gets a path that does not exist. Nothing undoes that.
+**Cause.** The fenced mount counted as [another repository that has the worktree](fork-without-worktree-copy.md), so `gitdir` got a path that does not exist. Nothing undid that.
 
-**Open.** No fix was built, for lack of time. Undoing the rewrite once the other repository is gone would let [a fork delete the worktree of an unmounted parent](fork-removes-parent-worktree.md) in more cases.
-A fix has to recognize a mount of the same workspace.
+**Fix.** Before it calls a repository another one, the daemon compares its inode with the same directory in each mount of the same workspace. That costs a lookup in each of those.
 
-**Test**, expected to fail: `TestRepairTakesAnOutsideWorktreeThatWasListedBesideAFencedMount`.
+Undoing the rewrite once the other repository is gone was not built: it would let [a fork delete the worktree of an unmounted parent](fork-removes-parent-worktree.md) in more cases.
+
+**Test.** `TestRepairTakesAnOutsideWorktreeThatWasListedBesideAFencedMount` failed before the fix.

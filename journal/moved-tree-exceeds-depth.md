@@ -10,6 +10,17 @@ So the build reads a stored tree's directories if it moves them deeper, and belo
 **Still open.** A move within the first 16 levels can pass the limit of 2,048 levels, and its checkpoint is accepted. `TestShallowMoveBeyondMaximumDepthIsRejected` is expected to fail.
 A check of every deeper move was built, and that test passed. It was not kept, for the reason above: it would cost every such `mv` more than this costs the deepest trees.
 
+It was later built again and measured on a cluster, one run each, on a loaded machine. The job ran `mv src lib/` on a new host, and the store was killed a second later.
+
+| Case | Without that check | With it |
+|---|---|---|
+| 300,000 files in 10,000 directories, all cached | 0.05 s | 0.62 s |
+| 100,000 files in 10,000 directories, all cached | 0.18 s | 0.50 s |
+| The same on a host that was down during the import | 0.13 s | `unavailable` after 9 s, and nothing is saved |
+| A tree of 2,048 levels, moved down by one | Saved. `verify`, `diff`, `export` and a fork all work | `limit_exceeded` |
+
+So the check can lose an ordinary job's checkpoint, to reject one that every reader accepts. Checking only what is cached was not built: it keeps the first cost, and the same mount's checkpoints would pass or fail with the state of the cache.
+
 An unchecked move adds at most 15 levels, and only once for each new base. Passing the readers' bound that way takes over 900 rounds of move, unmount and mount on one tree.
 A loop of such builds did not show that: the seventh was rejected with `limit_exceeded`, at a depth of 2,138. Why it read the moved tree was not found out.
 

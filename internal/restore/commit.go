@@ -1,6 +1,7 @@
 package restore
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -26,6 +27,9 @@ func (s *staging) commit(ctx context.Context, planned *journal) error {
 		if err := s.renameDirectory(string(current.From), string(current.To), current.Inode); err != nil {
 			return err
 		}
+	}
+	if err := s.lockIndexes(ctx, planned); err != nil {
+		return err
 	}
 	for index, current := range planned.Moves {
 		if err := s.exchange(index, current, current.HasOld, current.HasNew); err != nil {
@@ -53,7 +57,10 @@ func (s *staging) commit(ctx context.Context, planned *journal) error {
 			group.Go(func() error { return s.checkSlot(ctx, index, current) })
 		}
 	}
-	return group.Wait()
+	if err := group.Wait(); err != nil {
+		return err
+	}
+	return s.finishLocks(planned)
 }
 
 // exchange moves the entries of a path and of its slot, where they exist, to the other.
@@ -158,8 +165,8 @@ func (s *staging) undoSteps(ctx context.Context, planned *journal) error {
 			return err
 		}
 	}
-	if mountPointErr != nil {
-		return mountPointErr
+	if err := cmp.Or(s.unlockIndexes(planned), mountPointErr); err != nil {
+		return err
 	}
 	for _, current := range planned.Edits {
 		if err := s.setAttributes(current, current.After, current.Before); err != nil && !isConflict(err) {
@@ -217,16 +224,19 @@ func (s *staging) removeEmptyDirectories() error {
 	if err != nil {
 		return err
 	}
-	for _, current := range planned.Edits {
+	if err := s.repairParentModTime(planned); err != nil {
+		return fmt.Errorf("set the mtime of a removed directory's parent: %w", err)
+	}
+	nameSums := map[string]uint64{}
+	for index, current := range planned.Edits {
 		if !current.IsRemoved {
 			continue
 		}
 		err := useParent(s.config.Root, string(current.Path), func(parent *os.File, name string) error {
-			remove := func() error { return unlinkAt(parent, name, unix.AT_REMOVEDIR) }
 			if name == string(current.Path) {
-				return s.config.keepRootModTime(remove)
+				return s.config.keepRootModTime(func() error { return unlinkAt(parent, name, unix.AT_REMOVEDIR) })
 			}
-			return keepModTime(parent, remove)
+			return s.removeKeepingModTime(parent, name, index, string(current.Path), nameSums)
 		})
 		isKept := errors.Is(err, unix.ENOTEMPTY) || errors.Is(err, unix.EBUSY) || fd.IsReplaced(err) || isConflict(err)
 		if err != nil && !isKept {

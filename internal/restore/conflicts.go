@@ -19,6 +19,8 @@ import (
 type Conflicts struct {
 	scans   []*localdir.Scan
 	changes []snapshot.Change
+	// hasMoves is true if a commit has exchanged a name, and its journal is not final.
+	hasMoves bool
 }
 
 // FindConflicts changes nothing in the mount. The caller must close the result.
@@ -33,6 +35,9 @@ func FindConflicts(ctx context.Context, config Config) (*Conflicts, error) {
 
 func (c *Conflicts) addSlots(ctx context.Context, s *staging) error {
 	planned, err := s.readJournal()
+	if err == nil {
+		c.hasMoves = c.hasMoves || s.hasMoves(planned)
+	}
 	if err == nil && planned.Version == 0 {
 		planned, err = s.readJournalFile(finalJournalName)
 	}
@@ -76,6 +81,18 @@ func (c *Conflicts) addSlots(ctx context.Context, s *staging) error {
 	}
 	return err
 }
+
+func (s *staging) hasMoves(planned *journal) bool {
+	for index, current := range planned.Moves {
+		if isMoved, err := s.isMoved(index, current); isMoved || err != nil {
+			return true
+		}
+	}
+	return false
+}
+
+// HasMoves reports whether the mount has files of a restore that has neither been undone nor cleaned up.
+func (c *Conflicts) HasMoves() bool { return c != nil && c.hasMoves }
 
 // findJobEntries returns the names beside the slots that a job has created, or has written since their verification.
 func (s *staging) findJobEntries() (map[string]bool, error) {

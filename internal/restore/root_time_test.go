@@ -11,8 +11,6 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sys/unix"
-
-	"github.com/nuvola-labs/tine/internal/knownbug"
 )
 
 // A restore empties a directory called unmovableName in place, and removes it after the commit.
@@ -85,17 +83,33 @@ func TestReadOnlySwitchLeavesNoMtimeOfTheRestoreOnTheRoot(t *testing.T) {
 }
 
 func TestInterruptedCleanUpLeavesNoMtimeOnTheParentOfARemovedDirectory(t *testing.T) {
-	if knownbug.ExpectFailure(t, "crashed-restore-changes-root-mtime", "the parent has the mtime of the removal") {
-		return
+	setModTime := func(modTime time.Time) func(string) error {
+		return func(parent string) error { return os.Chtimes(parent, modTime, modTime) }
 	}
-	from := files{"parent/kept": newFile("data"), "parent/" + unmovableName + "/a": newFile("data")}
-	f := newFixture(t, from, files{"parent/kept": newFile("data")})
-	f.restoreUntilReadOnly(true)
-	require.NoError(t, CleanUp(t.Context(), f.config))
-	expected, err := f.config.Reader.ResolvePath(t.Context(), f.config.To, "parent")
-	require.NoError(t, err)
-	status, err := readStatus(f.config.Root, "parent")
-	require.NoError(t, err)
-	require.Equal(t, expected.ModTime, f.config.Views.GetStoredTime(getModTime(status)),
-		"the parent has the mtime of the removal")
+	for name, runJob := range map[string]func(parent string) error{
+		"no job":       nil,
+		"new name":     func(parent string) error { return os.Mkdir(parent+"/new", 0o755) },
+		"past mtime":   setModTime(time.Unix(1234, 0)),
+		"future mtime": setModTime(time.Now().AddDate(1, 0, 0)),
+	} {
+		t.Run(name, func(t *testing.T) {
+			from := files{"parent/kept": newFile("data"), "parent/" + unmovableName + "/a": newFile("data")}
+			f := newFixture(t, from, files{"parent/kept": newFile("data")})
+			readParentTime := func() time.Time {
+				status, err := readStatus(f.config.Root, "parent")
+				require.NoError(t, err)
+				return f.config.Views.GetStoredTime(getModTime(status)).Time()
+			}
+			f.restoreUntilReadOnly(true)
+			target, err := f.config.Reader.ResolvePath(t.Context(), f.config.To, "parent")
+			require.NoError(t, err)
+			expected := target.ModTime.Time()
+			if runJob != nil {
+				require.NoError(t, runJob(f.path+"/parent"))
+				expected = readParentTime()
+			}
+			require.NoError(t, CleanUp(t.Context(), f.config))
+			require.Equal(t, expected, readParentTime())
+		})
+	}
 }

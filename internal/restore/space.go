@@ -45,6 +45,9 @@ func (p *plan) getTemporarySpace() space {
 			total.byteCount += current.freed.byteCount
 			total.inodeCount += current.freed.inodeCount
 		}
+		if p.config.isGitIndex(current.Path) {
+			total.inodeCount++ // For its lock.
+		}
 	}
 	return total
 }

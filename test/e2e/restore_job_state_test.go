@@ -62,7 +62,7 @@ func TestHalfRestoredMountIsNotPublished(t *testing.T) {
 	require.Equal(t, "outcome_unknown", waitForReply().Error.Code)
 	h.requireError("busy", `"a" is a mount point`, "checkpoint", "job")
 	require.Len(t, h.runTine("log", "job").Checkpoints, 1)
-	h.runTine("rescue", "job", "--name", "rescued")
+	require.Contains(t, h.runScript("", "tine rescue job --name rescued 2>&1"), "files of both its target and job@0")
 	require.Equal(t, "new\nold\njob\n", h.runScript(h.runTine("fork", "rescued").Path, "cat $(ls -A)"))
 
 	h.runScript(path, "umount a")

@@ -63,3 +63,38 @@ func TestLinkedWorktreeOfAForkCommitsIntoThatFork(t *testing.T) {
 		f.run("tine unmount parent")
 	})
 }
+
+func TestRestoreAndAdvanceRespectTheIndexLock(t *testing.T) {
+	t.Parallel()
+	f := newImportedFixture(t)
+	f.runCommits(`
+		tine fork main job --name job; git clone -q -c maintenance.auto=false origin.git job/nested
+		first=$(tine checkpoint job --quiet)
+		push 'echo upstream >d1/f1'; git -C job/nested pull -q
+		# An editor runs while git holds a closed lock.
+		for repository in job job/nested; do
+			echo edit >$repository/d2/f1; echo edit >>$repository/d3/f1; git -C $repository add d3
+			GIT_EDITOR="tine restore job $first 2>$PWD/error; echo message >" git -C $repository commit -qa
+			grep 'busy.*index.lock' error; expect '' "$(git -C $repository status -s --untracked-files=no)"
+		done
+		tine restore job $first
+		exec 3>job/.git/index.lock; expect_error busy index.lock advance job main; exec 3>&-
+		# Nothing holds the lock now.
+		tine advance job main; rm job/.git/index.lock
+		expect upstream "$(cat job/d1/f1)"; expect '' "$(git -C job status -s --untracked-files=no)"`)
+}
+
+func TestRestoreHoldsTheIndexLockAndReleasesItAfterACrash(t *testing.T) {
+	t.Parallel()
+	f := newImportedFixture(t)
+	f.runCommits("step=" + f.getFailpointPath("restore-after-swap") + `
+		tine fork main job --name job; git clone -q -c maintenance.auto=false origin.git job/nested
+		first=$(tine checkpoint job --quiet)
+		for repository in job job/nested; do echo edit >>$repository/d1/f1; git -C $repository commit -qam edit; done
+		touch $step.pause; tine restore job $first & caller=$!; wait_until "test -e $step.reached"
+		for repository in job job/nested; do expect 128 $(git -C $repository add d1 || echo $?); done
+		kill -9 $(tine host status --json | jq .worker_pid); rm $step.pause; wait $caller
+		expect '' "$(find job -name index.lock)"
+		expect "$(tine log job --json | jq -r ".checkpoints[] | select(.sequence == ${first#*@}) | .digest")" \
+			"$(tine log job --json | jq -r '.checkpoints[0].digest')"`)
+}

@@ -67,27 +67,34 @@ func TestJobOfRunKeepsTheOutsideWorktreeOfItsMountedParent(t *testing.T) {
 
 func TestRepairTakesAnOutsideWorktreeThatWasListedBesideAFencedMount(t *testing.T) {
 	t.Parallel()
-	const failure = "the worktree is not repaired"
-	if knownbug.ExpectFailure(t, "list-breaks-worktree-repair", failure) {
-		return
-	}
 	result := newImportedFixture(t).run(`
 		{ tine fork main first --name job; git -C first worktree add -q ../topic; tine checkpoint job
 			tine mount job second --force; git -C second worktree list; tine discard $PWD/first
 			git -C second worktree repair; } >&2
 		if git -C topic status >&2; then echo repaired; fi`)
-	require.Equal(t, "repaired", result, failure)
+	require.Equal(t, "repaired", result)
 }
 
 func TestRemovingARepairedWorktreeOfAnUnmountedParentKeepsItsFiles(t *testing.T) {
+	t.Parallel()
+	content := newImportedFixture(t).run(`
+		{ tine fork main parent --name parent; git -C parent worktree add -q ../topic; echo unsaved > topic/work
+			tine unmount parent --checkpoint; tine fork parent child --name child
+			git -C child worktree repair; git -C child worktree remove --force topic || true; } >&2
+		cat topic/work || true`)
+	require.Equal(t, "unsaved", content, "the parent's file is gone")
+}
+
+func TestRemovingARepairedWorktreeOfARenamedRepositoryKeepsTheParentsFiles(t *testing.T) {
 	t.Parallel()
 	if knownbug.ExpectFailure(t, "fork-removes-parent-worktree", "the parent's file is gone") {
 		return
 	}
 	content := newImportedFixture(t).run(`
-		{ tine fork main parent --name parent; git -C parent worktree add -q ../topic; echo unsaved > topic/work
-			tine unmount parent --checkpoint; tine fork parent child --name child
-			git -C child worktree repair; git -C child worktree remove --force topic || true; } >&2
+		{ tine fork main parent --name parent; git clone -q origin.git parent/nested
+			git -C parent/nested worktree add -q $PWD/topic; echo unsaved > topic/work
+			tine checkpoint parent; tine fork parent child --name child; mv child/nested child/renamed
+			git -C child/renamed worktree repair; git -C child/renamed worktree remove --force topic || true; } >&2
 		cat topic/work || true`)
 	require.Equal(t, "unsaved", content, "the parent's file is gone")
 }

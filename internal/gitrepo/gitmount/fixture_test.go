@@ -59,7 +59,7 @@ func newFixture(t *testing.T, shell gittest.Shell) *fixture {
 	})
 	require.NoError(t, err)
 	t.Cleanup(func() { require.NoError(t, f.manager.Close()) })
-	f.interceptor = gitmount.NewInterceptor(slog.New(slog.DiscardHandler))
+	f.interceptor = gitmount.NewInterceptor(slog.New(slog.DiscardHandler), "")
 	t.Cleanup(f.interceptor.Close)
 	return f
 }

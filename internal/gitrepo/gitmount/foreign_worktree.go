@@ -14,13 +14,23 @@ import (
 const foreignDirectory = "tine-foreign"
 
 // isForeignWorktree reports whether, for a process, gitFile is the .git file of a worktree of another repository than
-// the mount's directory repository. It is false if no repository has that worktree, as after the mount has moved.
+// the mount's directory repository. It is false if no other workspace owns that worktree and no other repository
+// has it, as after the mount has moved.
 func (a *attachment) isForeignWorktree(processID int, repository, gitFile string) bool {
 	root, err := os.OpenFile(fmt.Sprintf("/proc/%d/root", processID), unix.O_PATH, 0)
 	if err != nil {
 		return false
 	}
 	defer closeFile(root)
+	worktree, err := openDirectoryInRoot(root, path.Dir(gitFile))
+	if isAbsent(err) {
+		return false
+	} else if err == nil {
+		closeFile(worktree)
+	}
+	if a.hasOtherOwner(repository) {
+		return true
+	}
 	content, _ := readRegularFile(root, gitFile, unix.RESOLVE_IN_ROOT, maxGitFileSize) // git cannot read it either.
 	target, isGitFile := parseGitFile(content)
 	if !isGitFile {
@@ -29,13 +39,7 @@ func (a *attachment) isForeignWorktree(processID int, repository, gitFile string
 	if !path.IsAbs(target) {
 		target = path.Dir(gitFile) + "/" + target
 	}
-	// An overlay's directory keeps its inode number only while it is in use.
-	own, err := openBeneath(a.root, repository, unix.O_PATH)
-	if err != nil {
-		return false
-	}
-	defer closeFile(own)
-	if isOtherDirectory(root, target, own) {
+	if a.isOtherRepository(root, target, repository) {
 		return true
 	}
 	// A job of `tine run` sees its own mount at its parent's path, or does not see the parent at all.
@@ -45,20 +49,41 @@ func (a *attachment) isForeignWorktree(processID int, repository, gitFile string
 	}
 	defer closeFile(hostRoot)
 	recorded, _ := readRegularFile(hostRoot, target+"/gitdir", unix.RESOLVE_IN_ROOT, maxGitFileSize)
-	return strings.TrimRight(recorded, "\r\n") == gitFile && isOtherDirectory(hostRoot, target, own)
+	return resolveRecordedPath(target, recorded) == gitFile && a.isOtherRepository(hostRoot, target, repository)
 }
 
-// isOtherDirectory reports whether target, resolved in root, is a directory other than own.
-func isOtherDirectory(root *os.File, target string, own *os.File) bool {
-	how := unix.OpenHow{Flags: unix.O_PATH | unix.O_DIRECTORY | unix.O_CLOEXEC, Resolve: unix.RESOLVE_IN_ROOT}
-	other, err := unix.Openat2(int(root.Fd()), target, &how)
+// resolveRecordedPath returns the absolute path in content, which is that of repository's gitdir file.
+func resolveRecordedPath(repository, content string) string {
+	recordedPath := strings.TrimRight(content, "\r\n")
+	if path.IsAbs(recordedPath) {
+		return recordedPath
+	}
+	return path.Join(repository, recordedPath)
+}
+
+// isOtherRepository reports whether target, resolved in root, is a directory other than the directory repository of a
+// mount of this workspace.
+func (a *attachment) isOtherRepository(root *os.File, target, repository string) bool {
+	// An overlay's directory keeps its inode number only while it is in use.
+	other, err := openDirectoryInRoot(root, target)
 	if err != nil {
 		return false
 	}
-	defer unix.Close(other) //nolint:errcheck // Nothing was written through it.
-	var ownStatus, otherStatus unix.Stat_t
-	return unix.Fstat(int(own.Fd()), &ownStatus) == nil && unix.Fstat(other, &otherStatus) == nil &&
-		getFileID(&ownStatus) != getFileID(&otherStatus)
+	defer closeFile(other)
+	var otherStatus unix.Stat_t
+	ownStatus, err := statBeneath(a.root, repository)
+	return err == nil && unix.Fstat(int(other.Fd()), &otherStatus) == nil &&
+		getFileID(&ownStatus) != getFileID(&otherStatus) &&
+		!a.isInMountOfSameWorkspace(repository, getFileID(&otherStatus))
+}
+
+func openDirectoryInRoot(root *os.File, directory string) (*os.File, error) {
+	how := unix.OpenHow{Flags: unix.O_PATH | unix.O_DIRECTORY | unix.O_CLOEXEC, Resolve: unix.RESOLVE_IN_ROOT}
+	descriptor, err := unix.Openat2(int(root.Fd()), directory, &how)
+	if err != nil {
+		return nil, err
+	}
+	return os.NewFile(uintptr(descriptor), directory), nil
 }
 
 // parseGitFile returns the path of the repository that the content of a .git file names.

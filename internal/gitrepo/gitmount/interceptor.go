@@ -43,6 +43,7 @@ type Interceptor struct {
 	slots  chan struct{}
 	// worktreeLists has the paths at which checkpoints have saved the worktrees directory of a nested repository.
 	worktreeLists *lru.Cache[string, struct{}]
+	registry      worktreeRegistry
 
 	mutex sync.Mutex
 	// group is nil until a mount needs it, and again after suspendGroup.
@@ -52,13 +53,18 @@ type Interceptor struct {
 	attachments map[fileID]watchedFile
 }
 
-// NewInterceptor returns an Interceptor that holds no resource yet.
-func NewInterceptor(logger *slog.Logger) *Interceptor {
+// NewInterceptor returns an Interceptor that holds no resource yet. It stores what it learns of linked worktrees in
+// stateDirectory, unless that is "".
+func NewInterceptor(logger *slog.Logger, stateDirectory string) *Interceptor {
 	worktreeLists, _ := lru.New[string, struct{}](maxWorktreeListCount) // Only a size below 1 fails.
-	return &Interceptor{
+	created := &Interceptor{
 		logger: logger, slots: make(chan struct{}, maxPendingOpenCount), attachments: map[fileID]watchedFile{},
-		worktreeLists: worktreeLists,
+		worktreeLists: worktreeLists, registry: worktreeRegistry{directory: stateDirectory},
 	}
+	for _, listPath := range created.registry.readLists() {
+		worktreeLists.Add(listPath, struct{}{})
+	}
+	return created
 }
 
 // Close lets every waiting open go ahead. No Monitor can attach afterwards.
@@ -229,7 +235,7 @@ func (i *Interceptor) dispatchEvent(group *os.File, event unix.FanotifyEventMeta
 	respond(group, event, i.handleEvent(target, event))
 }
 
-// handleEvent returns the response. A denial tells the hook that its reply is complete.
+// handleEvent returns the response. A denial tells the hook that its reply is complete, or stops git.
 func (i *Interceptor) handleEvent(target watchedFile, event unix.FanotifyEventMetadata) uint32 {
 	owner := target.owner
 	if !tryAcquire(owner.slots) {
@@ -237,7 +243,10 @@ func (i *Interceptor) handleEvent(target watchedFile, event unix.FanotifyEventMe
 	}
 	defer func() { <-owner.slots }()
 	hasResponded, err := owner.handleOpen(target.path, int(event.Pid), int(event.Fd))
-	if err != nil {
+	if errors.Is(err, errUnsafeCommand) {
+		owner.monitor.config.Logger.Warn("rejected a `git worktree` command", "error", err)
+		return unix.FAN_DENY
+	} else if err != nil {
 		owner.monitor.config.Logger.Debug("git may examine every file", "error", err)
 	}
 	if hasResponded {

@@ -44,6 +44,7 @@ func (m *Monitor) isolateDirectory(ctx context.Context, prefix string, directory
 				}
 			case child.Name == "gitdir":
 				m.config.Interceptor.rememberWorktreeList(prefix)
+				m.recordWorktreeOwner(path.Clean(prefix), child)
 			}
 		}
 		return children, nil

@@ -29,6 +29,8 @@ type ChangeLog interface {
 // MonitorConfig connects a Monitor to its mount.
 type MonitorConfig struct {
 	ChangeLog ChangeLog
+	// WorkspaceID is 0 for a read-only mount, which owns no linked worktree.
+	WorkspaceID uint64
 	// GetHead returns a snapshot that the mount has been equal to: its latest checkpoint.
 	GetHead func() (*tree.Entry, error)
 	// Base is the snapshot below the layer, and Owner the owner of its files.

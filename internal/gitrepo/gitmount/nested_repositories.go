@@ -17,8 +17,16 @@ const maxWorktreeListCount = 256
 
 // rememberWorktreeList makes later mounts look for the parent of directory, in which a checkpoint saves a gitdir file.
 func (i *Interceptor) rememberWorktreeList(directory string) {
-	if listPath := path.Dir(path.Clean(directory)); path.Base(listPath) == "worktrees" && listPath != worktreesPath {
-		i.worktreeLists.Add(listPath, struct{}{})
+	listPath := path.Dir(path.Clean(directory))
+	if path.Base(listPath) != "worktrees" || listPath == worktreesPath {
+		return
+	}
+	if _, isKnown := i.worktreeLists.Get(listPath); isKnown {
+		return
+	}
+	i.worktreeLists.Add(listPath, struct{}{})
+	if err := i.registry.saveLists(i.worktreeLists.Keys); err != nil {
+		i.logger.Warn("cannot record the path of a nested repository", "path", listPath, "error", err)
 	}
 }
 

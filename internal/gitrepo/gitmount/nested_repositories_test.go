@@ -32,7 +32,7 @@ func TestUnreadableNestedPathHidesNoOtherWatchedPath(t *testing.T) {
 	require.NoError(t, err)
 	packs.Delete(base.Root.Ref.Locator.Pack)
 
-	interceptor := NewInterceptor(slog.New(slog.DiscardHandler))
+	interceptor := NewInterceptor(slog.New(slog.DiscardHandler), "")
 	defer interceptor.Close()
 	interceptor.rememberWorktreeList("vendor/.git/worktrees/topic")
 	interceptor.rememberWorktreeList("lib/.git/worktrees/topic")

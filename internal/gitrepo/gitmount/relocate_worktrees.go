@@ -22,6 +22,15 @@ const (
 	maxWorktreeCount = 10_000
 )
 
+// errUnsafeCommand marks a failure after which the process could change another repository's worktree.
+var errUnsafeCommand = errors.New("git may not open the repository, whose worktree paths could not be rewritten")
+
+// changesWorktrees reports whether the arguments of `git worktree` select a command that writes to existing worktrees.
+func changesWorktrees(arguments []string) bool {
+	following := arguments[slices.Index(arguments, "worktree")+1:]
+	return len(following) > 0 && slices.Contains([]string{"move", "remove", "repair"}, following[0])
+}
+
 // worktreeCommand is a process that runs `git worktree`, and sees the mount at mountPath.
 type worktreeCommand struct {
 	processID int
@@ -61,20 +70,24 @@ func (a *attachment) relocateWorktrees(watchedPath string, processID, descriptor
 	for _, name := range names {
 		err = errors.Join(err, a.relocateWorktree(command, list.Name()+"/"+name))
 	}
+	if err != nil && changesWorktrees(arguments) {
+		return fmt.Errorf("%w: %w", errUnsafeCommand, err)
+	}
 	return err
 }
 
 // relocateWorktree adapts the paths of the worktree of repository, which is a directory worktrees/ID, to command.
 func (a *attachment) relocateWorktree(command worktreeCommand, repository string) error {
 	recordPath := repository + "/gitdir"
-	recordedPath := strings.TrimRight(readShortFile(a.root, recordPath), "\r\n")
+	content := readShortFile(a.root, recordPath)
+	recordedPath := resolveRecordedPath(path.Join(command.mountPath, repository), content)
 	original, hasSuffix := strings.CutSuffix(recordedPath, "/"+gitDirectoryName)
-	if !hasSuffix || !path.IsAbs(original) {
+	isInMount := strings.HasPrefix(recordedPath, strings.TrimSuffix(command.mountPath, "/")+"/")
+	if !hasSuffix || isInMount && !path.IsAbs(content) {
 		return nil
 	}
 	directory, isAbsolute := a.findLinkedWorktree(repository, original, command.mountPath)
 	if directory == "" {
-		isInMount := strings.HasPrefix(recordedPath, strings.TrimSuffix(command.mountPath, "/")+"/")
 		if isAbsolute || isInMount || !a.isForeignWorktree(command.processID, repository, recordedPath) {
 			return nil
 		}
@@ -88,8 +101,8 @@ func (a *attachment) relocateWorktree(command worktreeCommand, repository string
 	}
 	// git 2.39 moves the .git file as it is, and a relative path is wrong at another depth.
 	if isMoved(directory, command.arguments) {
-		content := gitFilePrefix + path.Join(command.mountPath, repository)
-		err = errors.Join(err, a.replacePathFile(repository, gitFile, content, command.uid))
+		line := gitFilePrefix + path.Join(command.mountPath, repository)
+		err = errors.Join(err, a.replacePathFile(repository, gitFile, line, command.uid))
 	}
 	return err
 }

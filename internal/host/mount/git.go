@@ -21,13 +21,17 @@ func (m *Mount) getHeadRoot() (*tree.Entry, error) {
 }
 
 func (m *Mount) newGitMonitor() *gitmount.Monitor {
+	var workspaceID uint64
+	if !m.record.IsReadOnly {
+		workspaceID = m.record.Base.GetWorkspaceId()
+	}
 	return gitmount.NewMonitor(gitmount.MonitorConfig{
 		ChangeLog: m.layer, GetHead: m.getHeadRoot, OpenRoot: m.layer.OpenRoot, IsOmitted: m.excluded.IsOmitted,
 		GetStoredTime: m.views.GetStoredTime, Base: *m.base, Owner: gitindex.Owner{
 			UID: m.record.Owner.UID, GID: m.record.Owner.GID,
 		},
 		Reader: m.manager.Reader, Interceptor: m.manager.gitInterceptor, DiffMount: m.diffMount,
-		Logger: m.manager.Logger.With("workspace", m.getName()),
+		Logger: m.manager.Logger.With("workspace", m.getName()), WorkspaceID: workspaceID,
 	})
 }
 

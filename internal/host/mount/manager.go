@@ -119,7 +119,7 @@ func NewManager(lifetime context.Context, config Config) *Manager {
 	}
 	g.releasedPaths, _ = lru.New[string, string](maxReleasedPathCount) // It fails only for a size below 1.
 	g.registerMetrics()
-	g.gitInterceptor = gitmount.NewInterceptor(g.Logger)
+	g.gitInterceptor = gitmount.NewInterceptor(g.Logger, g.Records.GetWorktreeDirectory())
 	return g
 }
 

@@ -143,6 +143,7 @@ type Records interface {
 	SetStage(id string, stage record.Stage) error
 	DeleteMount(id string) error
 	GetViews() view.Store
+	GetWorktreeDirectory() string
 	SaveDeletion(deletion record.Deletion) error
 	ListDeletions() []record.Deletion
 	DropDeletion(mountID string) error

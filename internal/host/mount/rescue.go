@@ -126,6 +126,10 @@ func (m *Mount) publishRescue(
 		return checkpoint.Outcome{}, err
 	}
 	defer conflicts.Close()
+	if intent := cmp.Or(m.record.Restore, m.record.EndedRestore); conflicts.HasMoves() && !intent.IsApplied {
+		p.Call.AddWarnings(fmt.Sprintf("a restore or an advance was interrupted, so the rescue may have files of both "+
+			"its target and %s, which has the earlier contents", checkpoint.FormatRef(intent.From.Checkpoint)))
+	}
 	capture, err := m.layer.Capture(ctx, options)
 	if err != nil {
 		return checkpoint.Outcome{}, err
@@ -140,6 +144,7 @@ func (m *Mount) publishRescue(
 		p.ContentBytes = capture.ContentBytes
 		p.Git = m.git
 	}
+	defer m.git.ShareWorktrees(p.Attempt.WorkspaceID) // The build may record further ones.
 	return m.manager.Publisher.Publish(ctx, p)
 }
 

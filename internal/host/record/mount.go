@@ -214,6 +214,9 @@ func (s Store) GetViews() view.Store {
 	return view.Store{Directory: filepath.Join(s.directory, "views")}
 }
 
+// GetWorktreeDirectory returns the directory for what the host knows of git's linked worktrees.
+func (s Store) GetWorktreeDirectory() string { return filepath.Join(s.directory, "worktrees") }
+
 // DeleteMount deletes the files of a Removed mount whose layer is gone. If a crash undoes that, recovery repeats it.
 func (s Store) DeleteMount(id string) error {
 	if err := s.GetViews().DeleteSet(id); err != nil {
