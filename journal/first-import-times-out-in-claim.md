@@ -1,10 +1,20 @@
-# A new cluster's first import gives `outcome_unknown` if its `--timeout` is below several of the store's latencies
+# A new cluster's first import gave `outcome_unknown` on a slow store
 
-A model tester saw it in 6 of 6 runs with `--store-latency 500ms` and `--timeout 2s`. With `--timeout 20s` the first import took 6.0 s, and the second 1.8 s. Nothing is lost, and it happens once for each catalog. Release 0.2.0 does not have it.
+A model tester saw it in 6 of 6 runs with `--store-latency 500ms` and `--timeout 2s`. With a latency of 2 s it failed under the default timeout too, since one try of `Publish` lasts at most 5 s.
+Nothing was lost, and it happened once for each catalog. Release 0.2.0 does not have it.
 
-**Cause**, by reading. Before a catalog's first publication the leader claims the store, so that no second catalog can use it: it lists, writes and lists again. The host counts none of those requests as progress.
+**Cause.** Before a catalog's first publication the leader claims the store, so that no second catalog can use it: it lists, writes and lists again. The host counted none of those requests as progress.
 
-**Open.** No fix was built, for lack of time. A claim at the server's start would let an empty catalog that nobody uses stop the one in service. Reporting progress from within `Publish` needs a change of the protocol.
-Removing the claim would bring back a loss of data. A longer `--timeout` avoids the error.
+**Fix.** A daemon's first publication of a workspace with no head is preceded by the call `ClaimStore`, which has no limit for a try. The host polls how many of its requests the store has served, and takes each for progress.
+`Publish` still checks the claim itself, so safety does not depend on the new call. A claim at the server's start was rejected: an empty catalog that nobody uses would stop the one in service.
 
-**Test.** `TestFirstImportOutlastsItsTimeoutOnASlowStore` is expected to fail.
+| Latency | `--timeout` | Before | After |
+|---|---|---|---|
+| 400 ms | 1 s | `outcome_unknown` | 3.0 s |
+| 500 ms | 2 s | `outcome_unknown` | 3.7 s |
+| 2 s | 60 s | `outcome_unknown` | 14.2 s |
+
+**Cost.** One more call in each worker's lifetime.
+
+**Tests.** `TestFirstImportWaitsWhileTheClaimOfTheStoreAdvances`, in virtual time, and `TestOnlyOneOfTwoNewCatalogsUsesTheStore`. They replace a test on a real cluster that could pass only on a fast machine.
+So only the runs above, and the tester's script, cover the leader's count and the daemon's use of the call.

@@ -441,6 +441,96 @@ func (x *FindProbeResponse) GetIsFound() bool {
 	return false
 }
 
+type ClaimStoreRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Returns at once, and makes no claim.
+	OnlyProgress  bool `protobuf:"varint,1,opt,name=only_progress,json=onlyProgress,proto3" json:"only_progress,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ClaimStoreRequest) Reset() {
+	*x = ClaimStoreRequest{}
+	mi := &file_tine_control_v1_cluster_proto_msgTypes[6]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ClaimStoreRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ClaimStoreRequest) ProtoMessage() {}
+
+func (x *ClaimStoreRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_tine_control_v1_cluster_proto_msgTypes[6]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ClaimStoreRequest.ProtoReflect.Descriptor instead.
+func (*ClaimStoreRequest) Descriptor() ([]byte, []int) {
+	return file_tine_control_v1_cluster_proto_rawDescGZIP(), []int{6}
+}
+
+func (x *ClaimStoreRequest) GetOnlyProgress() bool {
+	if x != nil {
+		return x.OnlyProgress
+	}
+	return false
+}
+
+type ClaimStoreResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// How many requests of this server's claims the store has served.
+	ServedCount   uint64 `protobuf:"varint,1,opt,name=served_count,json=servedCount,proto3" json:"served_count,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ClaimStoreResponse) Reset() {
+	*x = ClaimStoreResponse{}
+	mi := &file_tine_control_v1_cluster_proto_msgTypes[7]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ClaimStoreResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ClaimStoreResponse) ProtoMessage() {}
+
+func (x *ClaimStoreResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_tine_control_v1_cluster_proto_msgTypes[7]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ClaimStoreResponse.ProtoReflect.Descriptor instead.
+func (*ClaimStoreResponse) Descriptor() ([]byte, []int) {
+	return file_tine_control_v1_cluster_proto_rawDescGZIP(), []int{7}
+}
+
+func (x *ClaimStoreResponse) GetServedCount() uint64 {
+	if x != nil {
+		return x.ServedCount
+	}
+	return 0
+}
+
 type ConfirmPackRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Id    *PackID                `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
@@ -458,7 +548,7 @@ type ConfirmPackRequest struct {
 
 func (x *ConfirmPackRequest) Reset() {
 	*x = ConfirmPackRequest{}
-	mi := &file_tine_control_v1_cluster_proto_msgTypes[6]
+	mi := &file_tine_control_v1_cluster_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -470,7 +560,7 @@ func (x *ConfirmPackRequest) String() string {
 func (*ConfirmPackRequest) ProtoMessage() {}
 
 func (x *ConfirmPackRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tine_control_v1_cluster_proto_msgTypes[6]
+	mi := &file_tine_control_v1_cluster_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -483,7 +573,7 @@ func (x *ConfirmPackRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ConfirmPackRequest.ProtoReflect.Descriptor instead.
 func (*ConfirmPackRequest) Descriptor() ([]byte, []int) {
-	return file_tine_control_v1_cluster_proto_rawDescGZIP(), []int{6}
+	return file_tine_control_v1_cluster_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *ConfirmPackRequest) GetId() *PackID {
@@ -523,7 +613,7 @@ type ConfirmPackResponse struct {
 
 func (x *ConfirmPackResponse) Reset() {
 	*x = ConfirmPackResponse{}
-	mi := &file_tine_control_v1_cluster_proto_msgTypes[7]
+	mi := &file_tine_control_v1_cluster_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -535,7 +625,7 @@ func (x *ConfirmPackResponse) String() string {
 func (*ConfirmPackResponse) ProtoMessage() {}
 
 func (x *ConfirmPackResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tine_control_v1_cluster_proto_msgTypes[7]
+	mi := &file_tine_control_v1_cluster_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -548,7 +638,7 @@ func (x *ConfirmPackResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ConfirmPackResponse.ProtoReflect.Descriptor instead.
 func (*ConfirmPackResponse) Descriptor() ([]byte, []int) {
-	return file_tine_control_v1_cluster_proto_rawDescGZIP(), []int{7}
+	return file_tine_control_v1_cluster_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *ConfirmPackResponse) GetState() PackState {
@@ -570,7 +660,7 @@ type GetLeaderRequest struct {
 
 func (x *GetLeaderRequest) Reset() {
 	*x = GetLeaderRequest{}
-	mi := &file_tine_control_v1_cluster_proto_msgTypes[8]
+	mi := &file_tine_control_v1_cluster_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -582,7 +672,7 @@ func (x *GetLeaderRequest) String() string {
 func (*GetLeaderRequest) ProtoMessage() {}
 
 func (x *GetLeaderRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tine_control_v1_cluster_proto_msgTypes[8]
+	mi := &file_tine_control_v1_cluster_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -595,7 +685,7 @@ func (x *GetLeaderRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetLeaderRequest.ProtoReflect.Descriptor instead.
 func (*GetLeaderRequest) Descriptor() ([]byte, []int) {
-	return file_tine_control_v1_cluster_proto_rawDescGZIP(), []int{8}
+	return file_tine_control_v1_cluster_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *GetLeaderRequest) GetWait() bool {
@@ -627,7 +717,7 @@ type GetLeaderResponse struct {
 
 func (x *GetLeaderResponse) Reset() {
 	*x = GetLeaderResponse{}
-	mi := &file_tine_control_v1_cluster_proto_msgTypes[9]
+	mi := &file_tine_control_v1_cluster_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -639,7 +729,7 @@ func (x *GetLeaderResponse) String() string {
 func (*GetLeaderResponse) ProtoMessage() {}
 
 func (x *GetLeaderResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tine_control_v1_cluster_proto_msgTypes[9]
+	mi := &file_tine_control_v1_cluster_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -652,7 +742,7 @@ func (x *GetLeaderResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetLeaderResponse.ProtoReflect.Descriptor instead.
 func (*GetLeaderResponse) Descriptor() ([]byte, []int) {
-	return file_tine_control_v1_cluster_proto_rawDescGZIP(), []int{9}
+	return file_tine_control_v1_cluster_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *GetLeaderResponse) GetTerm() uint64 {
@@ -698,7 +788,7 @@ type GetClusterStatusRequest struct {
 
 func (x *GetClusterStatusRequest) Reset() {
 	*x = GetClusterStatusRequest{}
-	mi := &file_tine_control_v1_cluster_proto_msgTypes[10]
+	mi := &file_tine_control_v1_cluster_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -710,7 +800,7 @@ func (x *GetClusterStatusRequest) String() string {
 func (*GetClusterStatusRequest) ProtoMessage() {}
 
 func (x *GetClusterStatusRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tine_control_v1_cluster_proto_msgTypes[10]
+	mi := &file_tine_control_v1_cluster_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -723,7 +813,7 @@ func (x *GetClusterStatusRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetClusterStatusRequest.ProtoReflect.Descriptor instead.
 func (*GetClusterStatusRequest) Descriptor() ([]byte, []int) {
-	return file_tine_control_v1_cluster_proto_rawDescGZIP(), []int{10}
+	return file_tine_control_v1_cluster_proto_rawDescGZIP(), []int{12}
 }
 
 type ServerStatus struct {
@@ -741,7 +831,7 @@ type ServerStatus struct {
 
 func (x *ServerStatus) Reset() {
 	*x = ServerStatus{}
-	mi := &file_tine_control_v1_cluster_proto_msgTypes[11]
+	mi := &file_tine_control_v1_cluster_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -753,7 +843,7 @@ func (x *ServerStatus) String() string {
 func (*ServerStatus) ProtoMessage() {}
 
 func (x *ServerStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_tine_control_v1_cluster_proto_msgTypes[11]
+	mi := &file_tine_control_v1_cluster_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -766,7 +856,7 @@ func (x *ServerStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ServerStatus.ProtoReflect.Descriptor instead.
 func (*ServerStatus) Descriptor() ([]byte, []int) {
-	return file_tine_control_v1_cluster_proto_rawDescGZIP(), []int{11}
+	return file_tine_control_v1_cluster_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *ServerStatus) GetName() string {
@@ -821,7 +911,7 @@ type HostStatus struct {
 
 func (x *HostStatus) Reset() {
 	*x = HostStatus{}
-	mi := &file_tine_control_v1_cluster_proto_msgTypes[12]
+	mi := &file_tine_control_v1_cluster_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -833,7 +923,7 @@ func (x *HostStatus) String() string {
 func (*HostStatus) ProtoMessage() {}
 
 func (x *HostStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_tine_control_v1_cluster_proto_msgTypes[12]
+	mi := &file_tine_control_v1_cluster_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -846,7 +936,7 @@ func (x *HostStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HostStatus.ProtoReflect.Descriptor instead.
 func (*HostStatus) Descriptor() ([]byte, []int) {
-	return file_tine_control_v1_cluster_proto_rawDescGZIP(), []int{12}
+	return file_tine_control_v1_cluster_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *HostStatus) GetId() string {
@@ -929,7 +1019,7 @@ type GetClusterStatusResponse struct {
 
 func (x *GetClusterStatusResponse) Reset() {
 	*x = GetClusterStatusResponse{}
-	mi := &file_tine_control_v1_cluster_proto_msgTypes[13]
+	mi := &file_tine_control_v1_cluster_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -941,7 +1031,7 @@ func (x *GetClusterStatusResponse) String() string {
 func (*GetClusterStatusResponse) ProtoMessage() {}
 
 func (x *GetClusterStatusResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tine_control_v1_cluster_proto_msgTypes[13]
+	mi := &file_tine_control_v1_cluster_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -954,7 +1044,7 @@ func (x *GetClusterStatusResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetClusterStatusResponse.ProtoReflect.Descriptor instead.
 func (*GetClusterStatusResponse) Descriptor() ([]byte, []int) {
-	return file_tine_control_v1_cluster_proto_rawDescGZIP(), []int{13}
+	return file_tine_control_v1_cluster_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *GetClusterStatusResponse) GetClusterId() string {
@@ -1094,7 +1184,7 @@ type RemoveHostRequest struct {
 
 func (x *RemoveHostRequest) Reset() {
 	*x = RemoveHostRequest{}
-	mi := &file_tine_control_v1_cluster_proto_msgTypes[14]
+	mi := &file_tine_control_v1_cluster_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1106,7 +1196,7 @@ func (x *RemoveHostRequest) String() string {
 func (*RemoveHostRequest) ProtoMessage() {}
 
 func (x *RemoveHostRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tine_control_v1_cluster_proto_msgTypes[14]
+	mi := &file_tine_control_v1_cluster_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1119,7 +1209,7 @@ func (x *RemoveHostRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RemoveHostRequest.ProtoReflect.Descriptor instead.
 func (*RemoveHostRequest) Descriptor() ([]byte, []int) {
-	return file_tine_control_v1_cluster_proto_rawDescGZIP(), []int{14}
+	return file_tine_control_v1_cluster_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *RemoveHostRequest) GetRequestId() string {
@@ -1171,7 +1261,7 @@ type RemoveHostResponse struct {
 
 func (x *RemoveHostResponse) Reset() {
 	*x = RemoveHostResponse{}
-	mi := &file_tine_control_v1_cluster_proto_msgTypes[15]
+	mi := &file_tine_control_v1_cluster_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1183,7 +1273,7 @@ func (x *RemoveHostResponse) String() string {
 func (*RemoveHostResponse) ProtoMessage() {}
 
 func (x *RemoveHostResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tine_control_v1_cluster_proto_msgTypes[15]
+	mi := &file_tine_control_v1_cluster_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1196,7 +1286,7 @@ func (x *RemoveHostResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RemoveHostResponse.ProtoReflect.Descriptor instead.
 func (*RemoveHostResponse) Descriptor() ([]byte, []int) {
-	return file_tine_control_v1_cluster_proto_rawDescGZIP(), []int{15}
+	return file_tine_control_v1_cluster_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *RemoveHostResponse) GetHostIds() []string {
@@ -1237,7 +1327,7 @@ type AddServerRequest struct {
 
 func (x *AddServerRequest) Reset() {
 	*x = AddServerRequest{}
-	mi := &file_tine_control_v1_cluster_proto_msgTypes[16]
+	mi := &file_tine_control_v1_cluster_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1249,7 +1339,7 @@ func (x *AddServerRequest) String() string {
 func (*AddServerRequest) ProtoMessage() {}
 
 func (x *AddServerRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tine_control_v1_cluster_proto_msgTypes[16]
+	mi := &file_tine_control_v1_cluster_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1262,7 +1352,7 @@ func (x *AddServerRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AddServerRequest.ProtoReflect.Descriptor instead.
 func (*AddServerRequest) Descriptor() ([]byte, []int) {
-	return file_tine_control_v1_cluster_proto_rawDescGZIP(), []int{16}
+	return file_tine_control_v1_cluster_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *AddServerRequest) GetName() string {
@@ -1287,7 +1377,7 @@ type AddServerResponse struct {
 
 func (x *AddServerResponse) Reset() {
 	*x = AddServerResponse{}
-	mi := &file_tine_control_v1_cluster_proto_msgTypes[17]
+	mi := &file_tine_control_v1_cluster_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1299,7 +1389,7 @@ func (x *AddServerResponse) String() string {
 func (*AddServerResponse) ProtoMessage() {}
 
 func (x *AddServerResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tine_control_v1_cluster_proto_msgTypes[17]
+	mi := &file_tine_control_v1_cluster_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1312,7 +1402,7 @@ func (x *AddServerResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AddServerResponse.ProtoReflect.Descriptor instead.
 func (*AddServerResponse) Descriptor() ([]byte, []int) {
-	return file_tine_control_v1_cluster_proto_rawDescGZIP(), []int{17}
+	return file_tine_control_v1_cluster_proto_rawDescGZIP(), []int{19}
 }
 
 type RemoveServerRequest struct {
@@ -1324,7 +1414,7 @@ type RemoveServerRequest struct {
 
 func (x *RemoveServerRequest) Reset() {
 	*x = RemoveServerRequest{}
-	mi := &file_tine_control_v1_cluster_proto_msgTypes[18]
+	mi := &file_tine_control_v1_cluster_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1336,7 +1426,7 @@ func (x *RemoveServerRequest) String() string {
 func (*RemoveServerRequest) ProtoMessage() {}
 
 func (x *RemoveServerRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tine_control_v1_cluster_proto_msgTypes[18]
+	mi := &file_tine_control_v1_cluster_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1349,7 +1439,7 @@ func (x *RemoveServerRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RemoveServerRequest.ProtoReflect.Descriptor instead.
 func (*RemoveServerRequest) Descriptor() ([]byte, []int) {
-	return file_tine_control_v1_cluster_proto_rawDescGZIP(), []int{18}
+	return file_tine_control_v1_cluster_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *RemoveServerRequest) GetName() string {
@@ -1367,7 +1457,7 @@ type RemoveServerResponse struct {
 
 func (x *RemoveServerResponse) Reset() {
 	*x = RemoveServerResponse{}
-	mi := &file_tine_control_v1_cluster_proto_msgTypes[19]
+	mi := &file_tine_control_v1_cluster_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1379,7 +1469,7 @@ func (x *RemoveServerResponse) String() string {
 func (*RemoveServerResponse) ProtoMessage() {}
 
 func (x *RemoveServerResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tine_control_v1_cluster_proto_msgTypes[19]
+	mi := &file_tine_control_v1_cluster_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1392,7 +1482,7 @@ func (x *RemoveServerResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RemoveServerResponse.ProtoReflect.Descriptor instead.
 func (*RemoveServerResponse) Descriptor() ([]byte, []int) {
-	return file_tine_control_v1_cluster_proto_rawDescGZIP(), []int{19}
+	return file_tine_control_v1_cluster_proto_rawDescGZIP(), []int{21}
 }
 
 type BackupRequest struct {
@@ -1403,7 +1493,7 @@ type BackupRequest struct {
 
 func (x *BackupRequest) Reset() {
 	*x = BackupRequest{}
-	mi := &file_tine_control_v1_cluster_proto_msgTypes[20]
+	mi := &file_tine_control_v1_cluster_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1415,7 +1505,7 @@ func (x *BackupRequest) String() string {
 func (*BackupRequest) ProtoMessage() {}
 
 func (x *BackupRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tine_control_v1_cluster_proto_msgTypes[20]
+	mi := &file_tine_control_v1_cluster_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1428,7 +1518,7 @@ func (x *BackupRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BackupRequest.ProtoReflect.Descriptor instead.
 func (*BackupRequest) Descriptor() ([]byte, []int) {
-	return file_tine_control_v1_cluster_proto_rawDescGZIP(), []int{20}
+	return file_tine_control_v1_cluster_proto_rawDescGZIP(), []int{22}
 }
 
 type BackupResponse struct {
@@ -1443,7 +1533,7 @@ type BackupResponse struct {
 
 func (x *BackupResponse) Reset() {
 	*x = BackupResponse{}
-	mi := &file_tine_control_v1_cluster_proto_msgTypes[21]
+	mi := &file_tine_control_v1_cluster_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1455,7 +1545,7 @@ func (x *BackupResponse) String() string {
 func (*BackupResponse) ProtoMessage() {}
 
 func (x *BackupResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tine_control_v1_cluster_proto_msgTypes[21]
+	mi := &file_tine_control_v1_cluster_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1468,7 +1558,7 @@ func (x *BackupResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BackupResponse.ProtoReflect.Descriptor instead.
 func (*BackupResponse) Descriptor() ([]byte, []int) {
-	return file_tine_control_v1_cluster_proto_rawDescGZIP(), []int{21}
+	return file_tine_control_v1_cluster_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *BackupResponse) GetName() string {
@@ -1521,7 +1611,11 @@ const file_tine_control_v1_cluster_proto_rawDesc = "" +
 	"\x10FindProbeRequest\x12\x19\n" +
 	"\bprobe_id\x18\x01 \x01(\tR\aprobeId\".\n" +
 	"\x11FindProbeResponse\x12\x19\n" +
-	"\bis_found\x18\x01 \x01(\bR\aisFound\"\x95\x01\n" +
+	"\bis_found\x18\x01 \x01(\bR\aisFound\"8\n" +
+	"\x11ClaimStoreRequest\x12#\n" +
+	"\ronly_progress\x18\x01 \x01(\bR\fonlyProgress\"7\n" +
+	"\x12ClaimStoreResponse\x12!\n" +
+	"\fserved_count\x18\x01 \x01(\x04R\vservedCount\"\x95\x01\n" +
 	"\x12ConfirmPackRequest\x12'\n" +
 	"\x02id\x18\x01 \x01(\v2\x17.tine.control.v1.PackIDR\x02id\x12\x12\n" +
 	"\x04data\x18\x02 \x01(\fR\x04data\x12 \n" +
@@ -1631,7 +1725,7 @@ func file_tine_control_v1_cluster_proto_rawDescGZIP() []byte {
 }
 
 var file_tine_control_v1_cluster_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_tine_control_v1_cluster_proto_msgTypes = make([]protoimpl.MessageInfo, 22)
+var file_tine_control_v1_cluster_proto_msgTypes = make([]protoimpl.MessageInfo, 24)
 var file_tine_control_v1_cluster_proto_goTypes = []any{
 	(PackState)(0),                   // 0: tine.control.v1.PackState
 	(*CollectRequest)(nil),           // 1: tine.control.v1.CollectRequest
@@ -1640,35 +1734,37 @@ var file_tine_control_v1_cluster_proto_goTypes = []any{
 	(*SetCollectionResponse)(nil),    // 4: tine.control.v1.SetCollectionResponse
 	(*FindProbeRequest)(nil),         // 5: tine.control.v1.FindProbeRequest
 	(*FindProbeResponse)(nil),        // 6: tine.control.v1.FindProbeResponse
-	(*ConfirmPackRequest)(nil),       // 7: tine.control.v1.ConfirmPackRequest
-	(*ConfirmPackResponse)(nil),      // 8: tine.control.v1.ConfirmPackResponse
-	(*GetLeaderRequest)(nil),         // 9: tine.control.v1.GetLeaderRequest
-	(*GetLeaderResponse)(nil),        // 10: tine.control.v1.GetLeaderResponse
-	(*GetClusterStatusRequest)(nil),  // 11: tine.control.v1.GetClusterStatusRequest
-	(*ServerStatus)(nil),             // 12: tine.control.v1.ServerStatus
-	(*HostStatus)(nil),               // 13: tine.control.v1.HostStatus
-	(*GetClusterStatusResponse)(nil), // 14: tine.control.v1.GetClusterStatusResponse
-	(*RemoveHostRequest)(nil),        // 15: tine.control.v1.RemoveHostRequest
-	(*RemoveHostResponse)(nil),       // 16: tine.control.v1.RemoveHostResponse
-	(*AddServerRequest)(nil),         // 17: tine.control.v1.AddServerRequest
-	(*AddServerResponse)(nil),        // 18: tine.control.v1.AddServerResponse
-	(*RemoveServerRequest)(nil),      // 19: tine.control.v1.RemoveServerRequest
-	(*RemoveServerResponse)(nil),     // 20: tine.control.v1.RemoveServerResponse
-	(*BackupRequest)(nil),            // 21: tine.control.v1.BackupRequest
-	(*BackupResponse)(nil),           // 22: tine.control.v1.BackupResponse
-	(*PackID)(nil),                   // 23: tine.control.v1.PackID
-	(*StagingStatus)(nil),            // 24: tine.control.v1.StagingStatus
-	(*durationpb.Duration)(nil),      // 25: google.protobuf.Duration
-	(*timestamppb.Timestamp)(nil),    // 26: google.protobuf.Timestamp
+	(*ClaimStoreRequest)(nil),        // 7: tine.control.v1.ClaimStoreRequest
+	(*ClaimStoreResponse)(nil),       // 8: tine.control.v1.ClaimStoreResponse
+	(*ConfirmPackRequest)(nil),       // 9: tine.control.v1.ConfirmPackRequest
+	(*ConfirmPackResponse)(nil),      // 10: tine.control.v1.ConfirmPackResponse
+	(*GetLeaderRequest)(nil),         // 11: tine.control.v1.GetLeaderRequest
+	(*GetLeaderResponse)(nil),        // 12: tine.control.v1.GetLeaderResponse
+	(*GetClusterStatusRequest)(nil),  // 13: tine.control.v1.GetClusterStatusRequest
+	(*ServerStatus)(nil),             // 14: tine.control.v1.ServerStatus
+	(*HostStatus)(nil),               // 15: tine.control.v1.HostStatus
+	(*GetClusterStatusResponse)(nil), // 16: tine.control.v1.GetClusterStatusResponse
+	(*RemoveHostRequest)(nil),        // 17: tine.control.v1.RemoveHostRequest
+	(*RemoveHostResponse)(nil),       // 18: tine.control.v1.RemoveHostResponse
+	(*AddServerRequest)(nil),         // 19: tine.control.v1.AddServerRequest
+	(*AddServerResponse)(nil),        // 20: tine.control.v1.AddServerResponse
+	(*RemoveServerRequest)(nil),      // 21: tine.control.v1.RemoveServerRequest
+	(*RemoveServerResponse)(nil),     // 22: tine.control.v1.RemoveServerResponse
+	(*BackupRequest)(nil),            // 23: tine.control.v1.BackupRequest
+	(*BackupResponse)(nil),           // 24: tine.control.v1.BackupResponse
+	(*PackID)(nil),                   // 25: tine.control.v1.PackID
+	(*StagingStatus)(nil),            // 26: tine.control.v1.StagingStatus
+	(*durationpb.Duration)(nil),      // 27: google.protobuf.Duration
+	(*timestamppb.Timestamp)(nil),    // 28: google.protobuf.Timestamp
 }
 var file_tine_control_v1_cluster_proto_depIdxs = []int32{
-	23, // 0: tine.control.v1.ConfirmPackRequest.id:type_name -> tine.control.v1.PackID
+	25, // 0: tine.control.v1.ConfirmPackRequest.id:type_name -> tine.control.v1.PackID
 	0,  // 1: tine.control.v1.ConfirmPackResponse.state:type_name -> tine.control.v1.PackState
-	12, // 2: tine.control.v1.GetClusterStatusResponse.servers:type_name -> tine.control.v1.ServerStatus
-	13, // 3: tine.control.v1.GetClusterStatusResponse.hosts:type_name -> tine.control.v1.HostStatus
-	24, // 4: tine.control.v1.GetClusterStatusResponse.staging:type_name -> tine.control.v1.StagingStatus
-	25, // 5: tine.control.v1.RemoveHostRequest.lapsed_for:type_name -> google.protobuf.Duration
-	26, // 6: tine.control.v1.BackupResponse.created_at:type_name -> google.protobuf.Timestamp
+	14, // 2: tine.control.v1.GetClusterStatusResponse.servers:type_name -> tine.control.v1.ServerStatus
+	15, // 3: tine.control.v1.GetClusterStatusResponse.hosts:type_name -> tine.control.v1.HostStatus
+	26, // 4: tine.control.v1.GetClusterStatusResponse.staging:type_name -> tine.control.v1.StagingStatus
+	27, // 5: tine.control.v1.RemoveHostRequest.lapsed_for:type_name -> google.protobuf.Duration
+	28, // 6: tine.control.v1.BackupResponse.created_at:type_name -> google.protobuf.Timestamp
 	7,  // [7:7] is the sub-list for method output_type
 	7,  // [7:7] is the sub-list for method input_type
 	7,  // [7:7] is the sub-list for extension type_name
@@ -1689,7 +1785,7 @@ func file_tine_control_v1_cluster_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_tine_control_v1_cluster_proto_rawDesc), len(file_tine_control_v1_cluster_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   22,
+			NumMessages:   24,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

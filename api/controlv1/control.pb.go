@@ -24,7 +24,7 @@ var File_tine_control_v1_control_proto protoreflect.FileDescriptor
 
 const file_tine_control_v1_control_proto_rawDesc = "" +
 	"\n" +
-	"\x1dtine/control/v1/control.proto\x12\x0ftine.control.v1\x1a\x1dtine/control/v1/cluster.proto\x1a\x1btine/control/v1/lease.proto\x1a\x1dtine/control/v1/staging.proto\x1a\x1ftine/control/v1/workspace.proto2\x91\x16\n" +
+	"\x1dtine/control/v1/control.proto\x12\x0ftine.control.v1\x1a\x1dtine/control/v1/cluster.proto\x1a\x1btine/control/v1/lease.proto\x1a\x1dtine/control/v1/staging.proto\x1a\x1ftine/control/v1/workspace.proto2\xe8\x16\n" +
 	"\x0eControlService\x12F\n" +
 	"\x05Renew\x12\x1d.tine.control.v1.RenewRequest\x1a\x1e.tine.control.v1.RenewResponse\x12R\n" +
 	"\tReconcile\x12!.tine.control.v1.ReconcileRequest\x1a\".tine.control.v1.ReconcileResponse\x12C\n" +
@@ -52,7 +52,9 @@ const file_tine_control_v1_control_proto_rawDesc = "" +
 	"SetOptions\x12\".tine.control.v1.SetOptionsRequest\x1a#.tine.control.v1.SetOptionsResponse\x12L\n" +
 	"\aCollect\x12\x1f.tine.control.v1.CollectRequest\x1a .tine.control.v1.CollectResponse\x12^\n" +
 	"\rSetCollection\x12%.tine.control.v1.SetCollectionRequest\x1a&.tine.control.v1.SetCollectionResponse\x12R\n" +
-	"\tFindProbe\x12!.tine.control.v1.FindProbeRequest\x1a\".tine.control.v1.FindProbeResponse\x12X\n" +
+	"\tFindProbe\x12!.tine.control.v1.FindProbeRequest\x1a\".tine.control.v1.FindProbeResponse\x12U\n" +
+	"\n" +
+	"ClaimStore\x12\".tine.control.v1.ClaimStoreRequest\x1a#.tine.control.v1.ClaimStoreResponse\x12X\n" +
 	"\vConfirmPack\x12#.tine.control.v1.ConfirmPackRequest\x1a$.tine.control.v1.ConfirmPackResponse\x12R\n" +
 	"\tGetLeader\x12!.tine.control.v1.GetLeaderRequest\x1a\".tine.control.v1.GetLeaderResponse\x12g\n" +
 	"\x10GetClusterStatus\x12(.tine.control.v1.GetClusterStatusRequest\x1a).tine.control.v1.GetClusterStatusResponse\x12U\n" +
@@ -88,45 +90,47 @@ var file_tine_control_v1_control_proto_goTypes = []any{
 	(*CollectRequest)(nil),            // 22: tine.control.v1.CollectRequest
 	(*SetCollectionRequest)(nil),      // 23: tine.control.v1.SetCollectionRequest
 	(*FindProbeRequest)(nil),          // 24: tine.control.v1.FindProbeRequest
-	(*ConfirmPackRequest)(nil),        // 25: tine.control.v1.ConfirmPackRequest
-	(*GetLeaderRequest)(nil),          // 26: tine.control.v1.GetLeaderRequest
-	(*GetClusterStatusRequest)(nil),   // 27: tine.control.v1.GetClusterStatusRequest
-	(*RemoveHostRequest)(nil),         // 28: tine.control.v1.RemoveHostRequest
-	(*AddServerRequest)(nil),          // 29: tine.control.v1.AddServerRequest
-	(*RemoveServerRequest)(nil),       // 30: tine.control.v1.RemoveServerRequest
-	(*BackupRequest)(nil),             // 31: tine.control.v1.BackupRequest
-	(*RenewResponse)(nil),             // 32: tine.control.v1.RenewResponse
-	(*ReconcileResponse)(nil),         // 33: tine.control.v1.ReconcileResponse
-	(*ForkResponse)(nil),              // 34: tine.control.v1.ForkResponse
-	(*AcquireResponse)(nil),           // 35: tine.control.v1.AcquireResponse
-	(*PinResponse)(nil),               // 36: tine.control.v1.PinResponse
-	(*ActivateResponse)(nil),          // 37: tine.control.v1.ActivateResponse
-	(*ReleaseResponse)(nil),           // 38: tine.control.v1.ReleaseResponse
-	(*PublishResponse)(nil),           // 39: tine.control.v1.PublishResponse
-	(*RetainHeadResponse)(nil),        // 40: tine.control.v1.RetainHeadResponse
-	(*ConfirmLeaseResponse)(nil),      // 41: tine.control.v1.ConfirmLeaseResponse
-	(*ConfirmCheckpointResponse)(nil), // 42: tine.control.v1.ConfirmCheckpointResponse
-	(*LookupRequestResponse)(nil),     // 43: tine.control.v1.LookupRequestResponse
-	(*RegisterStagingResponse)(nil),   // 44: tine.control.v1.RegisterStagingResponse
-	(*RecordStoredResponse)(nil),      // 45: tine.control.v1.RecordStoredResponse
-	(*WaitForStoredResponse)(nil),     // 46: tine.control.v1.WaitForStoredResponse
-	(*ResolveResponse)(nil),           // 47: tine.control.v1.ResolveResponse
-	(*ListCheckpointsResponse)(nil),   // 48: tine.control.v1.ListCheckpointsResponse
-	(*ListWorkspacesResponse)(nil),    // 49: tine.control.v1.ListWorkspacesResponse
-	(*ListRetainedResponse)(nil),      // 50: tine.control.v1.ListRetainedResponse
-	(*DeleteWorkspaceResponse)(nil),   // 51: tine.control.v1.DeleteWorkspaceResponse
-	(*DeleteMatchingResponse)(nil),    // 52: tine.control.v1.DeleteMatchingResponse
-	(*SetOptionsResponse)(nil),        // 53: tine.control.v1.SetOptionsResponse
-	(*CollectResponse)(nil),           // 54: tine.control.v1.CollectResponse
-	(*SetCollectionResponse)(nil),     // 55: tine.control.v1.SetCollectionResponse
-	(*FindProbeResponse)(nil),         // 56: tine.control.v1.FindProbeResponse
-	(*ConfirmPackResponse)(nil),       // 57: tine.control.v1.ConfirmPackResponse
-	(*GetLeaderResponse)(nil),         // 58: tine.control.v1.GetLeaderResponse
-	(*GetClusterStatusResponse)(nil),  // 59: tine.control.v1.GetClusterStatusResponse
-	(*RemoveHostResponse)(nil),        // 60: tine.control.v1.RemoveHostResponse
-	(*AddServerResponse)(nil),         // 61: tine.control.v1.AddServerResponse
-	(*RemoveServerResponse)(nil),      // 62: tine.control.v1.RemoveServerResponse
-	(*BackupResponse)(nil),            // 63: tine.control.v1.BackupResponse
+	(*ClaimStoreRequest)(nil),         // 25: tine.control.v1.ClaimStoreRequest
+	(*ConfirmPackRequest)(nil),        // 26: tine.control.v1.ConfirmPackRequest
+	(*GetLeaderRequest)(nil),          // 27: tine.control.v1.GetLeaderRequest
+	(*GetClusterStatusRequest)(nil),   // 28: tine.control.v1.GetClusterStatusRequest
+	(*RemoveHostRequest)(nil),         // 29: tine.control.v1.RemoveHostRequest
+	(*AddServerRequest)(nil),          // 30: tine.control.v1.AddServerRequest
+	(*RemoveServerRequest)(nil),       // 31: tine.control.v1.RemoveServerRequest
+	(*BackupRequest)(nil),             // 32: tine.control.v1.BackupRequest
+	(*RenewResponse)(nil),             // 33: tine.control.v1.RenewResponse
+	(*ReconcileResponse)(nil),         // 34: tine.control.v1.ReconcileResponse
+	(*ForkResponse)(nil),              // 35: tine.control.v1.ForkResponse
+	(*AcquireResponse)(nil),           // 36: tine.control.v1.AcquireResponse
+	(*PinResponse)(nil),               // 37: tine.control.v1.PinResponse
+	(*ActivateResponse)(nil),          // 38: tine.control.v1.ActivateResponse
+	(*ReleaseResponse)(nil),           // 39: tine.control.v1.ReleaseResponse
+	(*PublishResponse)(nil),           // 40: tine.control.v1.PublishResponse
+	(*RetainHeadResponse)(nil),        // 41: tine.control.v1.RetainHeadResponse
+	(*ConfirmLeaseResponse)(nil),      // 42: tine.control.v1.ConfirmLeaseResponse
+	(*ConfirmCheckpointResponse)(nil), // 43: tine.control.v1.ConfirmCheckpointResponse
+	(*LookupRequestResponse)(nil),     // 44: tine.control.v1.LookupRequestResponse
+	(*RegisterStagingResponse)(nil),   // 45: tine.control.v1.RegisterStagingResponse
+	(*RecordStoredResponse)(nil),      // 46: tine.control.v1.RecordStoredResponse
+	(*WaitForStoredResponse)(nil),     // 47: tine.control.v1.WaitForStoredResponse
+	(*ResolveResponse)(nil),           // 48: tine.control.v1.ResolveResponse
+	(*ListCheckpointsResponse)(nil),   // 49: tine.control.v1.ListCheckpointsResponse
+	(*ListWorkspacesResponse)(nil),    // 50: tine.control.v1.ListWorkspacesResponse
+	(*ListRetainedResponse)(nil),      // 51: tine.control.v1.ListRetainedResponse
+	(*DeleteWorkspaceResponse)(nil),   // 52: tine.control.v1.DeleteWorkspaceResponse
+	(*DeleteMatchingResponse)(nil),    // 53: tine.control.v1.DeleteMatchingResponse
+	(*SetOptionsResponse)(nil),        // 54: tine.control.v1.SetOptionsResponse
+	(*CollectResponse)(nil),           // 55: tine.control.v1.CollectResponse
+	(*SetCollectionResponse)(nil),     // 56: tine.control.v1.SetCollectionResponse
+	(*FindProbeResponse)(nil),         // 57: tine.control.v1.FindProbeResponse
+	(*ClaimStoreResponse)(nil),        // 58: tine.control.v1.ClaimStoreResponse
+	(*ConfirmPackResponse)(nil),       // 59: tine.control.v1.ConfirmPackResponse
+	(*GetLeaderResponse)(nil),         // 60: tine.control.v1.GetLeaderResponse
+	(*GetClusterStatusResponse)(nil),  // 61: tine.control.v1.GetClusterStatusResponse
+	(*RemoveHostResponse)(nil),        // 62: tine.control.v1.RemoveHostResponse
+	(*AddServerResponse)(nil),         // 63: tine.control.v1.AddServerResponse
+	(*RemoveServerResponse)(nil),      // 64: tine.control.v1.RemoveServerResponse
+	(*BackupResponse)(nil),            // 65: tine.control.v1.BackupResponse
 }
 var file_tine_control_v1_control_proto_depIdxs = []int32{
 	0,  // 0: tine.control.v1.ControlService.Renew:input_type -> tine.control.v1.RenewRequest
@@ -154,47 +158,49 @@ var file_tine_control_v1_control_proto_depIdxs = []int32{
 	22, // 22: tine.control.v1.ControlService.Collect:input_type -> tine.control.v1.CollectRequest
 	23, // 23: tine.control.v1.ControlService.SetCollection:input_type -> tine.control.v1.SetCollectionRequest
 	24, // 24: tine.control.v1.ControlService.FindProbe:input_type -> tine.control.v1.FindProbeRequest
-	25, // 25: tine.control.v1.ControlService.ConfirmPack:input_type -> tine.control.v1.ConfirmPackRequest
-	26, // 26: tine.control.v1.ControlService.GetLeader:input_type -> tine.control.v1.GetLeaderRequest
-	27, // 27: tine.control.v1.ControlService.GetClusterStatus:input_type -> tine.control.v1.GetClusterStatusRequest
-	28, // 28: tine.control.v1.ControlService.RemoveHost:input_type -> tine.control.v1.RemoveHostRequest
-	29, // 29: tine.control.v1.ControlService.AddServer:input_type -> tine.control.v1.AddServerRequest
-	30, // 30: tine.control.v1.ControlService.RemoveServer:input_type -> tine.control.v1.RemoveServerRequest
-	31, // 31: tine.control.v1.ControlService.Backup:input_type -> tine.control.v1.BackupRequest
-	32, // 32: tine.control.v1.ControlService.Renew:output_type -> tine.control.v1.RenewResponse
-	33, // 33: tine.control.v1.ControlService.Reconcile:output_type -> tine.control.v1.ReconcileResponse
-	34, // 34: tine.control.v1.ControlService.Fork:output_type -> tine.control.v1.ForkResponse
-	35, // 35: tine.control.v1.ControlService.Acquire:output_type -> tine.control.v1.AcquireResponse
-	36, // 36: tine.control.v1.ControlService.Pin:output_type -> tine.control.v1.PinResponse
-	37, // 37: tine.control.v1.ControlService.Activate:output_type -> tine.control.v1.ActivateResponse
-	38, // 38: tine.control.v1.ControlService.Release:output_type -> tine.control.v1.ReleaseResponse
-	39, // 39: tine.control.v1.ControlService.Publish:output_type -> tine.control.v1.PublishResponse
-	40, // 40: tine.control.v1.ControlService.RetainHead:output_type -> tine.control.v1.RetainHeadResponse
-	41, // 41: tine.control.v1.ControlService.ConfirmLease:output_type -> tine.control.v1.ConfirmLeaseResponse
-	42, // 42: tine.control.v1.ControlService.ConfirmCheckpoint:output_type -> tine.control.v1.ConfirmCheckpointResponse
-	43, // 43: tine.control.v1.ControlService.LookupRequest:output_type -> tine.control.v1.LookupRequestResponse
-	44, // 44: tine.control.v1.ControlService.RegisterStaging:output_type -> tine.control.v1.RegisterStagingResponse
-	45, // 45: tine.control.v1.ControlService.RecordStored:output_type -> tine.control.v1.RecordStoredResponse
-	46, // 46: tine.control.v1.ControlService.WaitForStored:output_type -> tine.control.v1.WaitForStoredResponse
-	47, // 47: tine.control.v1.ControlService.Resolve:output_type -> tine.control.v1.ResolveResponse
-	48, // 48: tine.control.v1.ControlService.ListCheckpoints:output_type -> tine.control.v1.ListCheckpointsResponse
-	49, // 49: tine.control.v1.ControlService.ListWorkspaces:output_type -> tine.control.v1.ListWorkspacesResponse
-	50, // 50: tine.control.v1.ControlService.ListRetained:output_type -> tine.control.v1.ListRetainedResponse
-	51, // 51: tine.control.v1.ControlService.DeleteWorkspace:output_type -> tine.control.v1.DeleteWorkspaceResponse
-	52, // 52: tine.control.v1.ControlService.DeleteMatching:output_type -> tine.control.v1.DeleteMatchingResponse
-	53, // 53: tine.control.v1.ControlService.SetOptions:output_type -> tine.control.v1.SetOptionsResponse
-	54, // 54: tine.control.v1.ControlService.Collect:output_type -> tine.control.v1.CollectResponse
-	55, // 55: tine.control.v1.ControlService.SetCollection:output_type -> tine.control.v1.SetCollectionResponse
-	56, // 56: tine.control.v1.ControlService.FindProbe:output_type -> tine.control.v1.FindProbeResponse
-	57, // 57: tine.control.v1.ControlService.ConfirmPack:output_type -> tine.control.v1.ConfirmPackResponse
-	58, // 58: tine.control.v1.ControlService.GetLeader:output_type -> tine.control.v1.GetLeaderResponse
-	59, // 59: tine.control.v1.ControlService.GetClusterStatus:output_type -> tine.control.v1.GetClusterStatusResponse
-	60, // 60: tine.control.v1.ControlService.RemoveHost:output_type -> tine.control.v1.RemoveHostResponse
-	61, // 61: tine.control.v1.ControlService.AddServer:output_type -> tine.control.v1.AddServerResponse
-	62, // 62: tine.control.v1.ControlService.RemoveServer:output_type -> tine.control.v1.RemoveServerResponse
-	63, // 63: tine.control.v1.ControlService.Backup:output_type -> tine.control.v1.BackupResponse
-	32, // [32:64] is the sub-list for method output_type
-	0,  // [0:32] is the sub-list for method input_type
+	25, // 25: tine.control.v1.ControlService.ClaimStore:input_type -> tine.control.v1.ClaimStoreRequest
+	26, // 26: tine.control.v1.ControlService.ConfirmPack:input_type -> tine.control.v1.ConfirmPackRequest
+	27, // 27: tine.control.v1.ControlService.GetLeader:input_type -> tine.control.v1.GetLeaderRequest
+	28, // 28: tine.control.v1.ControlService.GetClusterStatus:input_type -> tine.control.v1.GetClusterStatusRequest
+	29, // 29: tine.control.v1.ControlService.RemoveHost:input_type -> tine.control.v1.RemoveHostRequest
+	30, // 30: tine.control.v1.ControlService.AddServer:input_type -> tine.control.v1.AddServerRequest
+	31, // 31: tine.control.v1.ControlService.RemoveServer:input_type -> tine.control.v1.RemoveServerRequest
+	32, // 32: tine.control.v1.ControlService.Backup:input_type -> tine.control.v1.BackupRequest
+	33, // 33: tine.control.v1.ControlService.Renew:output_type -> tine.control.v1.RenewResponse
+	34, // 34: tine.control.v1.ControlService.Reconcile:output_type -> tine.control.v1.ReconcileResponse
+	35, // 35: tine.control.v1.ControlService.Fork:output_type -> tine.control.v1.ForkResponse
+	36, // 36: tine.control.v1.ControlService.Acquire:output_type -> tine.control.v1.AcquireResponse
+	37, // 37: tine.control.v1.ControlService.Pin:output_type -> tine.control.v1.PinResponse
+	38, // 38: tine.control.v1.ControlService.Activate:output_type -> tine.control.v1.ActivateResponse
+	39, // 39: tine.control.v1.ControlService.Release:output_type -> tine.control.v1.ReleaseResponse
+	40, // 40: tine.control.v1.ControlService.Publish:output_type -> tine.control.v1.PublishResponse
+	41, // 41: tine.control.v1.ControlService.RetainHead:output_type -> tine.control.v1.RetainHeadResponse
+	42, // 42: tine.control.v1.ControlService.ConfirmLease:output_type -> tine.control.v1.ConfirmLeaseResponse
+	43, // 43: tine.control.v1.ControlService.ConfirmCheckpoint:output_type -> tine.control.v1.ConfirmCheckpointResponse
+	44, // 44: tine.control.v1.ControlService.LookupRequest:output_type -> tine.control.v1.LookupRequestResponse
+	45, // 45: tine.control.v1.ControlService.RegisterStaging:output_type -> tine.control.v1.RegisterStagingResponse
+	46, // 46: tine.control.v1.ControlService.RecordStored:output_type -> tine.control.v1.RecordStoredResponse
+	47, // 47: tine.control.v1.ControlService.WaitForStored:output_type -> tine.control.v1.WaitForStoredResponse
+	48, // 48: tine.control.v1.ControlService.Resolve:output_type -> tine.control.v1.ResolveResponse
+	49, // 49: tine.control.v1.ControlService.ListCheckpoints:output_type -> tine.control.v1.ListCheckpointsResponse
+	50, // 50: tine.control.v1.ControlService.ListWorkspaces:output_type -> tine.control.v1.ListWorkspacesResponse
+	51, // 51: tine.control.v1.ControlService.ListRetained:output_type -> tine.control.v1.ListRetainedResponse
+	52, // 52: tine.control.v1.ControlService.DeleteWorkspace:output_type -> tine.control.v1.DeleteWorkspaceResponse
+	53, // 53: tine.control.v1.ControlService.DeleteMatching:output_type -> tine.control.v1.DeleteMatchingResponse
+	54, // 54: tine.control.v1.ControlService.SetOptions:output_type -> tine.control.v1.SetOptionsResponse
+	55, // 55: tine.control.v1.ControlService.Collect:output_type -> tine.control.v1.CollectResponse
+	56, // 56: tine.control.v1.ControlService.SetCollection:output_type -> tine.control.v1.SetCollectionResponse
+	57, // 57: tine.control.v1.ControlService.FindProbe:output_type -> tine.control.v1.FindProbeResponse
+	58, // 58: tine.control.v1.ControlService.ClaimStore:output_type -> tine.control.v1.ClaimStoreResponse
+	59, // 59: tine.control.v1.ControlService.ConfirmPack:output_type -> tine.control.v1.ConfirmPackResponse
+	60, // 60: tine.control.v1.ControlService.GetLeader:output_type -> tine.control.v1.GetLeaderResponse
+	61, // 61: tine.control.v1.ControlService.GetClusterStatus:output_type -> tine.control.v1.GetClusterStatusResponse
+	62, // 62: tine.control.v1.ControlService.RemoveHost:output_type -> tine.control.v1.RemoveHostResponse
+	63, // 63: tine.control.v1.ControlService.AddServer:output_type -> tine.control.v1.AddServerResponse
+	64, // 64: tine.control.v1.ControlService.RemoveServer:output_type -> tine.control.v1.RemoveServerResponse
+	65, // 65: tine.control.v1.ControlService.Backup:output_type -> tine.control.v1.BackupResponse
+	33, // [33:66] is the sub-list for method output_type
+	0,  // [0:33] is the sub-list for method input_type
 	0,  // [0:0] is the sub-list for extension type_name
 	0,  // [0:0] is the sub-list for extension extendee
 	0,  // [0:0] is the sub-list for field type_name

@@ -93,6 +93,13 @@ func (c *Client) FindProbe(
 	return invoke(ctx, c, policy{name: "FindProbe", isLongRunning: true}, service.FindProbe, request)
 }
 
+// ClaimStore has a new catalog claim its store, or reports the progress of that.
+func (c *Client) ClaimStore(
+	ctx context.Context, request *controlv1.ClaimStoreRequest,
+) (*controlv1.ClaimStoreResponse, error) {
+	return invoke(ctx, c, policy{name: "ClaimStore", isLongRunning: true}, service.ClaimStore, request)
+}
+
 // ConfirmPack reports whether the leader's store has a pack.
 func (c *Client) ConfirmPack(
 	ctx context.Context, request *controlv1.ConfirmPackRequest,

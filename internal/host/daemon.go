@@ -190,6 +190,7 @@ func (d *daemon) newPublisher(builds *checkpoint.Budget) checkpoint.Publisher {
 	uploader = checkpoint.NewCachingUploader(uploader, d.data.Disk)
 	uploader = checkpoint.NewWriteThroughUploader(uploader, d.data.Peers)
 	builder := checkpoint.NewBuilder(d.data.Reader, builds, uploader, d.hedger.IsStoreLate)
+	builder = checkpoint.NewClaimingBuilder(builder, d.control.ClaimStore)
 	return checkpoint.NewPublisher(builder, d.data.Reader, d.keeper)
 }
 

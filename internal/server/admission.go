@@ -97,7 +97,7 @@ func (a *admission) getLimiter(method string) *limiter {
 		return a.reconciliations
 	case "ConfirmLease", "LookupRequest", "Resolve", "ListCheckpoints", "ListWorkspaces", "ListRetained":
 		return a.reads
-	case "ConfirmPack", "FindProbe", "ConfirmCheckpoint":
+	case "ConfirmPack", "FindProbe", "ConfirmCheckpoint", "ClaimStore":
 		return a.confirmations
 	case "Collect", "SetCollection", "GetClusterStatus", "RemoveHost", "AddServer", "RemoveServer", "Backup":
 		return a.operations

@@ -41,6 +41,8 @@ type exclusivity struct {
 	isRestoreRecorded atomic.Bool
 	// isStoreClaimed is set once ensureStoreClaimed has succeeded.
 	isStoreClaimed atomic.Bool
+	// claimServedCount counts the requests of claimStore that the store has served.
+	claimServedCount atomic.Uint64
 	// syncedRemovalTimes holds the rejected ids at the last syncRemovedIDs, or is nil.
 	syncedRemovalTimes atomic.Pointer[map[string]int64]
 }

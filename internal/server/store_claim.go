@@ -4,8 +4,22 @@ import (
 	"context"
 	"fmt"
 
+	"connectrpc.com/connect"
+
+	"github.com/nuvola-labs/tine/api/controlv1"
 	"github.com/nuvola-labs/tine/internal/catalog"
+	"github.com/nuvola-labs/tine/internal/store"
 )
+
+func (s *server) ClaimStore(
+	ctx context.Context, request *connect.Request[controlv1.ClaimStoreRequest],
+) (*connect.Response[controlv1.ClaimStoreResponse], error) {
+	err := s.checkCaller(ctx)
+	if err == nil && !request.Msg.GetOnlyProgress() {
+		err = s.ensureStoreClaimed(ctx)
+	}
+	return connect.NewResponse(&controlv1.ClaimStoreResponse{ServedCount: s.exclusivity.claimServedCount.Load()}), err
+}
 
 // ensureStoreClaimed precedes a publication, a backup and a deletion. It stops the service of a new catalog if another
 // one has claimed the store. Each writes its claim and then lists, so at most one of two passes.
@@ -29,6 +43,11 @@ func (s *server) ensureStoreClaimed(ctx context.Context) error {
 }
 
 func (s *server) claimStore(ctx context.Context) error {
+	ctx = store.WithTrace(ctx, func(event store.Event) {
+		if event == store.EventServed {
+			s.exclusivity.claimServedCount.Add(1)
+		}
+	})
 	backups := s.getBackups()
 	isClaimed, foreignKey, err := backups.FindClaims(ctx)
 	if err == nil && !isClaimed && foreignKey == "" {

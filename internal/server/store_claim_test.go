@@ -43,6 +43,10 @@ func TestOnlyOneOfTwoNewCatalogsUsesTheStore(t *testing.T) {
 			_, err := host.Backup(t.Context(), &controlv1.BackupRequest{})
 			return err
 		},
+		"claim": func(t *testing.T, host *servertest.Host) error {
+			_, err := host.ClaimStore(t.Context(), &controlv1.ClaimStoreRequest{})
+			return err
+		},
 		"publication": func(t *testing.T, host *servertest.Host) error {
 			if _, err := host.StartSession(t.Context()); err != nil {
 				return err

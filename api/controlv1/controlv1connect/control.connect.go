@@ -99,6 +99,9 @@ const (
 	// ControlServiceFindProbeProcedure is the fully-qualified name of the ControlService's FindProbe
 	// RPC.
 	ControlServiceFindProbeProcedure = "/tine.control.v1.ControlService/FindProbe"
+	// ControlServiceClaimStoreProcedure is the fully-qualified name of the ControlService's ClaimStore
+	// RPC.
+	ControlServiceClaimStoreProcedure = "/tine.control.v1.ControlService/ClaimStore"
 	// ControlServiceConfirmPackProcedure is the fully-qualified name of the ControlService's
 	// ConfirmPack RPC.
 	ControlServiceConfirmPackProcedure = "/tine.control.v1.ControlService/ConfirmPack"
@@ -165,6 +168,8 @@ type ControlServiceClient interface {
 	SetCollection(context.Context, *connect.Request[controlv1.SetCollectionRequest]) (*connect.Response[controlv1.SetCollectionResponse], error)
 	// FindProbe looks in the leader's store for a probe that a host has written to its own, and deletes it.
 	FindProbe(context.Context, *connect.Request[controlv1.FindProbeRequest]) (*connect.Response[controlv1.FindProbeResponse], error)
+	// ClaimStore makes the claim that precedes a new catalog's first publication. It is idempotent.
+	ClaimStore(context.Context, *connect.Request[controlv1.ClaimStoreRequest]) (*connect.Response[controlv1.ClaimStoreResponse], error)
 	// ConfirmPack looks in the leader's store for a pack that a host has uploaded.
 	ConfirmPack(context.Context, *connect.Request[controlv1.ConfirmPackRequest]) (*connect.Response[controlv1.ConfirmPackResponse], error)
 	GetLeader(context.Context, *connect.Request[controlv1.GetLeaderRequest]) (*connect.Response[controlv1.GetLeaderResponse], error)
@@ -339,6 +344,12 @@ func NewControlServiceClient(httpClient connect.HTTPClient, baseURL string, opts
 			connect.WithSchema(controlServiceMethods.ByName("FindProbe")),
 			connect.WithClientOptions(opts...),
 		),
+		claimStore: connect.NewClient[controlv1.ClaimStoreRequest, controlv1.ClaimStoreResponse](
+			httpClient,
+			baseURL+ControlServiceClaimStoreProcedure,
+			connect.WithSchema(controlServiceMethods.ByName("ClaimStore")),
+			connect.WithClientOptions(opts...),
+		),
 		confirmPack: connect.NewClient[controlv1.ConfirmPackRequest, controlv1.ConfirmPackResponse](
 			httpClient,
 			baseURL+ControlServiceConfirmPackProcedure,
@@ -411,6 +422,7 @@ type controlServiceClient struct {
 	collect           *connect.Client[controlv1.CollectRequest, controlv1.CollectResponse]
 	setCollection     *connect.Client[controlv1.SetCollectionRequest, controlv1.SetCollectionResponse]
 	findProbe         *connect.Client[controlv1.FindProbeRequest, controlv1.FindProbeResponse]
+	claimStore        *connect.Client[controlv1.ClaimStoreRequest, controlv1.ClaimStoreResponse]
 	confirmPack       *connect.Client[controlv1.ConfirmPackRequest, controlv1.ConfirmPackResponse]
 	getLeader         *connect.Client[controlv1.GetLeaderRequest, controlv1.GetLeaderResponse]
 	getClusterStatus  *connect.Client[controlv1.GetClusterStatusRequest, controlv1.GetClusterStatusResponse]
@@ -545,6 +557,11 @@ func (c *controlServiceClient) FindProbe(ctx context.Context, req *connect.Reque
 	return c.findProbe.CallUnary(ctx, req)
 }
 
+// ClaimStore calls tine.control.v1.ControlService.ClaimStore.
+func (c *controlServiceClient) ClaimStore(ctx context.Context, req *connect.Request[controlv1.ClaimStoreRequest]) (*connect.Response[controlv1.ClaimStoreResponse], error) {
+	return c.claimStore.CallUnary(ctx, req)
+}
+
 // ConfirmPack calls tine.control.v1.ControlService.ConfirmPack.
 func (c *controlServiceClient) ConfirmPack(ctx context.Context, req *connect.Request[controlv1.ConfirmPackRequest]) (*connect.Response[controlv1.ConfirmPackResponse], error) {
 	return c.confirmPack.CallUnary(ctx, req)
@@ -624,6 +641,8 @@ type ControlServiceHandler interface {
 	SetCollection(context.Context, *connect.Request[controlv1.SetCollectionRequest]) (*connect.Response[controlv1.SetCollectionResponse], error)
 	// FindProbe looks in the leader's store for a probe that a host has written to its own, and deletes it.
 	FindProbe(context.Context, *connect.Request[controlv1.FindProbeRequest]) (*connect.Response[controlv1.FindProbeResponse], error)
+	// ClaimStore makes the claim that precedes a new catalog's first publication. It is idempotent.
+	ClaimStore(context.Context, *connect.Request[controlv1.ClaimStoreRequest]) (*connect.Response[controlv1.ClaimStoreResponse], error)
 	// ConfirmPack looks in the leader's store for a pack that a host has uploaded.
 	ConfirmPack(context.Context, *connect.Request[controlv1.ConfirmPackRequest]) (*connect.Response[controlv1.ConfirmPackResponse], error)
 	GetLeader(context.Context, *connect.Request[controlv1.GetLeaderRequest]) (*connect.Response[controlv1.GetLeaderResponse], error)
@@ -794,6 +813,12 @@ func NewControlServiceHandler(svc ControlServiceHandler, opts ...connect.Handler
 		connect.WithSchema(controlServiceMethods.ByName("FindProbe")),
 		connect.WithHandlerOptions(opts...),
 	)
+	controlServiceClaimStoreHandler := connect.NewUnaryHandler(
+		ControlServiceClaimStoreProcedure,
+		svc.ClaimStore,
+		connect.WithSchema(controlServiceMethods.ByName("ClaimStore")),
+		connect.WithHandlerOptions(opts...),
+	)
 	controlServiceConfirmPackHandler := connect.NewUnaryHandler(
 		ControlServiceConfirmPackProcedure,
 		svc.ConfirmPack,
@@ -888,6 +913,8 @@ func NewControlServiceHandler(svc ControlServiceHandler, opts ...connect.Handler
 			controlServiceSetCollectionHandler.ServeHTTP(w, r)
 		case ControlServiceFindProbeProcedure:
 			controlServiceFindProbeHandler.ServeHTTP(w, r)
+		case ControlServiceClaimStoreProcedure:
+			controlServiceClaimStoreHandler.ServeHTTP(w, r)
 		case ControlServiceConfirmPackProcedure:
 			controlServiceConfirmPackHandler.ServeHTTP(w, r)
 		case ControlServiceGetLeaderProcedure:
@@ -1009,6 +1036,10 @@ func (UnimplementedControlServiceHandler) SetCollection(context.Context, *connec
 
 func (UnimplementedControlServiceHandler) FindProbe(context.Context, *connect.Request[controlv1.FindProbeRequest]) (*connect.Response[controlv1.FindProbeResponse], error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("tine.control.v1.ControlService.FindProbe is not implemented"))
+}
+
+func (UnimplementedControlServiceHandler) ClaimStore(context.Context, *connect.Request[controlv1.ClaimStoreRequest]) (*connect.Response[controlv1.ClaimStoreResponse], error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("tine.control.v1.ControlService.ClaimStore is not implemented"))
 }
 
 func (UnimplementedControlServiceHandler) ConfirmPack(context.Context, *connect.Request[controlv1.ConfirmPackRequest]) (*connect.Response[controlv1.ConfirmPackResponse], error) {
