@@ -21,3 +21,4 @@ A model tester watched symlinks with `IN_DONT_FOLLOW` in a control outage, with 
 This one needs a watch of the symlink itself that begins during an outage, gives an error, loses nothing, and ends with the watch.
 
 **Tests**, expected to fail: `TestWatchedSymlinkCannotChangeAfterTheGraceWindow` and `TestSymlinkWatchedDuringAnOutageCanBeRemovedAfterIt`.
+`layer.TestSymlinkThatIsHeldOpenCannotChangeInAReadOnlyLayer` is too: a descriptor with `O_PATH` pins the inode as a watch does.

@@ -5,6 +5,7 @@ import (
 	"log/slog"
 	"path/filepath"
 
+	"github.com/nuvola-labs/tine/internal/layer"
 	"github.com/nuvola-labs/tine/internal/store/backend"
 )
 
@@ -59,3 +60,7 @@ type Config struct {
 }
 
 func (c *Config) getLayerDirectory() string { return filepath.Join(c.DataDirectory, "layers") }
+
+func (c *Config) getOverlayDevices() layer.OverlayDevices {
+	return layer.OverlayDevices(c.getRuntimePath("overlays"))
+}

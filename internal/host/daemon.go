@@ -244,7 +244,7 @@ func (d *daemon) openLayers(ctx context.Context) (*layer.Manager, error) {
 	return layer.NewManager(ctx, layer.Config{
 		Directory: d.config.getLayerDirectory(), MustExist: hasMounts, CapacityBytes: d.config.MaxLayerBytes,
 		MaxHeadroomBytes: d.config.MaxLayerHeadroomBytes, InodeCount: d.config.MaxLayerInodeCount,
-		DeadlineDirectory: deadlineDirectory,
+		DeadlineDirectory: deadlineDirectory, OverlayDevices: d.config.getOverlayDevices(),
 		ReportFailure:     d.stop, // The next worker recovers the filesystem.
 		ReclaimSpace:      func(byteCount int64) { d.data.Disk.Free(byteCount) },
 		Logger:            d.logger, Registerer: d.registry,

@@ -73,7 +73,9 @@ func RunSupervisor(ctx context.Context, config Config) error {
 		}
 		stop()
 	})()
-	watchdog := &graceWatchdog{config: &config, sealer: layer.Sealer{Directory: config.getLayerDirectory()}}
+	watchdog := &graceWatchdog{config: &config, sealer: layer.Sealer{
+		Directory: config.getLayerDirectory(), OverlayDevices: config.getOverlayDevices(),
+	}}
 	defer watchdog.sealer.Close()
 	return supervisor.Run(runCtx, supervisor.Config{
 		DataDirectory: config.DataDirectory,

@@ -81,7 +81,7 @@ func (w *watchdogProcess) run() {
 		fusedev.CloseHeldFiles()
 		isReleased.Store(true)
 	}()
-	sealer := &layer.Sealer{Directory: w.config.getLayerDirectory()}
+	sealer := &layer.Sealer{Directory: w.config.getLayerDirectory(), OverlayDevices: w.config.getOverlayDevices()}
 	w.watchSupervisor(sealer)
 	var warnings *layer.WarningRecorder
 	for ; w.isResponsible(sealer); time.Sleep(watchdogInterval) {

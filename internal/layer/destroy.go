@@ -79,6 +79,7 @@ func (l *Layer) removeFiles(shouldWait bool) error {
 		l.closeDescriptors()
 		return err
 	}
+	m.config.OverlayDevices.remove(l.id)
 	deleted := make(chan struct{})
 	m.background.Go(func() {
 		if l.imagePath != "" {

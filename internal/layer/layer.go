@@ -59,6 +59,8 @@ type Layer struct {
 	detached *overlay.Mount
 	// mayHaveOverlay is false if no superblock can exist.
 	mayHaveOverlay bool
+	// mayHaveUnmarkedFlags is true from an Open that finds no mount until findUnmarkedFlags has run.
+	mayHaveUnmarkedFlags bool
 	// isSealed is true from the start of SetReadOnly to the end of SetWritable, and isSealComplete between them.
 	isSealed, isSealComplete bool
 	task                     *task

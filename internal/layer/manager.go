@@ -57,6 +57,8 @@ type Config struct {
 	ReclaimSpace func(byteCount int64)
 	// DeadlineDirectory, if set, is where the BPF programs of Layer.SetDeadline are pinned. It belongs to the Manager.
 	DeadlineDirectory string
+	// OverlayDevices, if set, must be that of each Sealer of Directory. It belongs to the Manager.
+	OverlayDevices OverlayDevices
 	// ReportFailure is called, repeatedly, once a volume has failed. The next Manager recovers it.
 	ReportFailure func(error)
 	Logger        *slog.Logger
@@ -124,6 +126,8 @@ type Manager struct {
 	startupMounts *overlay.Table
 	// leftMounted has the IDs of the layers that this Manager closed while they had an overlay.
 	leftMounted sync.Map
+	// flagSearchMutex lets one call of clearUnmarkedFlags run at a time. It precedes the locks of a Layer.
+	flagSearchMutex sync.Mutex
 	// spoolMemory is capture.Config.SpoolMemory.
 	spoolMemory *semaphore.Weighted
 	allocator   allocator

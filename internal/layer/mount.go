@@ -99,7 +99,7 @@ func (l *Layer) Mount(ctx context.Context, lower Lower, target *os.File, readOnl
 		if err := l.volume.Allocate(); err != nil {
 			return errcode.Classify(err).Errorf("mount layer %s: %w", l.id, err)
 		}
-		if err := l.clearFlags(ctx); err != nil {
+		if err := errors.Join(l.findUnmarkedFlags(ctx), l.clearFlags(ctx)); err != nil {
 			return err
 		}
 		if err := l.loadLinks(ctx, lower); err != nil {
@@ -122,6 +122,7 @@ func (l *Layer) Mount(ctx context.Context, lower Lower, target *os.File, readOnl
 			err = lower.BeforeAttach()
 		}
 		if err == nil {
+			l.recordOverlayDevice()
 			l.setDeadlineSealed(readOnly)
 			err = l.mount.Attach(target)
 		}
@@ -199,7 +200,7 @@ func (l *Layer) releaseDetached() {
 		superblock := l.detached.GetSuperblock()
 		l.releaseDeadline()
 		l.detached.Close()
-		l.mayHaveOverlay = !superblock.IsKnownGone()
+		l.setMayHaveOverlay(!superblock.IsKnownGone())
 	}
 }
 
@@ -239,6 +240,9 @@ func (l *Layer) Detach() error {
 	return l.useMount(func() error {
 		if !l.mount.IsOpen() {
 			return nil
+		}
+		if l.isSealComplete { // A Sealer would repeat the switch without a mount, and so flag the lock tables too.
+			l.manager.config.OverlayDevices.remove(l.id)
 		}
 		l.releaseDeadline()
 		return l.mount.Detach()
@@ -285,7 +289,7 @@ func (l *Layer) checkOverlayGone() error {
 	if err != nil {
 		return err
 	}
-	l.mayHaveOverlay = isAlive
+	l.setMayHaveOverlay(isAlive)
 	if isAlive {
 		return errcode.Busy.Errorf(
 			"a process or container still uses the detached mount %s; stop it and retry", l.getSource(),

@@ -198,7 +198,7 @@ func (l *Layer) open(ctx context.Context) (err error) {
 		}
 	}
 	_, wasLeftMounted := m.leftMounted.LoadAndDelete(l.id)
-	l.mayHaveOverlay = l.volume.WasMounted || wasLeftMounted
+	l.setMayHaveOverlay(l.volume.WasMounted || wasLeftMounted)
 	l.mount = m.startupMounts.Find(l.getOverlayName())
 	// An overlay of release 0.1.0 has no owner. Its layer has its own image, which only an overlay keeps mounted.
 	if l.mount != nil && !l.mayHaveOverlay && !l.mount.IsFailed() { // It is that of another copy of the image.
@@ -212,7 +212,9 @@ func (l *Layer) open(ctx context.Context) (err error) {
 	}
 	if l.mount.IsOpen() {
 		l.isSealed, _ = l.mount.IsReadOnly() // A mount that cannot be examined takes no write.
+		l.recordOverlayDevice()
 	}
+	l.mayHaveUnmarkedFlags = !l.mount.IsOpen() || l.mount.IsFailed()
 	l.isSealed = l.isSealed || l.record.HasFlags
 	l.usage.measured = amount{volume.NoLimit, volume.NoLimit}
 	l.tracker = capture.NewTracker(l.newTrackerConfig())

@@ -25,12 +25,16 @@ const sealParallelism = 512
 // so waits for every running sync of that filesystem, which writes the data of all its layers.
 type Sealer struct {
 	Directory string
+	// OverlayDevices is that of Config.
+	OverlayDevices OverlayDevices
 
 	// mutex serializes the methods, and guards images, which has the open ones by file name.
 	mutex  sync.Mutex
 	images map[string]*image
 	// overlays are those that TrackOverlays has found alive. It needs mutex too.
 	overlays overlay.Liveness
+	// lastHandle is the reason for which isAnyOverlayHeld last returned true. It needs mutex too.
+	lastHandle overlayHandle
 	// isPrepared is true once Prepare has finished before the end of its context. preparedImage is then the shared
 	// image that it held, or nil for a device. Both need mutex.
 	isPrepared    bool
@@ -104,11 +108,23 @@ func (s *Sealer) HasMounts() bool {
 }
 
 // TrackOverlays is HasMounts that also counts each overlay that an earlier call has seen, for as long as anything uses
-// that. Seal covers those too.
+// that, and each of OverlayDevices that a process can change. Seal covers those too.
 func (s *Sealer) TrackOverlays() bool {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	return s.findOverlays(s.overlays.Update)
+	return s.findOverlays(s.overlays.Update) || s.isAnyOverlayHeld()
+}
+
+// isAnyOverlayHeld needs mutex. It reads /proc again only once the last handle has been closed.
+func (s *Sealer) isAnyOverlayHeld() bool {
+	if s.lastHandle.isOpen() {
+		return true
+	}
+	s.lastHandle = overlayHandle{}
+	for _, handle := range s.OverlayDevices.findHandles(s.OverlayDevices.listIDs()) {
+		s.lastHandle = handle
+	}
+	return s.lastHandle != overlayHandle{}
 }
 
 func (s *Sealer) findOverlays(hasOthers func(table *overlay.Table, owner string) bool) bool {
@@ -164,23 +180,32 @@ func (s *Sealer) Seal(ctx context.Context) error {
 			}
 		}
 	}
-	return m.sealMountedLayers(ctx, &s.overlays)
+	return m.sealMountedLayers(ctx, &s.overlays, s.OverlayDevices)
 }
 
-func (m *Manager) sealMountedLayers(ctx context.Context, tracked *overlay.Liveness) error {
+func (m *Manager) sealMountedLayers(ctx context.Context, tracked *overlay.Liveness, devices OverlayDevices) error {
 	ids, _ := m.List() // A directory of release 0.1.0 has only images.
 	var group errgroup.Group
 	group.SetLimit(sealParallelism)
+	startSeal := func(id string) {
+		group.Go(func() error {
+			opened, err := m.Open(ctx, id)
+			if err != nil {
+				return err
+			}
+			return opened.SetReadOnly(ctx)
+		})
+	}
+	var unlistedIDs []string
 	for _, id := range ids {
 		if name := m.getOverlayName(id); m.startupMounts.Contains(name) || tracked.Contains(name) {
-			group.Go(func() error {
-				opened, err := m.Open(ctx, id)
-				if err != nil {
-					return err
-				}
-				return opened.SetReadOnly(ctx)
-			})
+			startSeal(id)
+		} else {
+			unlistedIDs = append(unlistedIDs, id)
 		}
+	}
+	for id := range devices.findHandles(unlistedIDs) { // The other layers do not wait for this search.
+		startSeal(id)
 	}
 	err := group.Wait()
 	recordHealth := func(opened *volume.Volume) {

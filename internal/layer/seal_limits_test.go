@@ -11,32 +11,94 @@ import (
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sys/unix"
 
-	"github.com/nuvola-labs/tine/internal/knownbug"
+	"github.com/nuvola-labs/tine/internal/fd"
 	"github.com/nuvola-labs/tine/internal/layer/immutable"
+	"github.com/nuvola-labs/tine/internal/layer/overlay"
 )
 
 func TestSealStopsWritesToAnOverlayThatLeftEveryNamespaceEarlier(t *testing.T) {
-	if knownbug.ExpectFailure(t, "watchdog-exits-after-host-umount", "a write succeeded after the seal") {
-		return
-	}
-	f := startFixture(t, nil)
+	f := newFixture(t, nil)
+	f.config.OverlayDevices = OverlayDevices(t.TempDir())
+	f.start(CreateOptions{})
 	writer := f.openFile("open", os.O_WRONLY|os.O_CREATE)
 	_, err := writer.WriteString("data") // A stopped Manager leaves no space for a new block.
 	require.NoError(t, errors.Join(err, unix.Unmount(f.root, unix.MNT_DETACH)))
 	f.stopManager()
-	sealer := Sealer{Directory: f.config.Directory}
+	sealer := Sealer{Directory: f.config.Directory, OverlayDevices: f.config.OverlayDevices}
 	defer sealer.Close()
-	sealer.TrackOverlays()
+	require.True(t, sealer.TrackOverlays(), "the watchdog would exit")
 	require.NoError(t, sealer.Seal(t.Context()))
 	_, err = writer.WriteAt([]byte("late"), 0)
 	require.Error(t, err, "a write succeeded after the seal")
 	require.ErrorIs(t, err, unix.EPERM)
+
+	f.reopenLayer()
+	require.NoError(t, f.layer.Destroy())
+	require.Empty(t, f.config.OverlayDevices.listIDs())
+}
+
+func TestSealSkipsAnOverlayThatWasDetachedReadOnly(t *testing.T) {
+	f := newFixture(t, nil)
+	f.config.OverlayDevices = OverlayDevices(t.TempDir())
+	f.start(CreateOptions{})
+	f.openFile("open", os.O_WRONLY|os.O_CREATE)
+	require.Equal(t, []string{f.id}, f.config.OverlayDevices.listIDs())
+	require.NoError(t, errors.Join(f.layer.SetReadOnly(t.Context()), f.layer.Detach()))
+	require.Empty(t, f.config.OverlayDevices.listIDs())
+}
+
+func TestReusedDeviceNumberIsNoOverlay(t *testing.T) {
+	directory := t.TempDir()
+	require.NoError(t, unix.Mount("other", directory, "tmpfs", 0, "size=4k"))
+	defer func() { require.NoError(t, unix.Unmount(directory, unix.MNT_DETACH)) }()
+	writer, err := os.Create(directory + "/open")
+	require.NoError(t, err)
+	defer func() { require.NoError(t, writer.Close()) }()
+	device, _ := fd.GetIdentity(int(writer.Fd()))
+	sealer := Sealer{Directory: t.TempDir(), OverlayDevices: OverlayDevices(t.TempDir())}
+	require.NoError(t, sealer.OverlayDevices.add("stale", overlay.Superblock(device)))
+	require.False(t, sealer.isAnyOverlayHeld())
+}
+
+func TestLargeLayerLosesItsUnmarkedFlagsInTheBackground(t *testing.T) {
+	f := startMemoryFixture(t, nil)
+	f.createFiles("many", maxAwaitedFileCount+1)
+	f.writeFile("flagged", "data")
+	upper, err := fd.OpenBeneath(f.layer.root, "upper/flagged")
+	require.NoError(t, err)
+	defer fd.Close(upper)
+
+	// The flag appears after the bounded search, so only the other one can find it.
+	f.manager.flagSearchMutex.Lock()
+	err = f.layer.useMount(func() error {
+		f.layer.mayHaveUnmarkedFlags = true
+		return errors.Join(f.layer.findUnmarkedFlags(t.Context()), immutable.SetFlags(upper, immutable.Flag, true))
+	})
+	writeErr := os.WriteFile(f.getPath("flagged"), nil, 0o644)
+	f.manager.flagSearchMutex.Unlock()
+	require.NoError(t, err)
+	require.ErrorIs(t, writeErr, unix.EPERM)
+	require.Eventually(t, func() bool { return os.WriteFile(f.getPath("flagged"), nil, 0o644) == nil },
+		conditionTimeout, time.Millisecond)
+}
+
+func TestFlagOfAJobOutlastsTheSearchForUnmarkedFlags(t *testing.T) {
+	f := startFixture(t, nil)
+	f.writeFile("protected", "data")
+	file := f.openFile("protected", os.O_RDONLY)
+	require.NoError(t, errors.Join(immutable.SetFlags(int(file.Fd()), immutable.Flag, true), file.Close()))
+	f.stopManager()
+	require.NoError(t, unix.Unmount(f.root, unix.MNT_DETACH))
+	f.reopenLayer()
+	require.Eventually(t, func() bool {
+		isAlive, err := f.layer.IsOverlayAlive()
+		return err == nil && !isAlive
+	}, conditionTimeout, time.Millisecond)
+	require.NoError(t, f.mount(false))
+	require.ErrorIs(t, os.WriteFile(f.getPath("protected"), nil, 0o644), unix.EPERM)
 }
 
 func TestPowerLossDuringASealLeavesNoImmutableFile(t *testing.T) {
-	if knownbug.ExpectFailure(t, "power-loss-in-seal-leaves-immutable-file", "the file is still immutable") {
-		return
-	}
 	failpoints := t.TempDir()
 	t.Setenv("TINE_FAILPOINT_DIR", failpoints)
 	f := startFixture(t, nil)

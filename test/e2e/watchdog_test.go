@@ -2,6 +2,7 @@ package e2e
 
 import (
 	"context"
+	"errors"
 	"os"
 	"os/exec"
 	"syscall"
@@ -119,6 +120,24 @@ func TestWatchdogReplacesAStoppedWorkerThatHasNoPIDFile(t *testing.T) {
 		_, err := log.WriteString("line\n")
 		return err == nil
 	})
+}
+
+func TestWatchdogStopsWritesToAnOverlayThatLeftItsPathBeforeTheCrash(t *testing.T) {
+	t.Parallel()
+	h, _ := startHosts(t, devcluster.Options{ServerCount: 1, Grace: 8 * time.Second})
+	h.importScript("main", "true")
+	path := h.runTine("fork", "main", "--name", "job").Path
+	log, err := os.Create(path + "/log")
+	require.NoError(t, err)
+	require.NoError(t, syscall.Unmount(path, syscall.MNT_DETACH))
+	require.NoError(t, h.cluster.Kill(t.Context(), h.node.Name))
+	h.waitUntil("a rejected write", func() bool {
+		_, err := log.WriteAt([]byte("line\n"), 0)
+		return errors.Is(err, syscall.EPERM)
+	})
+	require.NoError(t, log.Close())
+	require.NoError(t, h.startDaemon())
+	h.waitUntil("an accepted write", func() bool { return os.WriteFile(path+"/log", nil, 0o644) == nil })
 }
 
 func TestWatchdogStopsWritesToAnOverlayThatHasLeftItsPath(t *testing.T) {
