@@ -25,7 +25,7 @@ const (
 var copyBuffers = sync.Pool{New: func() any { return new([copyBufferBytes]byte) }}
 
 // spool holds one copy of each file: small ones in memory, the others in ranges of one unlinked sparse file.
-// While the disk is full, those are in memory too, as far as budget allows.
+// While the disk is full, those are in memory too, as far as budget allows, and compressed if they exceed it.
 type spool struct {
 	directory string
 	budget    *semaphore.Weighted
@@ -73,6 +73,8 @@ func (s *spool) addCopy(ctx context.Context, version signature, source sparseCon
 	if errors.Is(err, unix.ENOSPC) && s.budget.TryAcquire(version.size) {
 		added.budgetBytes = version.size
 		added.open, err = copyToMemory(source, version.size)
+	} else if errors.Is(err, unix.ENOSPC) {
+		err = s.copyCompressed(ctx, source, added)
 	}
 	// ErrChanged also explains a short read.
 	if err := cmp.Or(source.Close(), err); err != nil {

@@ -2,6 +2,7 @@ package capture
 
 import (
 	"bytes"
+	"math/rand/v2"
 	"os"
 	"testing"
 
@@ -10,6 +11,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/nuvola-labs/tine/internal/knownbug"
+	"github.com/nuvola-labs/tine/internal/snapshot"
 	"github.com/nuvola-labs/tine/internal/writers/gate"
 )
 
@@ -42,6 +44,58 @@ func TestLargeFileIsCopiedToMemoryOnFullDisk(t *testing.T) {
 	second.Close()
 }
 
+func TestSparseOrCompressibleFileIsCopiedWithinTheMemoryBudget(t *testing.T) {
+	t.Parallel()
+	const budgetBytes = 1 << 20
+	tracker, upper := newFullDiskTracker(t, budgetBytes)
+	expected := make([]byte, maxMemoryBytes+compressedBlockBytes+1)
+	file, err := os.Create(upper + "/table")
+	require.NoError(t, err)
+	for offset, data := range map[int][]byte{
+		100_000: bytes.Repeat([]byte("row "), budgetBytes), 6 << 20: getRandomBytes(200_000), len(expected) - 1: {1},
+	} {
+		copy(expected[offset:], data)
+		_, err := file.WriteAt(data, int64(offset))
+		require.NoError(t, err)
+	}
+	require.NoError(t, file.Close())
+	captured, err := tracker.Capture(t.Context(), Options{CopyAll: true})
+	require.NoError(t, err)
+	require.NoError(t, os.WriteFile(upper+"/table", nil, 0o644))
+
+	content, err := captured.openFile(captured.files[0])
+	require.NoError(t, err)
+	for _, length := range []int{4099, compressedBlockBytes, 1<<20 + 1} {
+		buffer := make([]byte, length)
+		for offset := 0; offset < len(expected); offset += length {
+			readCount, err := content.ReadAt(buffer, int64(offset))
+			require.Equal(t, readCount < length, err != nil)
+			require.True(t, bytes.Equal(expected[offset:min(offset+length, len(expected))], buffer[:readCount]), offset)
+			dataOffset, err := content.(snapshot.SparseContent).FindData(int64(offset))
+			require.NoError(t, err)
+			require.Equal(t, int(dataOffset)-offset, bytes.Count(expected[offset:dataOffset], []byte{0}))
+		}
+	}
+	captured.Close()
+	require.True(t, tracker.config.SpoolMemory.TryAcquire(budgetBytes))
+}
+
+func TestRejectedCopyReturnsItsMemory(t *testing.T) {
+	t.Parallel()
+	const budgetBytes = 1 << 20
+	tracker, upper := newFullDiskTracker(t, budgetBytes)
+	require.NoError(t, os.WriteFile(upper+"/table", getRandomBytes(maxMemoryBytes+1), 0o644))
+	_, err := tracker.Capture(t.Context(), Options{CopyAll: true})
+	require.ErrorIs(t, err, unix.ENOSPC)
+	require.True(t, tracker.config.SpoolMemory.TryAcquire(budgetBytes))
+}
+
+func getRandomBytes(length int) []byte {
+	data := make([]byte, length)
+	_, _ = rand.NewChaCha8([32]byte{}).Read(data) // It never fails.
+	return data
+}
+
 func TestFileBeyondTheMemoryBudgetIsCapturedOnFullDisk(t *testing.T) {
 	t.Parallel()
 	if knownbug.ExpectFailure(t, "full-disk-stops-busy-checkpoint", unix.ENOSPC.Error()) {
@@ -49,7 +103,7 @@ func TestFileBeyondTheMemoryBudgetIsCapturedOnFullDisk(t *testing.T) {
 	}
 	const fileBytes = maxMemoryBytes + 1
 	tracker, upper := newFullDiskTracker(t, fileBytes-1)
-	require.NoError(t, os.WriteFile(upper+"/table", bytes.Repeat([]byte{1}, fileBytes), 0o644))
+	require.NoError(t, os.WriteFile(upper+"/table", getRandomBytes(fileBytes), 0o644))
 	captured, err := tracker.Capture(t.Context(), Options{CopyAll: true})
 	require.NoError(t, err)
 	captured.Close()
