@@ -111,11 +111,12 @@ func getExitStatus(status syscall.WaitStatus) int {
 }
 
 // terminateChildren ends what the command left running, which would keep the mount busy.
-// The children of a process that ends become children of this one, and are found by the next scan.
+// The first scan sends SIGTERM to every descendant, and later ones only to new children, so a handler's commands can
+// finish. The children of a process that ends become children of this one, and are found by the next scan.
 func terminateChildren(killTimeout time.Duration) error {
 	start := time.Now()
 	isNotified := map[int]bool{}
-	for {
+	for isFirstScan := true; ; isFirstScan = false {
 		if _, _, hasChildren := reapChildren(0); !hasChildren {
 			return nil
 		}
@@ -128,18 +129,57 @@ func terminateChildren(killTimeout time.Duration) error {
 				"processes that the command started survived SIGKILL for %s: %w", unkillableTimeout, syscall.EBUSY,
 			)
 		}
-		for _, process := range processes {
-			if stat, err := process.Stat(); err != nil || stat.PPID != os.Getpid() {
-				continue
+		byParent := groupByParent(processes)
+		children := byParent[os.Getpid()]
+		// A process that cannot be signalled is reported by the timeout above.
+		if time.Since(start) >= killTimeout {
+			for _, child := range children {
+				_ = syscall.Kill(child.PID, syscall.SIGKILL)
 			}
-			// A process that cannot be signalled is reported by the timeout above.
-			if time.Since(start) >= killTimeout {
-				_ = syscall.Kill(process.PID, syscall.SIGKILL)
-			} else if !isNotified[process.PID] {
-				isNotified[process.PID] = true
-				_ = syscall.Kill(process.PID, syscall.SIGTERM)
+		} else {
+			if isFirstScan {
+				children = listDescendants(byParent, procfs.ProcStat{PID: os.Getpid()})
+			}
+			for _, child := range children {
+				if !isNotified[child.PID] {
+					isNotified[child.PID] = true
+					terminateProcess(child)
+				}
 			}
 		}
 		time.Sleep(scanInterval)
+	}
+}
+
+func groupByParent(processes procfs.Procs) map[int][]procfs.ProcStat {
+	byParent := map[int][]procfs.ProcStat{}
+	for _, process := range processes {
+		if stat, err := process.Stat(); err == nil {
+			byParent[stat.PPID] = append(byParent[stat.PPID], stat)
+		}
+	}
+	return byParent
+}
+
+// listDescendants returns each parent before its children, and removes them from byParent.
+func listDescendants(byParent map[int][]procfs.ProcStat, parent procfs.ProcStat) (descendants []procfs.ProcStat) {
+	children := byParent[parent.PID]
+	delete(byParent, parent.PID)
+	for _, child := range children {
+		if child.Starttime >= parent.Starttime { // Otherwise the parent's pid was reused during the scan.
+			descendants = append(append(descendants, child), listDescendants(byParent, child)...)
+		}
+	}
+	return descendants
+}
+
+// terminateProcess sends SIGTERM, unless another process has reaped target and its pid has been reused.
+func terminateProcess(target procfs.ProcStat) {
+	handle, _ := os.FindProcess(target.PID)  // It never fails on Linux, where it opens a pidfd.
+	defer handle.Release()                   //nolint:errcheck // It only closes that.
+	process, _ := procfs.NewProc(target.PID) // Stat fails too.
+	current, err := process.Stat()
+	if target.PPID == os.Getpid() || err == nil && current.Starttime == target.Starttime {
+		_ = handle.Signal(syscall.SIGTERM)
 	}
 }

@@ -48,21 +48,29 @@ func sendDescriptors(socket int, descriptors ...int) error {
 }
 
 // receiveDescriptors reads one byte from the helper. Unless sendDescriptors has sent it, it is returned as text.
+// If the kernel has dropped a descriptor, it returns none, and the text says so.
 func receiveDescriptors(socket int) (descriptors []int, text []byte) {
 	text = make([]byte, 1)
 	control := make([]byte, unix.CmsgSpace(3*4))
-	var textLength, controlLength int
+	var textLength, controlLength, flags int
 	if fd.Retry(func() (err error) {
-		textLength, controlLength, _, _, err = unix.Recvmsg(socket, text, control, unix.MSG_CMSG_CLOEXEC)
+		textLength, controlLength, flags, _, err = unix.Recvmsg(socket, text, control, unix.MSG_CMSG_CLOEXEC)
 		return err
 	}) != nil {
 		return nil, nil
 	}
 	messages, _ := unix.ParseSocketControlMessage(control[:controlLength]) // The kernel has written it.
 	for _, message := range messages {
-		if descriptors, _ := unix.ParseUnixRights(&message); len(descriptors) > 0 {
-			return descriptors, nil
+		rights, _ := unix.ParseUnixRights(&message)
+		descriptors = append(descriptors, rights...)
+	}
+	if flags&unix.MSG_CTRUNC != 0 {
+		for _, descriptor := range descriptors {
+			fd.Close(descriptor)
 		}
+		return nil, []byte("tine run cannot receive its descriptors; raise the limit of `ulimit -n`")
+	} else if len(descriptors) > 0 {
+		return descriptors, nil
 	}
 	return nil, text[:textLength]
 }

@@ -44,7 +44,9 @@ func ExecIfHelper() {
 	if err == nil {
 		err = plan.prepareProcess(parentID)
 	}
-	if err != nil {
+	if errors.Is(err, errParentExited) { // A parent that has only shut the socket down has its own reason.
+		os.Exit(1)
+	} else if err != nil {
 		_, _ = unix.Write(plan.Socket, []byte(err.Error())) // Nobody else can be told.
 		os.Exit(1)
 	}
@@ -70,12 +72,10 @@ func (p *helperPlan) prepareProcess(parentID int) error {
 			return fmt.Errorf("pass the mount namespace to tine run: %w", err)
 		}
 	}
-	byteCount, err := unix.Read(p.Socket, make([]byte, 1)) // Go's signal handlers have SA_RESTART.
+	err := p.waitForParent()
 	switch {
 	case err != nil:
-		return fmt.Errorf("wait for tine run: %w", err)
-	case byteCount == 0:
-		return errParentExited
+		return err
 	case p.HasNamespace:
 		err = p.showFork()
 	default:
@@ -85,6 +85,16 @@ func (p *helperPlan) prepareProcess(parentID int) error {
 		return err
 	}
 	return p.dropPrivileges(parentID)
+}
+
+func (p *helperPlan) waitForParent() error {
+	byteCount, err := unix.Read(p.Socket, make([]byte, 1)) // Go's signal handlers have SA_RESTART.
+	if err != nil {
+		return fmt.Errorf("wait for tine run: %w", err)
+	} else if byteCount == 0 {
+		return errParentExited
+	}
+	return nil
 }
 
 // showFork mounts the fork on Directory, enters it, and hides every other workspace.
@@ -114,7 +124,10 @@ func (p *helperPlan) showFork() (err error) {
 	if err := unix.Mount("", "/", "", unix.MS_REC|unix.MS_SHARED, ""); err != nil {
 		return fmt.Errorf("share the mounts within the job: %w", err)
 	}
-	return sendForkWatch(p.Socket, p.Tree)
+	if err := sendForkWatch(p.Socket, p.Tree); err != nil {
+		return err
+	}
+	return p.waitForParent() // Without those descriptors, nothing would protect the job.
 }
 
 // prepareDirectory hides the other workspaces, and makes Directory exist. It ends by hiding those that have arrived
@@ -256,7 +269,9 @@ func createBelow(ancestor int, relativePath string) (isCreated bool) {
 // replaceDirectory mounts a tmpfs on path that shows each of path's entries, and returns its descriptor.
 func replaceDirectory(path string) (standIn int, err error) {
 	entries, err := os.ReadDir(path)
-	if err != nil && !errors.Is(err, fs.ErrPermission) {
+	if errors.Is(err, fs.ErrPermission) && pathExists(path+"/.") {
+		return 0, fmt.Errorf("the caller may search it but not list it, so the command would lose its entries: %w", err)
+	} else if err != nil && !errors.Is(err, fs.ErrPermission) {
 		return 0, err
 	}
 	original, err := unix.Open(path, unix.O_PATH|unix.O_DIRECTORY|unix.O_CLOEXEC, 0)

@@ -50,8 +50,8 @@ func (j Job) findReplacedPath() string {
 		return ""
 	}
 	// The daemon's mount directory holds only workspaces, wherever it is.
-	isHidden := strings.HasPrefix(j.Directory, strings.TrimSuffix(home, "/")+"/.") &&
-		filepath.Dir(j.Directory) != filepath.Dir(j.MountPath)
+	isHidden := filepath.Dir(j.Directory) != filepath.Dir(j.MountPath) &&
+		(strings.HasPrefix(j.Directory, strings.TrimSuffix(home, "/")+"/.") || overlapsHiddenLink(j.Directory, home))
 	configuration := resolvePath(cmp.Or(variables["XDG_CONFIG_HOME"], home+"/.config"))
 	if isHidden || (configuration != "/" && mounttable.IsWithin(j.Directory, configuration)) {
 		return j.Directory
@@ -64,6 +64,24 @@ func (j Job) findReplacedPath() string {
 		}
 	}
 	return ""
+}
+
+// overlapsHiddenLink reports whether path is at, below or above a directory to which a hidden symlink in home leads.
+// A link to home or to an ancestor of it does not count, nor does one to a shared directory.
+func overlapsHiddenLink(path, home string) bool {
+	entries, _ := os.ReadDir(home) // A command cannot rely on a home that is missing.
+	return home != "/" && slices.ContainsFunc(entries, func(entry os.DirEntry) bool {
+		if !strings.HasPrefix(entry.Name(), ".") || entry.Type() != os.ModeSymlink {
+			return false
+		}
+		target := resolvePath(filepath.Join(home, entry.Name()))
+		if mounttable.IsWithin(home, target) || slices.Contains(sharedDirectories, target) ||
+			!mounttable.IsWithin(path, target) && !mounttable.IsWithin(target, path) {
+			return false
+		}
+		info, err := os.Stat(target)
+		return err != nil || info.IsDir()
+	})
 }
 
 // resolvePath returns "/" for a path that is empty, relative or unreachable.

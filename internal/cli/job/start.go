@@ -29,7 +29,8 @@ type helperPlan struct {
 	// Tree is the descriptor of a detached copy of the mount, or 0 if the helper can see the mount at MountPath.
 	Tree int
 	// Socket is the descriptor of a connection to the parent. The helper sends its namespace, if any, waits for one
-	// byte, and writes why it failed. A successful exec closes it.
+	// byte, and writes why it failed. With a namespace it then sends a forkWatch, and waits for another byte.
+	// A successful exec closes it.
 	Socket int
 	// Credential is the user that runs the command, if that is not the helper's.
 	Credential *syscall.Credential
@@ -119,6 +120,7 @@ func (j Job) runHelper(command *exec.Cmd, plan helperPlan) (started startedComma
 // startPreparation lets the helper go on. It returns the watch of a helper that has a namespace, or else the start of
 // the reason for its failure, if any. A helper that a signal has ended gives neither.
 func startPreparation(socket int, plan helperPlan) (watch *forkWatch, reason []byte) {
+	defer unix.Shutdown(socket, unix.SHUT_WR) //nolint:errcheck // It ends a helper that still waits for a byte.
 	if !plan.HasNamespace {
 		_ = unix.Send(socket, []byte{0}, unix.MSG_NOSIGNAL)
 		return nil, nil
@@ -133,8 +135,10 @@ func startPreparation(socket int, plan helperPlan) (watch *forkWatch, reason []b
 	watch, reason = receiveForkWatch(socket, plan.Directory, namespace[0])
 	if watch == nil {
 		fd.Close(namespace[0])
+		return nil, reason
 	}
-	return watch, reason
+	_ = unix.Send(socket, []byte{0}, unix.MSG_NOSIGNAL)
+	return watch, nil
 }
 
 // startHelper starts the helper in place of command, and returns the other end of helperPlan.Socket.

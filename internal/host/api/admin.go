@@ -22,7 +22,8 @@ func (s *Service) GetHostStatus(
 		Name: s.HostName, HostId: host.ID, ClusterId: host.ClusterID, Version: s.Version, WorkerPid: int64(os.Getpid()),
 		Connected: status.Err == nil, GraceRemainingSeconds: status.Deadline.GetRemaining().Seconds(),
 		Draining:   host.IsDraining,
-		MountCount: uint64(s.Mounts.GetCount()), PeerCount: s.Data.GetPeerCount(), UpgradeError: s.Worker.UpgradeError,
+		MountCount: uint64(s.Mounts.CountPresent()), PeerCount: s.Data.GetPeerCount(),
+		UpgradeError:    s.Worker.UpgradeError,
 		ConnectionError: formatError(status.Err), StoreError: formatError(s.Data.Store.GetRejection()),
 	}), nil
 }
@@ -52,6 +53,7 @@ func (s *Service) SetDraining(
 	if err == nil && request.Msg.GetDraining() && request.Msg.GetUnmount() {
 		err = s.Mounts.UnmountIdle(ctx, getCall(ctx))
 	}
+	s.Mounts.WarnOfUnverifiedLayers(getCall(ctx))
 	return connect.NewResponse(&tinev1.SetDrainingResponse{
 		MountCount: uint64(s.Mounts.CountRemaining()), Warnings: getCall(ctx).GetWarnings(),
 	}), err

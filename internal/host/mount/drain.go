@@ -23,12 +23,39 @@ const (
 	maxReasonCount      = 20
 )
 
-// CountRemaining returns how many mounts keep a draining host from being retired. Unlike GetCount it includes those
-// that are being made, the unrecovered ones, and the unmounted layers that wait for the store. A mount that is just
-// becoming ready may count twice.
+// CountRemaining returns how many mounts keep a draining host from being retired. Unlike CountPresent it includes
+// those that are being made. A mount that is just becoming ready may count twice.
 func (g *Manager) CountRemaining() int {
 	count := int(g.openingCount.Load()) // This comes first, because an opening ends after its mount is listed.
-	return count + len(g.List()) + g.countAwaitingStore()
+	return count + g.CountPresent()
+}
+
+// CountPresent returns the number of listed and unrecovered mounts, and of unmounted layers that are not yet verified.
+func (g *Manager) CountPresent() (count int) {
+	for range g.unrecovered.Range {
+		count++
+	}
+	count += g.countUnverifiedLayers() // This comes first, because a layer that is kept becomes listed.
+	return count + g.GetCount()
+}
+
+// countUnverifiedLayers returns the number of unmounted layers that may hold the last copy of a file.
+func (g *Manager) countUnverifiedLayers() (count int) {
+	for _, m := range g.mounts.list() {
+		if m.getLifecycle().Phase == lifecycle.Unmounted &&
+			(m.storeState.isAwaitingStore.Load() || !m.storeState.isUnmountVerified.Load()) {
+			count++
+		}
+	}
+	return count
+}
+
+// WarnOfUnverifiedLayers explains the part of CountRemaining that no listing shows.
+func (g *Manager) WarnOfUnverifiedLayers(c *call.Call) {
+	if count := g.countUnverifiedLayers(); count > 0 {
+		c.AddWarnings(fmt.Sprintf("%d unmounted layers stay until the store has returned their saved files, "+
+			"and the control service has confirmed their heads", count))
+	}
 }
 
 // UnmountIdle saves the mounts without stopping its writers, and unmounts those that nothing uses. c's warnings say
@@ -62,9 +89,6 @@ func (g *Manager) UnmountIdle(ctx context.Context, c *call.Call) error {
 		reasons = append(reasons, fmt.Sprintf("the mount of %q stays, and was not saved: %v", u.getName(), u))
 	}
 	c.AddWarnings(limitReasons(reasons)...)
-	if count := g.countAwaitingStore(); count > 0 {
-		c.AddWarnings(fmt.Sprintf("%d unmounted layers stay until the store has returned their saved files", count))
-	}
 	if len(failures) > 0 {
 		return errcode.UnsavedChanges.Errorf("the host is draining, but could not save %d of its mounts: %s",
 			len(failures), strings.Join(limitReasons(failures), "; "))

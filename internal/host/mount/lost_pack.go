@@ -11,7 +11,6 @@ import (
 	"github.com/nuvola-labs/tine/internal/errcode"
 	"github.com/nuvola-labs/tine/internal/host/call"
 	"github.com/nuvola-labs/tine/internal/host/checkpoint"
-	"github.com/nuvola-labs/tine/internal/host/mount/lifecycle"
 	"github.com/nuvola-labs/tine/internal/host/verify"
 	"github.com/nuvola-labs/tine/internal/lease"
 	"github.com/nuvola-labs/tine/internal/pack"
@@ -34,6 +33,9 @@ type storeState struct {
 	checkedHead *controlv1.Checkpoint
 	// isAwaitingStore is true from an incomplete check of an unmount until a complete one. It needs no lock.
 	isAwaitingStore atomic.Bool
+	// isUnmountVerified is true if this worker's unmount has found the layer saved, and no later scan disagrees.
+	// It needs no lock.
+	isUnmountVerified atomic.Bool
 	// unreadableSince is when the checks of an unmounted layer began to fail in a store that serves other requests, or
 	// zero. nextCheckAt delays the next one.
 	unreadableSince, nextCheckAt time.Time
@@ -183,16 +185,6 @@ func (m *Mount) selectLayerObject(
 func (m *Mount) precedesBase(id pack.ID) bool {
 	base := m.record.Base
 	return id.Workspace == base.GetWorkspaceId() && id.Epoch <= base.GetEpoch() && base.GetForkedFrom() == ""
-}
-
-// countAwaitingStore returns the number of unmounted layers that stay until the store has returned their files.
-func (g *Manager) countAwaitingStore() (count int) {
-	for _, m := range g.mounts.list() {
-		if m.getLifecycle().Phase == lifecycle.Unmounted && m.storeState.isAwaitingStore.Load() {
-			count++
-		}
-	}
-	return count
 }
 
 // findEntry returns nil if root has no entry at path, or cannot be read.

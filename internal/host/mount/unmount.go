@@ -163,6 +163,7 @@ func (m *Mount) detachAndCommit(
 		return err
 	}
 	failpoint.Reach("unmount-before-removal")
+	m.storeState.isUnmountVerified.Store(true)
 	if err := m.commitStage(record.Unmounted, lifecycle.CommitUnmount); err != nil {
 		return errors.Join(err, c.Request.CancelRemoval())
 	}

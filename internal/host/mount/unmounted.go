@@ -88,7 +88,9 @@ func (m *Mount) scanUnmounted() (isSaved bool, err error) {
 	}
 	if !errors.Is(err, errcode.UnsavedChanges) {
 		return err == nil && checkpoint.IsSame(head, m.lease.GetState().Head), err
-	} else if !isHeadCertain {
+	}
+	m.storeState.isUnmountVerified.Store(false)
+	if !isHeadCertain {
 		return false, nil
 	}
 	m.lease.ReleaseKeepingPins(m.lifetime)

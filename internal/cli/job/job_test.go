@@ -1,0 +1,100 @@
+package job
+
+import (
+	"bufio"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"runtime"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+	"golang.org/x/sys/unix"
+
+	"github.com/nuvola-labs/tine/internal/fd"
+)
+
+func TestHelperIsStoppedIfADescriptorIsDropped(t *testing.T) {
+	t.Parallel()
+	ends, err := unix.Socketpair(unix.AF_UNIX, unix.SOCK_STREAM|unix.SOCK_CLOEXEC, 0)
+	require.NoError(t, err)
+	defer fd.Close(ends[0])
+	defer fd.Close(ends[1])
+	file, err := fd.OpenDirectory(unix.AT_FDCWD, t.TempDir())
+	require.NoError(t, err)
+	defer fd.Close(file)
+	require.NoError(t, sendDescriptors(ends[1], file))
+	// The kernel drops those that exceed the buffer, as it does those that exceed the limit.
+	require.NoError(t, sendDescriptors(ends[1], slices.Repeat([]int{file}, 8)...))
+
+	watch, reason := startPreparation(ends[0], helperPlan{HasNamespace: true})
+	require.Nil(t, watch)
+	require.Contains(t, string(reason), "ulimit -n")
+	helper := helperPlan{Socket: ends[1]}
+	require.NoError(t, helper.waitForParent())
+	require.ErrorIs(t, helper.waitForParent(), errParentExited, "the helper would execute the command")
+}
+
+// It reaps every child of the test binary, so it is not parallel.
+func TestLeftoverBelowAWrapperGetsSIGTERM(t *testing.T) {
+	directory := t.TempDir()
+	input, output, err := os.Pipe()
+	require.NoError(t, err)
+	defer func() { require.NoError(t, input.Close()) }()
+	const server = `trap 'echo flushed >state; exit' TERM; echo started; while :; do sleep 0.1; done`
+	wrapper := exec.Command("bash", "-c", `trap : TERM; timeout --foreground -s KILL 120 bash -c "$0"; true`, server)
+	wrapper.Dir = directory
+	wrapper.Stdout = output
+	require.NoError(t, wrapper.Start())
+	require.NoError(t, output.Close())
+	_, err = bufio.NewReader(input).ReadString('\n')
+	require.NoError(t, err)
+
+	require.NoError(t, terminateChildren(time.Minute))
+	require.FileExists(t, directory+"/state")
+}
+
+func TestDirectoryThatCannotBeListedGetsNoStandIn(t *testing.T) {
+	t.Parallel()
+	directory := t.TempDir()
+	require.NoError(t, os.Chmod(directory, 0o711))
+	descriptor, err := fd.OpenDirectory(unix.AT_FDCWD, directory)
+	require.NoError(t, err)
+	defer fd.Close(descriptor)
+	result := make(chan error)
+	go func() {
+		runtime.LockOSThread() // The thread has another user, and ends with the goroutine.
+		err := unix.Setfsuid(5000)
+		if err == nil {
+			_, err = replaceDirectory(fd.GetPath(descriptor))
+		}
+		result <- err
+	}()
+	require.ErrorContains(t, <-result, "may search it but not list it")
+}
+
+func TestRecordedPathCannotCoverTheTargetOfAHiddenSymlink(t *testing.T) {
+	t.Parallel()
+	root, err := filepath.EvalSymlinks(t.TempDir())
+	require.NoError(t, err)
+	for _, path := range []string{"home", "disk/local/lib", "project"} {
+		require.NoError(t, os.MkdirAll(filepath.Join(root, path), 0o755))
+	}
+	require.NoError(t, os.WriteFile(root+"/project/settings", nil, 0o644))
+	for name, target := range map[string]string{
+		".local": "../disk/local", ".parent": "..", ".file": "../project/settings", "visible": "../project",
+	} {
+		require.NoError(t, os.Symlink(target, filepath.Join(root, "home", name)))
+	}
+	for path, isRejected := range map[string]bool{
+		"disk": true, "disk/local": true, "disk/local/lib": true, "disk/other": false, "project": false,
+	} {
+		j := Job{
+			Arguments: []string{"true"}, Directory: filepath.Join(root, path), MountPath: "/mounts/job",
+			Environment: []string{"HOME=" + root + "/home"},
+		}
+		require.Equal(t, isRejected, j.CheckInheritedDirectory() != nil, path)
+	}
+}
