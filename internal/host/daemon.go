@@ -245,8 +245,8 @@ func (d *daemon) openLayers(ctx context.Context) (*layer.Manager, error) {
 		Directory: d.config.getLayerDirectory(), MustExist: hasMounts, CapacityBytes: d.config.MaxLayerBytes,
 		MaxHeadroomBytes: d.config.MaxLayerHeadroomBytes, InodeCount: d.config.MaxLayerInodeCount,
 		DeadlineDirectory: deadlineDirectory, OverlayDevices: d.config.getOverlayDevices(),
-		ReportFailure:     d.stop, // The next worker recovers the filesystem.
-		ReclaimSpace:      func(byteCount int64) { d.data.Disk.Free(byteCount) },
-		Logger:            d.logger, Registerer: d.registry,
+		ReportFailure: d.stop, // The next worker recovers the filesystem.
+		ReclaimSpace:  func(byteCount int64) { d.data.Disk.Free(byteCount) },
+		Logger:        d.logger, Registerer: d.registry,
 	})
 }

@@ -20,7 +20,8 @@ func TestRecoveredLayerIsCountedUntilItIsVerified(t *testing.T) {
 	require.NoError(t, h.startDaemon())
 	const statusCount = "tine host status --json | jq .mount_count"
 	require.Equal(t, "1\n", h.runScript("", statusCount))
-	require.Equal(t, "[1,1]\n", h.runScript("", "tine host drain --json | jq -c '[.mount_count, (.warnings | length)]'"))
+	const drain = "tine host drain --json | jq -c '[.mount_count, (.warnings | length)]'"
+	require.Equal(t, "[1,1]\n", h.runScript("", drain))
 	step.resume()
 	h.waitUntil("the deletion of the layer", func() bool { return h.runScript("", statusCount) == "0\n" })
 }
