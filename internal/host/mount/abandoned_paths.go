@@ -7,6 +7,7 @@ import (
 	"path/filepath"
 	"slices"
 
+	"github.com/nuvola-labs/tine/internal/host/mount/cover"
 	"github.com/nuvola-labs/tine/internal/host/record"
 )
 
@@ -24,18 +25,30 @@ func (g *Manager) isAbandoned(path string) bool {
 	return err == nil
 }
 
-// recordAbandonedPath keeps the path of saved from being generated again. It is for a mount that its runner did not
-// remove, so that processes of its job may still write to that path.
-func (g *Manager) recordAbandonedPath(saved *record.Mount) {
-	if !saved.IsPathGenerated || saved.Runner == nil {
+// recordAbandonedPaths keeps the paths of saved from being generated again. It is for a mount that its runner did not
+// remove, so that processes of its job may still write to them. It must precede the release of the job path.
+func (g *Manager) recordAbandonedPaths(saved *record.Mount) {
+	if saved.Runner == nil {
 		return
 	}
+	if saved.IsPathGenerated {
+		g.recordAbandonedPath(saved.Path)
+	}
+	// The job path is usually the parent's, whose build caches depend on it. A runner that lives ends its own job.
+	mountDirectory, _ := filepath.EvalSymlinks(g.MountDirectory) // No parent is empty.
+	if saved.IsJobPathHeld && filepath.Dir(saved.JobPath) == mountDirectory && saved.Runner.HasExited() &&
+		cover.HasProcesses(saved.ID, saved.JobPath) {
+		g.recordAbandonedPath(saved.JobPath)
+	}
+}
+
+func (g *Manager) recordAbandonedPath(path string) {
 	directory := g.getAbandonedDirectory()
 	err := errors.Join(os.MkdirAll(directory, 0o700),
-		os.WriteFile(filepath.Join(directory, filepath.Base(saved.Path)), nil, 0o600))
+		os.WriteFile(filepath.Join(directory, filepath.Base(path)), nil, 0o600))
 	if err != nil {
 		g.Logger.Warn("the processes of an ended job may reach the next mount at its path",
-			"path", saved.Path, "error", err)
+			"path", path, "error", err)
 	}
 	entries, _ := os.ReadDir(directory) // The next call tries again.
 	if len(entries) <= maxAbandonedPathCount {

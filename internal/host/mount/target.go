@@ -242,7 +242,7 @@ func (m *Mount) releasePath() {
 		err = errors.Join(err, removeControlSocket(m.record))
 	}
 	if !m.hasJobEnded.Load() {
-		m.manager.recordAbandonedPath(m.record)
+		m.manager.recordAbandonedPaths(m.record)
 	}
 	if err := errors.Join(err, m.manager.releaseTarget(m.record)); err != nil {
 		m.manager.Logger.Warn("a removed mount left something behind", "path", m.record.Path, "error", err)

@@ -136,7 +136,7 @@ func (g *Manager) discardUnrecovered(ctx context.Context, u *unrecoveredMount) e
 	g.unrecoveredGauge.Dec()
 	g.deleteClosedLayer(ctx, u.id)
 	if u.record != nil {
-		g.recordAbandonedPath(u.record)
+		g.recordAbandonedPaths(u.record)
 	}
 	g.removePlaceholder(u.placeholder)
 	g.forgetRollback(u.id)
