@@ -5,6 +5,7 @@ A model developer found it by repeating `TestMountAgreesWithAPlainClone` at a lo
 **Cause.** A mount turns on git's untracked cache, which a plain clone lacks. Without a reply from the hook, git validates a cached listing by the directory's stat data, in whole seconds.
 It distrusts a listing that is as new as the index, but a command that lists nothing can rewrite the index in a later second. The stale listing then looks valid.
 The same steps on ext4, with `core.untrackedCache=true` and no Tine, gave the same line with git 2.39.5 and with the newest release. So the fault is git's, and Tine's settings expose it.
+The test failed so in two of the first three runs of its package under that load. A repetition that logged times confirmed the cause: the directory changed at 0.781 s, was listed by 0.900 s, changed again at 0.9996 s, and the index was rewritten at 1.025 s.
 
 It needs `core.fsmonitor=false`, or a hook that gets no reply. With a reply, git lists each changed directory again. No stored data is affected.
 

@@ -2,6 +2,10 @@ package git_test
 
 import (
 	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/nuvola-labs/tine/internal/knownbug"
 )
 
 // untrackedCacheFunctions precede the scripts of this file, which run in a mount below the scratch directory.
@@ -31,4 +35,20 @@ func TestUntrackedCacheIsValidWithoutTheMonitor(t *testing.T) {
 			on_host1 tine restore ../second first; expect_untracked 'd1/first d2/second'
 			on_host1 tine restore ../second main; expect_untracked ''`)
 	})
+}
+
+func TestStatusWithoutTheMonitorSeesTwoChangesInOneSecond(t *testing.T) {
+	t.Parallel()
+	const failure = "the status omits the new file"
+	if knownbug.ExpectFailure(t, "untracked-cache-misses-same-second", failure) {
+		return
+	}
+	// The loop repeats until the listing of d1 lies between two of its changes in one second.
+	status := newImportedFixture(t).run(untrackedCacheFunctions + `
+		{ tine fork main job; cd job; touch d1/new
+			until rm d1/new; listed=$(stat -c %Y.%Z d1); run_without_monitor status; touch d1/new
+				[ $listed = $(stat -c %Y.%Z d1) ]; do :; done
+			wait_for_next_second; echo edit >>d2/f1; run_without_monitor add d2/f1; } >&2
+		run_without_monitor status --porcelain`)
+	require.Contains(t, status, "?? d1/new", failure)
 }
