@@ -187,3 +187,22 @@ func TestNoRefGetsASecondMeaning(t *testing.T) {
 		require.Equal(t, later.Digest, second.runTine("restore", "later", "@0").Digest)
 	})
 }
+
+func TestRescueOfAForkThatTheBackupLacksSharesItsSource(t *testing.T) {
+	t.Parallel()
+	first, second := startHosts(t, devcluster.Options{ServerCount: 1})
+	source := first.importScript("main", "head -c 2M /dev/urandom > large")
+	rollBack := first.saveCatalog("restore")
+	first.runScript(first.runTine("fork", "main", "--name", "job").Path, "echo work > file")
+	rollBack()
+	first.waitForState("job", "fenced")
+	first.waitUntil("the audit", func() bool {
+		return first.runScript("", "tine cluster status --json | jq '.auditing == true'") == "false\n"
+	})
+
+	require.Less(t, first.runTine("rescue", "job", "--name", "rescued").UploadedBytes, uint64(1<<20))
+	first.runScript("", "tine discard job; tine delete main; tine cluster resume-gc; "+collectPastBackupScript)
+	second.waitForHealth(second.node, "200", "")
+	second.runTine("verify", "rescued")
+	second.runScript(second.runTine("mount", "rescued").Path, "cmp large "+source+"/large; grep work file")
+}

@@ -99,6 +99,8 @@ func (m *Mount) rescue(
 		if checkpoint.IsSourceRejected(err) {
 			if references == nil {
 				base = nil
+			} else {
+				base = m.manager.replaceLostBase(ctx, c, base)
 			}
 			references = nil
 		}
