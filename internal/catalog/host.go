@@ -11,6 +11,9 @@ import (
 // ErrHostRemoved is in the rejection of a host whose id or certificate name an operator has removed.
 var ErrHostRemoved = errors.New("was removed from the cluster")
 
+const newHostIDAdvice = "give the host a new id: stop its daemon, delete only host.json in its data directory, " +
+	"and start it again, which keeps unsaved changes for `tine rescue`"
+
 // HostState is a host's row, and whether its leases are valid.
 type HostState struct {
 	*catalogv1.Host
@@ -42,15 +45,13 @@ func (r *Reader) authenticateHost(hostID, caller string) (*catalogv1.Host, error
 	host := r.getHost(hostID)
 	switch {
 	case host.GetIsRemoved() || (host == nil && r.hasRow(newRemovedHostKey(hostID))):
-		return nil, errcode.PermissionDenied.Errorf(
-			"host id %q %w; start the host on an empty data directory", hostID, ErrHostRemoved,
-		)
+		return nil, errcode.PermissionDenied.Errorf("host id %q %w; %s", hostID, ErrHostRemoved, newHostIDAdvice)
 	case caller == "":
 		return nil, errcode.PermissionDenied.Errorf("acting as host id %q needs a host's certificate", hostID)
 	case host != nil && host.GetName() != caller:
 		return nil, errcode.PermissionDenied.Errorf(
-			"host id %q belongs to certificate name %q, not %q; use that certificate, or an empty data directory",
-			hostID, host.GetName(), caller,
+			"host id %q belongs to certificate name %q, not %q; use that certificate, or %s",
+			hostID, host.GetName(), caller, newHostIDAdvice,
 		)
 	}
 	return host, nil
