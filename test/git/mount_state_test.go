@@ -98,3 +98,14 @@ func TestRestoreHoldsTheIndexLockAndReleasesItAfterACrash(t *testing.T) {
 		expect "$(tine log job --json | jq -r ".checkpoints[] | select(.sequence == ${first#*@}) | .digest")" \
 			"$(tine log job --json | jq -r '.checkpoints[0].digest')"`)
 }
+
+func TestReaderAtAnotherPathTakesNoIndexLockWhileGitRuns(t *testing.T) {
+	t.Parallel()
+	runWithCluster(t, func(f fixture) {
+		f.run(`tine fork main job --name job; mkdir other; git -C job status
+			echo "cd $PWD; mount --bind job other; git -C other --no-optional-locks status" >reader
+			read_index="unshare --mount sh -e $PWD/reader"; before=$(cksum <job/.git/index)
+			git -C job -c "alias.read=!$read_index" read; expect "$before" "$(cksum <job/.git/index)"
+			$read_index; test "$before" != "$(cksum <job/.git/index)"`)
+	})
+}

@@ -26,6 +26,7 @@ type attachment struct {
 	// indexMutex lets one rewrite of the index, or of the paths of linked worktrees, run at a time.
 	indexMutex sync.Mutex
 	viewLock   viewLock
+	readers    configReaders
 	// watchedPaths needs Monitor.mutex.
 	watchedPaths []string
 }
@@ -145,11 +146,17 @@ func (a *attachment) handleOpen(watchedPath string, processID, configDescriptor 
 		err = a.serveQuery(process, asked)
 		return err == nil, err
 	}
+	mountPath, err := findWorktree(processID, configDescriptor)
+	if err == nil {
+		a.readers.add(processID, mountPath)
+	}
 	// Nothing may change in .git under a program that only copies it, such as tar. The ID 0 stands for a process in a
 	// PID namespace that the daemon cannot see, which is more likely git.
 	if processID == 0 || needsUntrackedCache(arguments) {
 		a.monitor.removeStaleIndexLock(a.root)
-		err = a.relocateIndex(processID, configDescriptor)
+		if err == nil {
+			err = a.relocateIndex(mountPath)
+		}
 	}
 	return false, errors.Join(worktreeErr, err, a.fillBlankStatData(processID, arguments))
 }

@@ -40,23 +40,23 @@ func readOpenedPath(processID, descriptor int) (string, error) {
 	return openedPath, err
 }
 
-// relocateIndex replaces .git/index unless its untracked cache was recorded for the path at which that process sees
-// the mount. git would discard the cache before it runs any hook, and list every directory.
-func (a *attachment) relocateIndex(processID, configDescriptor int) error {
-	worktree, err := findWorktree(processID, configDescriptor)
-	if err != nil {
-		return err
-	}
-	return a.editIndex(func(index *openIndex) (func(*os.File) error, error) {
+// relocateIndex replaces .git/index unless its untracked cache was recorded for worktree, the path at which a process
+// sees the mount. git would discard the cache before it runs any hook, and list every directory.
+func (a *attachment) relocateIndex(worktree string) error {
+	guard := func(run func() error) error { return a.readers.runIfOnlyView(worktree, run) }
+	return a.editIndex(guard, func(index *openIndex) (func(*os.File) error, error) {
 		if hasLocation, err := index.HasLocation(worktree); err != nil || hasLocation {
 			return nil, err
 		}
-		return func(draft *os.File) error { return index.WriteRelocated(a.ctx, draft, worktree) }, nil
+		write := func(draft *os.File) error { return index.WriteRelocated(a.ctx, draft, worktree) }
+		return write, guard(func() error { return nil }) // An early rejection saves the copy.
 	})
 }
 
 // editIndex replaces .git/index, with the same mtime, if plan returns a function that writes its replacement.
-func (a *attachment) editIndex(plan func(index *openIndex) (write func(*os.File) error, err error)) error {
+func (a *attachment) editIndex(
+	guard lockGuard, plan func(index *openIndex) (write func(*os.File) error, err error),
+) error {
 	a.indexMutex.Lock()
 	defer a.indexMutex.Unlock()
 	index, err := openMountIndex(a.root)
@@ -73,5 +73,5 @@ func (a *attachment) editIndex(plan func(index *openIndex) (write func(*os.File)
 		return err
 	}
 	defer closeFile(git)
-	return replaceIndex(git, index, time.Unix(index.stat.Mtim.Unix()), write)
+	return replaceIndex(git, index, time.Unix(index.stat.Mtim.Unix()), guard, write)
 }

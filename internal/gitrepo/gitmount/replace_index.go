@@ -19,9 +19,16 @@ const (
 	copyBufferSize = 8 << 20
 )
 
+// lockGuard calls run, which holds the index lock while it runs, or returns why it may not.
+type lockGuard func(run func() error) error
+
+func runUnguarded(run func() error) error { return run() }
+
 // replaceIndex replaces index, in the directory git, by what write produces. It takes git's own lock, and fails if git
 // has replaced index meanwhile. By modTime git tells which entries it must distrust.
-func replaceIndex(git *os.File, index *openIndex, modTime time.Time, write func(draft *os.File) error) error {
+func replaceIndex(
+	git *os.File, index *openIndex, modTime time.Time, guard lockGuard, write func(draft *os.File) error,
+) error {
 	directory := int(git.Fd())
 	var stat unix.Stat_t
 	if unix.Fstatat(directory, indexLockName, &stat, unix.AT_SYMLINK_NOFOLLOW) == nil {
@@ -45,11 +52,17 @@ func replaceIndex(git *os.File, index *openIndex, modTime time.Time, write func(
 	); err != nil {
 		return err
 	}
+	return guard(func() error { return installDraft(directory, index) })
+}
+
+// installDraft renames draftName over index in directory, under git's lock.
+func installDraft(directory int, index *openIndex) error {
 	if err := unix.Symlinkat(getLockTarget(), directory, indexLockName); err != nil {
 		return fmt.Errorf("take the index lock: %w", err)
 	}
 	failpoint.Reach("git-index-locked")
-	err = unix.Fstatat(directory, indexFileName, &stat, unix.AT_SYMLINK_NOFOLLOW)
+	var stat unix.Stat_t
+	err := unix.Fstatat(directory, indexFileName, &stat, unix.AT_SYMLINK_NOFOLLOW)
 	if err == nil && (getFileID(&stat) != getFileID(&index.stat) || stat.Ctim != index.stat.Ctim) {
 		err = errors.New("the index changed during the copy")
 	}

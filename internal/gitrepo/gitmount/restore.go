@@ -88,7 +88,7 @@ func (m *Monitor) refreshRestoredIndex(ctx context.Context, target tree.Entry) e
 		return nil
 	}
 	return editGitDirectory(root, func(git *os.File) error {
-		return replaceIndex(git, current, stored.entry.ModTime.Time(), copyFrom(refreshed))
+		return replaceIndex(git, current, stored.entry.ModTime.Time(), runUnguarded, copyFrom(refreshed))
 	})
 }
 

@@ -66,7 +66,7 @@ func (a *attachment) fillBlankStatData(processID int, arguments []string) error 
 	if err != nil || hook == nil || hook.Ref.Size != socketHookSize || !hasTreeDiffBug(processID, arguments) {
 		return err
 	}
-	return a.editIndex(func(index *openIndex) (func(*os.File) error, error) {
+	return a.editIndex(runUnguarded, func(index *openIndex) (func(*os.File) error, error) {
 		patch, err := a.planBlankStatData(index)
 		if err != nil || patch == nil || patch.IsEmpty() {
 			return nil, err
