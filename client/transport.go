@@ -8,7 +8,11 @@ import (
 	"time"
 )
 
-const maxErrorBytes = 16 << 20
+const (
+	maxErrorBytes = 16 << 20
+	// sendTimeHeader tells a daemon that reads a request late, as after a pause, how long that request has waited.
+	sendTimeHeader = "Tine-Send-Time-Ns"
+)
 
 // callTransport turns the timeouts in a request's context into headers, and fails on an incomplete error.
 type callTransport struct {
@@ -25,6 +29,7 @@ func (t callTransport) Do(request *http.Request) (*http.Response, error) {
 	if timeout, exists := request.Context().Value(idleTimeoutKey{}).(time.Duration); exists {
 		request.Header.Set(idleTimeoutHeader, formatDuration(timeout))
 	}
+	request.Header.Set(sendTimeHeader, strconv.FormatInt(time.Now().UnixNano(), 10))
 	response, err := t.inner.RoundTrip(request)
 	if err != nil || response.StatusCode == http.StatusOK {
 		return response, err

@@ -17,7 +17,11 @@ const maxRejectionAgeCount = 8
 type startTimeKey struct{}
 
 // WithStartTime returns a context whose calls count as begun at startTime, for a caller that has waited before them.
+// An earlier start time in ctx stays.
 func WithStartTime(ctx context.Context, startTime time.Time) context.Context {
+	if getStartTime(ctx).Before(startTime) {
+		return ctx
+	}
 	return context.WithValue(ctx, startTimeKey{}, startTime)
 }
 

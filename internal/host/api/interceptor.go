@@ -38,6 +38,7 @@ type authorizeFunc func(ctx context.Context, message any) (caller.Identity, erro
 
 type (
 	connectionKey struct{}
+	socketKey     struct{}
 	callKey       struct{}
 )
 
@@ -62,6 +63,7 @@ func newSocketServer(handler http.Handler) *http.Server {
 		HTTP2: &http.HTTP2Config{MaxConcurrentStreams: 64},
 		ConnContext: func(ctx context.Context, connection net.Conn) context.Context {
 			if unixConnection, isUnix := connection.(*net.UnixConn); isUnix {
+				ctx = context.WithValue(ctx, socketKey{}, unixConnection)
 				if peer, err := caller.NewPeer(unixConnection); err == nil {
 					return context.WithValue(ctx, connectionKey{}, peer)
 				}
@@ -112,6 +114,7 @@ func (i *interceptor) WrapUnary(next connect.UnaryFunc) connect.UnaryFunc {
 func (i *interceptor) runUnary(
 	ctx context.Context, request connect.AnyRequest, next connect.UnaryFunc,
 ) (connect.AnyResponse, error) {
+	ctx = control.WithStartTime(ctx, getSendTime(request.Header()))
 	message := request.Any().(proto.Message).ProtoReflect()
 	field := message.Descriptor().Fields().ByName(requestIDField)
 	hasRequestID := field != nil && request.Spec().Procedure != tinev1connect.HostServiceGetProgressProcedure
@@ -140,6 +143,9 @@ func (i *interceptor) runUnary(
 		return nil, err
 	}
 	defer i.service.calls.Leave(c)
+	if err := checkCallerConnected(ctx); err != nil {
+		return nil, err
+	}
 	if request.Spec().Procedure == tinev1connect.HostServiceVerifyProcedure {
 		return run() // It changes nothing, and has its id only for GetProgress.
 	}
