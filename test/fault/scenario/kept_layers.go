@@ -4,18 +4,20 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/nuvola-labs/tine/api/tinev1"
 	"github.com/nuvola-labs/tine/client"
+	"github.com/nuvola-labs/tine/test/fault/history"
 	"github.com/nuvola-labs/tine/test/fault/inject"
 )
 
 // visitKeptLayers calls visit for each layer that a host keeps for a rescue after its unmount.
 func visitKeptLayers(
-	ctx context.Context, cluster *inject.Cluster, visit func(*client.Client, *tinev1.Workspace) error,
+	ctx context.Context, hosts []*inject.Node, visit func(*client.Client, *tinev1.Workspace) error,
 ) (err error) {
-	for _, node := range cluster.Hosts {
+	for _, node := range hosts {
 		host := client.New(client.Config{Socket: node.Socket})
 		listing, listErr := host.ListWorkspaces(ctx, &tinev1.ListWorkspacesRequest{Local: true})
 		err = errors.Join(err, listErr)
@@ -31,19 +33,35 @@ func visitKeptLayers(
 
 // checkNoKeptLayer fails if a host has a kept layer. The traffic never writes to a layer after its unmount.
 func checkNoKeptLayer(ctx context.Context, cluster *inject.Cluster) error {
-	return visitKeptLayers(ctx, cluster, func(_ *client.Client, mount *tinev1.Workspace) error {
+	return visitKeptLayers(ctx, cluster.Hosts, func(_ *client.Client, mount *tinev1.Workspace) error {
 		return fmt.Errorf("the layer of workspace %q was kept after its unmount", mount.GetName())
 	})
 }
 
 // discardKeptLayers discards the kept layers of mounts from before restoreTime. A restored catalog may lack the last
 // checkpoint of a layer that still awaits its deletion, and the host then rightly keeps that layer for a rescue.
-func discardKeptLayers(ctx context.Context, cluster *inject.Cluster, restoreTime time.Time) error {
-	return visitKeptLayers(ctx, cluster, func(host *client.Client, mount *tinev1.Workspace) error {
+func discardKeptLayers(ctx context.Context, hosts []*inject.Node, restoreTime time.Time) error {
+	return visitKeptLayers(ctx, hosts, func(host *client.Client, mount *tinev1.Workspace) error {
 		if mount.GetMountedAt().AsTime().After(restoreTime) {
 			return nil
 		}
 		_, err := host.Discard(ctx, &tinev1.DiscardRequest{Mount: mount.GetName()})
 		return err
 	})
+}
+
+// discardRevivedLayers discards the kept layers that a host may have from its return on an old disk. The recorder
+// discards the other mounts of that disk by their paths, which a kept layer lacks.
+func discardRevivedLayers(ctx context.Context, cluster *inject.Cluster, operations []*history.Operation) (err error) {
+	for _, o := range operations {
+		if o.Fault == nil || o.Fault.Name != "host-old-disk" || o.Result == nil {
+			continue
+		}
+		hosts := slices.DeleteFunc(slices.Clone(cluster.Hosts), func(node *inject.Node) bool {
+			return !slices.Contains(o.Fault.Nodes, node.Name)
+		})
+		returnTime := time.Now().Add(o.Result.Time.SinceBoot - history.GetTimeSinceBoot())
+		err = errors.Join(err, discardKeptLayers(ctx, hosts, returnTime))
+	}
+	return err
 }

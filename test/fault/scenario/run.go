@@ -160,12 +160,14 @@ func readBackAndCheck(
 		return o.Fault != nil && o.Fault.RestoresCatalog && o.Result != nil
 	}
 	if index := slices.IndexFunc(operations, isCatalogRestore); index < 0 {
-		err = search.record(ctx, search.findPins)
+		err = search.record(ctx, func(ctx context.Context) error {
+			return errors.Join(discardRevivedLayers(ctx, cluster, operations), search.findPins(ctx))
+		})
 	} else {
 		search.hasBackup = true
 		restoreTime := time.Now().Add(operations[index].Result.Time.SinceBoot - history.GetTimeSinceBoot())
 		findPins := func(ctx context.Context) error {
-			return errors.Join(discardKeptLayers(ctx, cluster, restoreTime), search.findPins(ctx))
+			return errors.Join(discardKeptLayers(ctx, cluster.Hosts, restoreTime), search.findPins(ctx))
 		}
 		err = errors.Join(search.record(ctx, findPins), search.record(ctx, search.resumeCollection))
 	}
