@@ -9,6 +9,7 @@ The stores stay local. A checkpoint has them only under a valid lease, and never
 The unchanged build returned the row. A reader stores its position in the lock table, and the kernel cannot tell that store from a writer's.
 So this promise and the one that mounts keep serving reads exclude each other here, and the reads were kept. An unlinked mapping is a process's scratch memory, so by reasoning the same holds for it.
 
-`TestDatabaseReaderOutlastsTheGraceWindow` passed with that build too, probably because its reader had stored its position before the outage.
+`TestDatabaseReaderOutlastsTheGraceWindow` at first passed with that build too, because a `select` before the outage had stored the reader's position.
+Its first read of a table now follows the window, and with such a build it failed in five of five runs.
 
 **Test.** `layer.TestReadOnlySwitchStopsStoresToSharedMemory` is expected to fail.

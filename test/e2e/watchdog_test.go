@@ -50,7 +50,8 @@ func TestDatabaseReaderOutlastsTheGraceWindow(t *testing.T) {
 	h, _ := startHosts(t, devcluster.Options{ServerCount: 1, Grace: 4 * time.Second})
 	h.importScript("main", `sqlite3 db "pragma journal_mode = wal; create table rows as select 7"`)
 	run, _ := h.startShell(h.runTine("fork", "main", "--name", "job").Path)
-	require.Equal(t, "7", run("exec sqlite3 -cmd 'insert into rows values (1); select max(\"7\") from rows' db"))
+	// No query reads a table after the commit, so the next one must store a new read mark in db-shm.
+	require.Equal(t, "7", run("exec sqlite3 -cmd 'insert into rows values (1); select 7' db"))
 	require.NoError(t, h.cluster.Kill(t.Context(), "server0"))
 	h.waitForState("job", "read_only")
 	require.Equal(t, "2", run("select count(*) from rows;"))
