@@ -7,6 +7,7 @@ import (
 
 	"github.com/nuvola-labs/tine/internal/devcluster"
 	"github.com/nuvola-labs/tine/internal/devcluster/devclustertest"
+	"github.com/nuvola-labs/tine/internal/knownbug"
 )
 
 // killForReboot kills the daemon, and gives its data directory a new inode. The next daemon then has another instance
@@ -59,4 +60,25 @@ func TestRebootReleasesAMountThatWasDiscardedInAnOutage(t *testing.T) {
 	require.NoError(t, h.startDaemon())
 	h.requireNoPins()
 	h.waitUntil("the tombstone's deletion", func() bool { return h.runScript(dataDirectory, "ls tombstones") == "" })
+}
+
+func TestCatalogRestoreReleasesAMountThatEndedBeforeAReboot(t *testing.T) {
+	t.Parallel()
+	const failure = "the ended mount has kept its pins"
+	if knownbug.ExpectFailure(t, "restore-after-reboot-leaks-pins", failure) {
+		return
+	}
+	h, _ := startHosts(t, devcluster.Options{ServerCount: 1})
+	h.importScript("main", "true")
+	h.runTine("fork", "main", "--name", "job")
+	rollBack := h.saveCatalog("restore")
+	h.runTine("discard", "job")
+	h.waitUntil("the deletion of the record and its tombstone", func() bool {
+		return h.runScript(h.node.DataDirectory, "ls mounts; [ ! -d tombstones ] || ls tombstones") == ""
+	})
+	h.killForReboot()
+	require.NoError(t, h.startDaemon())
+	rollBack()
+	h.runTine("fork", "main") // This needs a session of the restored catalog.
+	require.NotContains(t, h.runScript("", "tine cluster status"), "replaced-", failure)
 }
