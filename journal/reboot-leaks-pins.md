@@ -10,7 +10,7 @@
 
 | Window | Rule |
 |---|---|
-| From the lease until the record is durable | The mount is provisional in the catalog. The host then sends `Activate`, and only after that does the call return the mount. Any reconciliation releases a provisional mount that it does not claim |
+| From the lease until the record is durable | The mount is provisional in the catalog. The host then sends `Activate`, and only after that attaches the overlay. Any reconciliation releases a provisional mount that it does not claim |
 | From the deletion of the record until the release is confirmed | An empty file in `tombstones/` has the mount's id. The first reconciliation reports it as ended |
 
 **Why a stalled original is safe.** `Activate` needs the current session. If it commits before the clone's reconciliation, the pins are kept as before. Otherwise it is rejected, and the original's caller never gets the mount.
@@ -29,7 +29,7 @@ A file in the runtime directory keeps a restarted worker from returning a mount 
 
 **Wrong guess.** That no rule could serve both cases. The proof assumed that the original sends nothing between its lease and its job's first write, which the protocol was free to change.
 
-**Cost.** Each fork and mount takes a second commit. One whose control service fails between the two gives `outcome_unknown`, and its repetition returns the mount.
+**Cost.** Each fork and mount takes a second commit. One whose control service fails between the two gives `outcome_unknown`, and [leaves no mount](failed-activation-leaves-mount.md). The overlay is no longer made while the record is flushed.
 An unmount creates and deletes one more file, with no flush. A host that [returns on an old disk](old-disk-leaks-pins.md) still leaks.
 
 **Tests.** `TestRebootReleasesAForkThatWasInFlight` and `TestRebootReleasesAMountThatWasDiscardedInAnOutage` in `test/e2e`; `TestAnotherInstanceReleasesOnlyProvisionalMounts`,

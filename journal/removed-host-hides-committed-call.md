@@ -8,7 +8,7 @@
 
 **That was half a fix.** The manual promises that the request id gives the outcome, and that another host knows each call that changed the catalog. But a checkpoint that was repeated
 on another host gave `not_found`, also in 0.2.0: a host looked an id up only if its own request log had it. So no host gave the outcome.
-A connected host that has no such mount now looks the id up, and returns its checkpoint if the workspace's name and the arguments match. That covers restores and advances too.
+A connected host that has no such mount, or only a read-only one, now looks the id up, and returns its checkpoint if the workspace's name and the arguments match. That covers restores and advances too.
 
 The excluded host itself still says `outcome_unknown`, which is true, and names the remedy. It cannot do more: a removed certificate must be rejected for every call, reads included.
 

@@ -7,8 +7,10 @@ A user who chose a checkpoint that was not listed got a corrupt one.
 
 **Fix.** If the run has found an error, a second pass goes over the checkpoints that it has not named. It reads nodes only, remembers for each whether a corrupt object is below it, and adds one error for each checkpoint that reaches one.
 
+A second tester showed that 150 lost files of one checkpoint then filled the list. So the first error of each checkpoint now precedes all others.
+
 **Rejected.** Sharing only the nodes of intact checkpoints would read a corrupt tree again for each of its forks. Recording each node's parents in the first pass would cost memory in every run.
 
 **Cost.** Only a run that finds corruption reads the directories again. `errors` still has at most 100 elements, and `error_count` shows when there are more.
 
-**Test.** `TestVerifyAllNamesEachCheckpointThatSharesACorruptDirectory`.
+**Tests.** `TestVerifyAllNamesEachCheckpointThatSharesACorruptDirectory` and `TestErrorsOfOneCheckpointDoNotHideAnother`.

@@ -24,5 +24,7 @@ func TestCheckpointThatCommittedBeforeItsHostWasRemovedHasNoFinalError(t *testin
 	other.requireError("not_found", "", "checkpoint", "main", "--request-id", "save")
 	require.EqualValues(t, 1, other.runTine("checkpoint", "job", "--request-id", "save").Sequence)
 	other.requireError("not_found", "", "checkpoint", "job", "--request-id", "never-sent")
+	other.runTine("mount", "job", "--read-only")
+	require.EqualValues(t, 1, other.runTine("checkpoint", "job", "--request-id", "save").Sequence)
 	other.runScript("", "tine export job - | tar -xO ./file | grep -x work")
 }

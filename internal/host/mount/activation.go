@@ -7,7 +7,10 @@ import (
 	"os"
 	"path/filepath"
 
+	"github.com/nuvola-labs/tine/internal/caller"
+	"github.com/nuvola-labs/tine/internal/errcode"
 	"github.com/nuvola-labs/tine/internal/host/call"
+	"github.com/nuvola-labs/tine/internal/host/checkpoint"
 )
 
 // After a reboot the catalog keeps the pins of each activated mount that the host neither claims nor reports as ended,
@@ -32,6 +35,29 @@ func (m *Mount) activate(ctx context.Context, c *call.Call) error {
 	}
 	_ = os.Remove(path) // Otherwise a repetition activates the mount again.
 	return nil
+}
+
+// activateNewMount precedes the overlay, so that a failure leaves no mount, and no process can have written to it.
+func (m *Mount) activateNewMount(ctx context.Context, c *call.Call, o *opening) error {
+	if err := o.waitForRecord(); err != nil {
+		return err
+	}
+	o.timer.endStep("record")
+	if err := m.activate(ctx, c); err != nil {
+		o.hasFailedActivation = true
+		return errcode.OutcomeUnknown.Errorf("the lease was taken, but the mount was not activated: %w", err)
+	}
+	o.timer.endStep("activation")
+	return nil
+}
+
+// abandonFork ends the lease of a new workspace, which stays for a repetition, or until owner, if any, has exited.
+func (g *Manager) abandonFork(ctx context.Context, c *call.Call, owner *caller.Process, held checkpoint.Lease) {
+	g.abandonedForks.add(c.RequestID, held.GetMountID(), owner)
+	if owner != nil {
+		g.addDeletion(held, newForkDeletion(held.GetMountID(), c.RequestID, owner))
+	}
+	g.releaseRemoved(ctx, held)
 }
 
 // saveTombstone precedes the deletion of a removed mount's record. A full disk must not prevent that.

@@ -62,7 +62,7 @@ func (g *Manager) findMountToSave(
 		if result, isFound, err := g.findPublishedFinally(ctx, c); isFound || err != nil {
 			return nil, result, err
 		}
-	} else if errors.Is(err, errcode.NotFound) && g.Leases.GetStatus().Err == nil {
+	} else if (err == nil || errors.Is(err, errcode.NotFound)) && g.Leases.GetStatus().Err == nil {
 		// The first try may have been on a host that can no longer ask, because it was removed or replaced.
 		result, isFound, lookupErr := g.Catalog.FindPublished(ctx, c, selector)
 		if isFound || (lookupErr != nil && !errors.Is(lookupErr, errcode.InvalidArgument)) {

@@ -9,7 +9,8 @@ import (
 )
 
 // beginCreation writes the record of a new mount, and creates its layer while the record is flushed.
-// finishCreation, unless nil, must succeed before the overlay is attached, so no job writes without a durable record.
+// o.waitForRecord and then finishCreation, unless nil, must succeed before the overlay is attached, so no job writes
+// without a durable record.
 // If a power loss keeps only the layer, its unfinished intent lets recovery delete it.
 func (m *Mount) beginCreation(ctx context.Context, o *opening) (finishCreation func() error, err error) {
 	g := m.manager
@@ -28,6 +29,7 @@ func (m *Mount) beginCreation(ctx context.Context, o *opening) (finishCreation f
 	waitForFlush := sync.OnceValue(flush)
 	g.background.Go(func() { _ = waitForFlush() }) // Every later call returns the same error.
 	o.undo = append(o.undo, waitForFlush)
+	o.waitForRecord = waitForFlush
 	failpoint.Reach("mount-after-record")
 	// The journal of a layer's own volume is not ordered with the intent, so nothing overlaps for such a layer.
 	hasOwnVolume := m.record.MaxBytes > 0
@@ -48,10 +50,6 @@ func (m *Mount) beginCreation(ctx context.Context, o *opening) (finishCreation f
 	}
 	return func() error {
 		o.timer.endStep("overlay")
-		if err := waitForFlush(); err != nil {
-			return err
-		}
-		o.timer.endStep("record")
 		return g.Layers.Finish(m.record.ID, intent)
 	}, nil
 }

@@ -11,11 +11,11 @@ import (
 func TestForkCreatesItsLayerDuringTheFlushAndAttachesAfterIt(t *testing.T) {
 	t.Parallel()
 	f := startFixture(t)
-	mountStarted := make(chan struct{})
+	layerStarted := make(chan struct{})
 	f.faults.start("")
-	f.faults.setHook("Mount#1", func() { close(mountStarted) })
+	f.faults.setHook("CreateLayer#1", func() { close(layerStarted) })
 	f.faults.setHook("FlushMount#1", func() {
-		<-mountStarted
+		<-layerStarted
 		_ = f.faults.reach("FlushResumed")
 	})
 	f.faults.setHook("FinishLayer#1", func() {

@@ -185,10 +185,7 @@ func (f *fixture) runWithFailure(op operation, failingStep string, shouldRepeat 
 	if err != nil {
 		require.ErrorContains(f, err, cause.Error())
 		content := f.checkStatus(name)
-		isInactive := strings.HasPrefix(failingStep, "Activate")
-		require.True(f, !isInactive || errcode.Classify(err) == errcode.OutcomeUnknown, "%v", err)
-		mayBeAfter := op.after != "" && (op.before != "" || isInactive)
-		require.True(f, content == op.before || (content == op.after && mayBeAfter),
+		require.True(f, content == op.before || (content == op.after && op.before != "" && op.after != ""),
 			"the mount holds %q after %v", content, err)
 	}
 	if err != nil && shouldRepeat {

@@ -66,6 +66,10 @@ type opening struct {
 	origin        workspaceOrigin
 	// hasFenced is set if taking the lease has fenced another mount.
 	hasFenced bool
+	// waitForRecord returns once the mount's record is durable.
+	waitForRecord func() error
+	// hasFailedActivation makes the undo leave what a lost reply to the lease leaves, for a repetition.
+	hasFailedActivation bool
 }
 
 // findOpenedMount returns the mount that an earlier call with c's request id made, or nil.
@@ -109,10 +113,6 @@ func (g *Manager) openMount(ctx context.Context, c *call.Call, request openReque
 		_ = o.target.Close() // It was opened read-only.
 	}
 	if err == nil {
-		if err := m.activate(ctx, c); err != nil {
-			return Info{}, o.addLastingEffects(m.classifyOpenError(err))
-		}
-		o.timer.endStep("activation")
 		if err := m.finishReplays(ctx, c); err != nil {
 			// The mount has been writable, and visible to other processes, during the replay.
 			ctx, cancel := c.WithIdleTimeout(context.WithoutCancel(ctx))
@@ -292,7 +292,7 @@ func (g *Manager) runOpening(ctx context.Context, c *call.Call, o *opening, requ
 	if err != nil {
 		return nil, err
 	}
-	return g.attachNewMount(ctx, o, held)
+	return g.attachNewMount(ctx, c, o, held)
 }
 
 func (g *Manager) takeLeaseWhenStored(
@@ -307,6 +307,10 @@ func (g *Manager) takeLeaseWhenStored(
 
 // undoLease returns errcode.OutcomeUnknown if a new workspace may remain. A repetition of the fork then mounts that.
 func (g *Manager) undoLease(ctx context.Context, c *call.Call, o *opening, held checkpoint.Lease) error {
+	if o.hasFailedActivation && o.origin == newWorkspace {
+		g.abandonFork(ctx, c, o.record.OwnerProcess, held)
+		return nil
+	}
 	g.dropForkDeletion(o.record.OwnerProcess, held.GetMountID())
 	if o.origin != newWorkspace {
 		held.Release(ctx)
@@ -328,7 +332,7 @@ func (g *Manager) undoLease(ctx context.Context, c *call.Call, o *opening, held 
 	return nil
 }
 
-func (g *Manager) attachNewMount(ctx context.Context, o *opening, held checkpoint.Lease) (*Mount, error) {
+func (g *Manager) attachNewMount(ctx context.Context, c *call.Call, o *opening, held checkpoint.Lease) (*Mount, error) {
 	m, err := g.newMount(o.record, held)
 	if err != nil {
 		return nil, err
@@ -342,6 +346,9 @@ func (g *Manager) attachNewMount(ctx context.Context, o *opening, held checkpoin
 	}, m.lifetime.Done())
 	finishCreation, err := m.beginCreation(ctx, o)
 	if err != nil {
+		return nil, err
+	}
+	if err := m.activateNewMount(ctx, c, o); err != nil {
 		return nil, err
 	}
 	if err := g.attachGate.enter(); err != nil {

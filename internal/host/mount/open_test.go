@@ -1,6 +1,7 @@
 package mount
 
 import (
+	"os"
 	"os/exec"
 	"testing"
 
@@ -129,8 +130,32 @@ func TestFailedRepetitionAfterARestartDeletesTheWorkspaceOfALostReply(t *testing
 func TestForkSucceedsOnlyOnceItsMountIsActivated(t *testing.T) {
 	t.Parallel()
 	f := startFixture(t)
-	require.Equal(t, errcode.OutcomeUnknown, f.runFork("job", "Activate#1", 0))
-	require.Equal(t, errcode.OutcomeUnknown, f.runFork("job", "ActivateReply#1", 0))
+	for _, step := range []string{"Activate#1", "ActivateReply#1"} {
+		require.Equal(t, errcode.OutcomeUnknown, f.runFork("job", step, 0))
+		f.checkNothingIsLeft("job")
+	}
 	require.Empty(t, f.runFork("job", "", 0))
 	require.Empty(t, f.runFork("job", "Activate#1", 0), "the repetition of a successful fork needs the catalog")
+
+	// A worker that dies before the activation leaves this file.
+	require.NoError(t, os.WriteFile(f.getProvisionalPath(f.mounts.list()[0].record.ID), nil, 0o600))
+	require.Equal(t, errcode.OutcomeUnknown, f.runFork("job", "Activate#1", 0))
+	require.Empty(t, f.runFork("job", "", 0))
+}
+
+func TestOwnerExitDeletesTheWorkspaceOfAFailedActivation(t *testing.T) {
+	t.Parallel()
+	f := startFixture(t)
+	owner := exec.CommandContext(t.Context(), "sleep", "infinity")
+	require.NoError(t, owner.Start())
+	for _, name := range []string{"abandoned", "repeated"} {
+		require.Equal(t, errcode.OutcomeUnknown, f.runFork(name, "Activate#1", owner.Process.Pid))
+	}
+	require.Empty(t, f.runFork("repeated", "", os.Getpid()))
+
+	assert.NoError(t, owner.Process.Kill())
+	assert.Error(t, owner.Wait())
+	f.waitForReaper()
+	require.False(t, f.hasWorkspace("abandoned"))
+	require.True(t, f.hasWorkspace("repeated"))
 }

@@ -239,13 +239,18 @@ func (v *verifier) verifyCheckpoint(
 	return hasErrors, err
 }
 
-// addError needs v.mutex.
+// addError needs v.mutex. The first error of each checkpoint precedes all others, so that none crowds it out.
 func (v *verifier) addError(retained *controlv1.Checkpoint, path string, err error) {
-	v.reportedIDs[getCheckpointID(retained)] = true
+	index := len(v.response.GetErrors())
+	if !v.reportedIDs[getCheckpointID(retained)] {
+		index = min(index, len(v.reportedIDs))
+		v.reportedIDs[getCheckpointID(retained)] = true
+	}
 	v.response.ErrorCount++
-	if len(v.response.GetErrors()) < maxReportedErrorCount {
-		v.response.Errors = append(v.response.Errors,
-			strings.ToValidUTF8(fmt.Sprintf("%s, path %q: %v", checkpoint.FormatRef(retained), path, err), "\uFFFD"))
+	if index < maxReportedErrorCount {
+		text := strings.ToValidUTF8(fmt.Sprintf("%s, path %q: %v", checkpoint.FormatRef(retained), path, err), "\uFFFD")
+		listed := slices.Insert(v.response.GetErrors(), index, text)
+		v.response.Errors = listed[:min(len(listed), maxReportedErrorCount)]
 	}
 }
 

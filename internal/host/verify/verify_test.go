@@ -118,3 +118,15 @@ func TestFullObjectSetForgetsItsObjects(t *testing.T) {
 	require.False(t, set.contains(tree.Ref{Size: 0}))
 	require.True(t, set.contains(tree.Ref{Size: 2}))
 }
+
+func TestErrorsOfOneCheckpointDoNotHideAnother(t *testing.T) {
+	v := newVerifier(call.New(caller.Identity{}), &testSource{}, true)
+	for sequence := range uint64(2) {
+		for range 2 * maxReportedErrorCount {
+			v.addError(&controlv1.Checkpoint{Workspace: "job", Sequence: sequence}, "file", errcode.Corrupt)
+		}
+	}
+	require.Len(t, v.response.GetErrors(), maxReportedErrorCount)
+	require.Contains(t, v.response.GetErrors()[0], "job@0")
+	require.Contains(t, v.response.GetErrors()[1], "job@1")
+}
