@@ -44,6 +44,8 @@ type Mount struct {
 	openedAt  time.Time
 	// beganWithReplays is true if the record had an intent of planReplays at openedAt.
 	beganWithReplays bool
+	// isOpening is true until the call that made the mount returns. That call runs the replays, to report their result.
+	isOpening atomic.Bool
 	// reads counts since openedAt.
 	reads readstat.Meter
 	// lifetime ends once the mount is removed or the worker stops, which cancels every call that uses it.

@@ -113,6 +113,7 @@ func (g *Manager) openMount(ctx context.Context, c *call.Call, request openReque
 		_ = o.target.Close() // It was opened read-only.
 	}
 	if err == nil {
+		defer m.isOpening.Store(false)
 		if err := m.finishReplays(ctx, c); err != nil {
 			// The mount has been writable, and visible to other processes, during the replay.
 			ctx, cancel := c.WithIdleTimeout(context.WithoutCancel(ctx))
@@ -337,6 +338,7 @@ func (g *Manager) attachNewMount(ctx context.Context, c *call.Call, o *opening, 
 	if err != nil {
 		return nil, err
 	}
+	m.isOpening.Store(true)
 	m.savedHead.Checkpoint = o.record.Base
 	o.undo = append(o.undo, m.abandon, m.undoLayerAndRecord)
 	g.ObserveMount(*m.base, o.origin == newWorkspace)

@@ -2,6 +2,7 @@ package mount
 
 import (
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -21,8 +22,8 @@ func (f *fixture) failReplay(shouldFailRemoval bool) error {
 	return runMount(false)(f, f.newCall("mount"), "job")
 }
 
-func TestFailedReplayLeavesAMountOnlyWithAnUnknownOutcome(t *testing.T) {
-	t.Parallel()
+// startWithRestoredWorkspace returns a fixture whose unmounted workspace "job" has had a restore.
+func startWithRestoredWorkspace(t *testing.T) *fixture {
 	f := startFixture(t)
 	f.forkWithWork("job")
 	request := &tinev1.RestoreRequest{RequestId: "restore", Mount: "job", Ref: "main"}
@@ -30,7 +31,24 @@ func TestFailedReplayLeavesAMountOnlyWithAnUnknownOutcome(t *testing.T) {
 	require.NoError(t, err)
 	require.NoError(t, runUnmount(false)(f, f.newCall("unmount"), "job"))
 	f.waitForCleanup()
+	return f
+}
 
+func TestFailedReplayFailsASlowCall(t *testing.T) {
+	t.Parallel()
+	f := startWithRestoredWorkspace(t)
+	// This stalls the call between the start of the mount's services and its replay. The duration is the fault.
+	f.faults.setHook("Mount#1", func() {
+		f.mounts.mutex.Lock()
+		time.AfterFunc(4*resumeDelay, f.mounts.mutex.Unlock)
+	})
+	require.ErrorIs(t, f.failReplay(false), errInjected)
+	require.Empty(t, f.List())
+}
+
+func TestFailedReplayLeavesAMountOnlyWithAnUnknownOutcome(t *testing.T) {
+	t.Parallel()
+	f := startWithRestoredWorkspace(t)
 	require.Equal(t, errcode.Internal, errcode.Classify(f.failReplay(false)))
 	require.Empty(t, f.List())
 

@@ -133,6 +133,9 @@ func (m *Mount) runAutosave(ctx context.Context) {
 func (m *Mount) resumeRestore(ctx context.Context) {
 	rejectionDelay := resumeDelay
 	for isPending := true; isPending && m.waitUntilWritable(ctx); {
+		if m.isOpening.Load() {
+			continue
+		}
 		err := runOwnOperation(ctx, m, func(ctx context.Context, c *call.Call) (err error) {
 			if m.record.Restore != nil {
 				_, err = m.finishRestore(ctx, c)
