@@ -11,6 +11,7 @@ import (
 	"github.com/nuvola-labs/tine/internal/errcode"
 	"github.com/nuvola-labs/tine/internal/server"
 	"github.com/nuvola-labs/tine/internal/server/servertest"
+	"github.com/nuvola-labs/tine/internal/store/limit"
 )
 
 // startSecondCatalog bootstraps another catalog of cluster on its store, and returns a host that knows only that one.
@@ -78,6 +79,17 @@ func TestOnlyOneOfTwoNewCatalogsUsesTheStore(t *testing.T) {
 			createWorkspace(t, first, "later")
 		})
 	}
+}
+
+func TestClaimCountsTheRequestsThatTheStoreHasServed(t *testing.T) {
+	_, host := startParallel(t, servertest.Options{Configure: func(_ int, config *server.Config) {
+		config.Store = limit.New(limit.Config{}).Wrap(config.Store) // The limiter reports each served request.
+	}})
+	_, err := host.ClaimStore(t.Context(), &controlv1.ClaimStoreRequest{})
+	require.NoError(t, err)
+	response, err := host.ClaimStore(t.Context(), &controlv1.ClaimStoreRequest{OnlyProgress: true})
+	require.NoError(t, err)
+	require.Positive(t, response.GetServedCount())
 }
 
 func TestCatalogThatNeverUsedItsStoreCanBeReplaced(t *testing.T) {

@@ -59,12 +59,15 @@ func runCommand(t *testing.T, directory string, arguments ...string) {
 // succeed. The guest has a copy of the directory programs as /guest/programs, and no network. It returns the console.
 //
 // A guest that ends before bootMessage has run none of Tine's code, so it boots again. So does one that has started
-// heartbeatScript, and whose whole kernel then locks up. A test that hangs keeps the heartbeat.
+// heartbeatScript, and whose whole kernel locks up before any test has failed. A test that hangs keeps the heartbeat.
 func runGuest(t *testing.T, version, programs string, coreCount int, script string) string {
 	t.Helper()
 	console, err := bootGuest(t, version, programs, coreCount, script)
 	needsBoot := func() bool {
-		return errors.Is(err, errGuestLockedUp) || err == nil && !strings.Contains(console, bootMessage)
+		if errors.Is(err, errGuestLockedUp) {
+			return !strings.Contains(console, "--- FAIL: ") && !strings.Contains(console, "\npanic: ")
+		}
+		return err == nil && !strings.Contains(console, bootMessage)
 	}
 	for count := 1; count < maxBootCount && needsBoot(); count++ {
 		t.Logf("the guest ended or locked up in boot %d (qemu: %v):\n%s", count, err, console)

@@ -2,6 +2,7 @@ package job
 
 import (
 	"bufio"
+	"io"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -53,6 +54,9 @@ func TestLeftoverBelowAWrapperGetsSIGTERM(t *testing.T) {
 	require.NoError(t, err)
 
 	require.NoError(t, terminateChildren(time.Minute))
+	// timeout exits without its child if a signal comes before its fork has returned, and this process is no subreaper.
+	_, err = io.ReadAll(input)
+	require.NoError(t, err)
 	require.FileExists(t, directory+"/state")
 }
 

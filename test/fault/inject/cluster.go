@@ -68,6 +68,11 @@ type Cluster struct {
 	powerMutex sync.RWMutex
 }
 
+// LoadFaults returns the faults that have been recorded so far.
+func (c *Cluster) LoadFaults() ([]*history.Operation, error) {
+	return history.Load(c.config.HistoryPath)
+}
+
 // Start returns a ready cluster. Call Close even if it fails.
 func Start(ctx context.Context, config Config) (c *Cluster, err error) {
 	c = &Cluster{config: config}

@@ -31,11 +31,32 @@ func visitKeptLayers(
 	return err
 }
 
-// checkNoKeptLayer fails if a host has a kept layer. The traffic never writes to a layer after its unmount.
+// checkNoKeptLayer fails if a host has a kept layer that no old disk can have brought back. The traffic never writes to
+// a layer after its unmount.
 func checkNoKeptLayer(ctx context.Context, cluster *inject.Cluster) error {
-	return visitKeptLayers(ctx, cluster.Hosts, func(_ *client.Client, mount *tinev1.Workspace) error {
-		return fmt.Errorf("the layer of workspace %q was kept after its unmount", mount.GetName())
-	})
+	operations, err := cluster.LoadFaults()
+	for _, node := range cluster.Hosts {
+		returnTime := findOldDiskReturn(operations, node)
+		checkLayer := func(_ *client.Client, mount *tinev1.Workspace) error {
+			if !mount.GetMountedAt().AsTime().After(returnTime) {
+				return nil
+			}
+			return fmt.Errorf("the layer of workspace %q was kept after its unmount", mount.GetName())
+		}
+		err = errors.Join(err, visitKeptLayers(ctx, []*inject.Node{node}, checkLayer))
+	}
+	return err
+}
+
+// findOldDiskReturn returns when node last returned on an old disk, or the zero time if it never did.
+func findOldDiskReturn(operations []*history.Operation, node *inject.Node) (returnTime time.Time) {
+	for _, o := range operations {
+		if o.Fault != nil && o.Fault.Name == "host-old-disk" && o.Result != nil &&
+			slices.Contains(o.Fault.Nodes, node.Name) {
+			returnTime = time.Now().Add(o.Result.Time.SinceBoot - history.GetTimeSinceBoot())
+		}
+	}
+	return returnTime
 }
 
 // discardKeptLayers discards the kept layers of mounts from before restoreTime. A restored catalog may lack the last
@@ -53,15 +74,10 @@ func discardKeptLayers(ctx context.Context, hosts []*inject.Node, restoreTime ti
 // discardRevivedLayers discards the kept layers that a host may have from its return on an old disk. The recorder
 // discards the other mounts of that disk by their paths, which a kept layer lacks.
 func discardRevivedLayers(ctx context.Context, cluster *inject.Cluster, operations []*history.Operation) (err error) {
-	for _, o := range operations {
-		if o.Fault == nil || o.Fault.Name != "host-old-disk" || o.Result == nil {
-			continue
+	for _, node := range cluster.Hosts {
+		if returnTime := findOldDiskReturn(operations, node); !returnTime.IsZero() {
+			err = errors.Join(err, discardKeptLayers(ctx, []*inject.Node{node}, returnTime))
 		}
-		hosts := slices.DeleteFunc(slices.Clone(cluster.Hosts), func(node *inject.Node) bool {
-			return !slices.Contains(o.Fault.Nodes, node.Name)
-		})
-		returnTime := time.Now().Add(o.Result.Time.SinceBoot - history.GetTimeSinceBoot())
-		err = errors.Join(err, discardKeptLayers(ctx, hosts, returnTime))
 	}
 	return err
 }
