@@ -17,4 +17,4 @@ Nothing was lost, and it happened once for each catalog. Release 0.2.0 does not 
 **Cost.** One more call in each worker's lifetime.
 
 **Tests.** `TestFirstImportWaitsWhileTheClaimOfTheStoreAdvances`, in virtual time, and `TestOnlyOneOfTwoNewCatalogsUsesTheStore`. They replace a test on a real cluster that could pass only on a fast machine.
-So only the runs above, and the tester's script, cover the leader's count and the daemon's use of the call.
+`TestClaimCountsTheRequestsThatTheStoreHasServed` covers the leader's count. Only the runs above, and the tester's script, cover the daemon's use of the call.

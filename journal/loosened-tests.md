@@ -98,3 +98,33 @@ A fourth model, which wrote none of these changes, read each of them up to 5a5eb
 | The marked tests of a large mount's mtimes and of a layer without inodes have larger inputs | Their old cases are fixed, and have passing tests |
 
 Running the guests, and the tests that make mount namespaces, by themselves changes no assertion. `make test` still runs them all.
+
+## Tests that changed after 5a5eb2e9
+
+A fifth model, which wrote none of these changes, read each of them up to f38b846d. One could hide a failure, and no longer can. Three others still check less than before.
+
+| Changed check | Verdict |
+|---|---|
+| A guest [boots again](guest-locks-up.md) after a lockup | **Could hide a test that had failed earlier in that boot.** Such a guest no longer boots again. **It can still hide** a rare lockup of the kernel that Tine causes |
+| `TestFirstImportOutlastsItsTimeoutOnASlowStore` is gone | It could pass only on a fast machine. Its replacement has a fake leader, so nothing checked the leader's count; `TestClaimCountsTheRequestsThatTheStoreHasServed` now does. **No test shows** that the daemon makes the call |
+| The suite discards [the kept layers of an old disk](old-disk-revives-kept-layer.md) (f6df3010) | Only on that host, and of mounts from before its return. **It can hide** a layer that was needlessly kept there, but no loss: the read-back follows. The trigger was seen once, and never reproduced |
+| The differential test lists untracked files without git's cache when the monitor is off | The old form did show a wrong result, which is [open](untracked-cache-misses-same-second.md) and has a marked test. Tracked files, seeds and every status with the monitor are compared as before |
+| The fixtures of `gc` and `snapshot` give [rewrites an hour](space-test-depends-on-rewrite-budget.md) | Workloads and bounds are the same. The default budget bounds optional work |
+| The test of [a paused Garage node](garage-test-misses-paused-node.md) pauses all three at first | The assertions are the same, and a third of the uploads now always reach that node |
+| `TestBackupThatAnotherLeaderHasEndedGetsNoManifest` makes one try | Stricter: any error passed before, its own timeout too |
+| `TestFlushedPackIsRecordedBeforeTheRestOfItsBatch` waits longer | The rest of the batch is held for the whole wait, so the bound proves nothing |
+| `TestFileBeyondTheMemoryBudgetIsCapturedOnFullDisk` has random content; the marked tests of a worktree and of a TTL have other cases | Their old cases are fixed, and have passing tests |
+| `TestRebootReleasesAForkThatWasInFlight` moved to `test/e2e`; `TestRepeatedForkThatCannotBeMountedGetsAFinalError` mounts its first try | The fixes need a real host, and delete a workspace that was never mounted. Another test checks that deletion |
+| `TestCorruptObjectNeverReachesAJob` expects two errors; `TestForkCreatesItsLayerDuringTheFlushAndAttachesAfterIt` holds the flush until an earlier step | Fixes require both. The count is still exact, and the attachment still follows the flush |
+| The simulated network ends a connection with its node; a stalled write blocks signals; a measurement of space holds the allocator | They set up the tested state, and change no assertion |
+
+The same model read the tests that were added after ca63b7f6 for ways to fail by chance, and made these changes itself. No other model has checked them.
+
+| Test | Change |
+|---|---|
+| The fault suite's check for kept layers before a restore of the catalog | It skips the layers of an old disk too, by the rule above. `TestRandomFaultsWithoutStaging` may draw both faults. No run has had such a layer |
+| `TestLeftoverBelowAWrapperGetsSIGTERM` | It waits until the signalled process has closed its output. `timeout` could exit before its child; that was reasoned, not seen |
+| `TestWatchdogStopsWritesToAnOverlayThatLeftItsPathBeforeTheCrash` | Its last write created a file, which an empty directory accepts too. It now truncates the mount's file |
+
+Repetition found no failure: 4 runs of each new test on a cluster, 10 in `internal/layer`, and 40 with the race detector in 13 other packages.
+A delay of 4 s in the goroutine that renews the watch on git's files did: two tests of worktrees then failed, because a restore returned before that watch. That is a fault of the product, so no wait was added.

@@ -7,4 +7,4 @@ The likely reason for the difference is that the record of the head is never flu
 
 **Fix, in the suite.** Before it looks for pins, it discards the kept layers of a host that were mounted before that host's return on an old disk, as it does after a restore of the catalog. Any other kept layer still fails the run.
 
-The failure was not reproduced, so no run has shown that the new step removes it. The check for kept layers that precedes a restore of the catalog has no such step.
+The failure was not reproduced, so no run has shown that the new step removes it. The check for kept layers that precedes a restore of the catalog skips the same layers.

@@ -138,7 +138,7 @@ func TestWatchdogStopsWritesToAnOverlayThatLeftItsPathBeforeTheCrash(t *testing.
 	})
 	require.NoError(t, log.Close())
 	require.NoError(t, h.startDaemon())
-	h.waitUntil("an accepted write", func() bool { return os.WriteFile(path+"/log", nil, 0o644) == nil })
+	h.waitUntil("an accepted write", func() bool { return os.Truncate(path+"/log", 0) == nil })
 }
 
 func TestWatchdogStopsWritesToAnOverlayThatHasLeftItsPath(t *testing.T) {
