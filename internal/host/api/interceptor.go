@@ -167,8 +167,8 @@ func classifyRepetitionError(err, hostErr error) error {
 	isExcluded := errors.Is(hostErr, errcode.Fenced) || errors.Is(hostErr, catalog.ErrHostRemoved)
 	if errors.Is(err, catalog.ErrHostRemoved) || (isExcluded && errcode.Classify(err) == errcode.Fenced) {
 		return errcode.OutcomeUnknown.Errorf(
-			"an earlier try may have been committed; repeat the request id on another host, with the workspace's "+
-				"name, or run `tine log` there: %s", err.Error())
+			"an earlier try may have been committed; run `tine log` on another host, or repeat a checkpoint, "+
+				"restore or advance there with the workspace's name: %s", err.Error())
 	}
 	return err
 }

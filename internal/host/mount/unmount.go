@@ -63,6 +63,30 @@ func (g *Manager) waitForRelease(ctx context.Context, c *call.Call) error {
 	return nil
 }
 
+// confirmForUnmount confirms the lease. It rejects a request id under which another mount has saved, as on another
+// host, since m is not the mount that the call meant.
+func (m *Mount) confirmForUnmount(ctx context.Context, c *call.Call, request *tinev1.UnmountRequest) error {
+	var requestID string
+	if request.GetCheckpoint() {
+		requestID = request.GetRequestId()
+	}
+	response, err := call.Control(ctx, c, m.lease.Confirm, requestID)
+	if !response.GetReplayed() {
+		return err
+	}
+	lookup := &controlv1.LookupRequestRequest{RequestId: requestID}
+	earlier, err := call.Control(ctx, c, m.manager.Catalog.Control.LookupRequest, lookup)
+	if err != nil {
+		return err
+	} else if earlier.GetMountId() != m.record.ID {
+		return errcode.InvalidArgument.Errorf(
+			"request id %q has saved %s from another mount: to unmount this one, choose a new id",
+			requestID, checkpoint.FormatRef(response.GetCheckpoint()))
+	}
+	_, err = call.Control(ctx, c, m.lease.Confirm, "") // A replay says nothing of the lease.
+	return err
+}
+
 // unmount saves while the job can still write, and seals only a mount that has proved unused. So a rejected unmount
 // fails no write. Every step before the commit is undone by attaching the same overlay again.
 func (m *Mount) unmount(ctx context.Context, c *call.Call, request *tinev1.UnmountRequest) (checkpoint.Outcome, error) {
@@ -73,7 +97,7 @@ func (m *Mount) unmount(ctx context.Context, c *call.Call, request *tinev1.Unmou
 		}
 		// The head is known for certain only after the service has responded.
 		if m.lease.GetState().CheckHeld() == nil {
-			if _, err := call.Control(ctx, c, m.lease.Confirm, ""); err != nil && !errors.Is(err, errcode.Fenced) {
+			if err := m.confirmForUnmount(ctx, c, request); err != nil && !errors.Is(err, errcode.Fenced) {
 				return err
 			}
 		}
