@@ -32,17 +32,28 @@ func TestGeneratedPathOfAnInterruptedRunIsNotReused(t *testing.T) {
 
 func TestJobPathOfAKilledRunIsNotGeneratedWhileItsChildSurvives(t *testing.T) {
 	t.Parallel()
-	newSmallFixture(t).runScript(jobFunctions + `
-		is_deleted() { ! tine log $1 >/dev/null 2>&1; }
-		path=$(tine run main --name parent -- sh -c 'touch edit; pwd')
-		child='touch $SCRATCH/started; until [ -e $SCRATCH/continue ] || ((SECONDS > 120)); do sleep 0.05; done
-			echo late >$0/late; touch $SCRATCH/ended'
-		tine run parent --rm --name job -- setsid --fork --wait bash -c "$child" $path >/dev/null 2>&1 &
-		wait_until test -e started; kill -KILL $!
-		wait_until is_deleted job
-		next_path=$(tine mount parent --json | jq -r .path)
-		touch continue; wait_until test -e ended
-		test $next_path != $path; test -e $next_path/edit; test ! -e $next_path/late`)
+	for name, removeJob := range map[string]string{
+		"killed":                "kill -KILL $!; wait_until is_deleted job",
+		"stopped and discarded": "kill -STOP $!; wait_until is_stopped $!; tine discard job; kill -KILL $!",
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			newSmallFixture(t).runScript(jobFunctions + `
+				is_deleted() { ! tine log $1 >/dev/null 2>&1; }
+				is_stopped() { grep -q '^State:.T' /proc/$1/status; }
+				has_first_path() { tine unmount parent; test $(tine mount parent --json | jq -r .path) = $path; }
+				path=$(tine run main --name parent -- sh -c 'touch edit; pwd')
+				child='touch $SCRATCH/started
+					until [ -e $SCRATCH/continue ] || ((SECONDS > 120)); do sleep 0.05; done
+					echo late >$0/late; touch $SCRATCH/ended'
+				tine run parent --rm --name job -- setsid --fork --wait bash -c "$child" $path >/dev/null 2>&1 &
+				wait_until test -e started; ` + removeJob + `
+				next_path=$(tine mount parent --json | jq -r .path)
+				touch continue; wait_until test -e ended
+				test $next_path != $path; test -e $next_path/edit; test ! -e $next_path/late
+				wait_until has_first_path`)
+		})
+	}
 }
 
 func TestRepeatedCallKeepsItsResultAfterItsSymlinkChanges(t *testing.T) {

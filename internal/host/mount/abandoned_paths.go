@@ -19,10 +19,14 @@ func (g *Manager) getAbandonedDirectory() string {
 	return filepath.Join(filepath.Dir(g.SealedPath), "abandoned")
 }
 
-// isAbandoned reports whether recordAbandonedPath has been called for a generated path.
+// isAbandoned reports whether processes of a removed mount's job may write to a generated path.
 func (g *Manager) isAbandoned(path string) bool {
 	_, err := os.Lstat(filepath.Join(g.getAbandonedDirectory(), filepath.Base(path)))
-	return err == nil
+	return err == nil || g.getSurvivors().HasPath(path)
+}
+
+func (g *Manager) getSurvivors() cover.Survivors {
+	return cover.Survivors(filepath.Join(filepath.Dir(g.SealedPath), "survivors"))
 }
 
 // recordAbandonedPaths keeps the paths of saved from being generated again. It is for a mount that its runner did not
@@ -34,11 +38,12 @@ func (g *Manager) recordAbandonedPaths(saved *record.Mount) {
 	if saved.IsPathGenerated {
 		g.recordAbandonedPath(saved.Path)
 	}
-	// The job path is usually the parent's, whose build caches depend on it. A runner that lives ends its own job.
+	// The job path is usually the parent's, whose build caches depend on it. So it is avoided only while the job lasts.
 	mountDirectory, _ := filepath.EvalSymlinks(g.MountDirectory) // No parent is empty.
-	if saved.IsJobPathHeld && filepath.Dir(saved.JobPath) == mountDirectory && saved.Runner.HasExited() &&
-		cover.HasProcesses(saved.ID, saved.JobPath) {
-		g.recordAbandonedPath(saved.JobPath)
+	if saved.IsJobPathHeld && filepath.Dir(saved.JobPath) == mountDirectory {
+		if err := g.getSurvivors().Add(saved.ID, saved.JobPath); err != nil {
+			g.recordAbandonedPath(saved.JobPath)
+		}
 	}
 }
 

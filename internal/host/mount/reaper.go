@@ -21,6 +21,7 @@ const reapInterval = time.Second
 // runReaper discards each active mount whose owner process has exited, and sends the pending deletions.
 func (g *Manager) runReaper(ctx context.Context) {
 	for call.Sleep(ctx, reapInterval) {
+		g.getSurvivors().Prune()
 		if g.Leases.GetStatus().Err != nil {
 			continue
 		}

@@ -43,12 +43,6 @@ func listHeldNamespaces(runner string) (links map[string]string, err error) {
 	return links, err
 }
 
-// HasProcesses reports whether a mount namespace other than the daemon's may still have the fork of mountID at path.
-func HasProcesses(mountID, path string) bool {
-	namespaces, err := listNamespacesWithFork(mountID, path)
-	return err != nil || len(namespaces) > 0
-}
-
 // listNamespacesWithFork returns the mount namespaces, except the daemon's, in which a process has the overlay of
 // mountID at path, as links by name.
 func listNamespacesWithFork(mountID, path string) (links map[string]string, err error) {
