@@ -101,7 +101,7 @@ Running the guests, and the tests that make mount namespaces, by themselves chan
 
 ## Tests that changed after 5a5eb2e9
 
-A fifth model, which wrote none of these changes, read each of them up to f38b846d. One could hide a failure, and no longer can. Three others still check less than before.
+A fifth model, which wrote none of these changes, read each of them up to a1c272b7. One could hide a failure, and no longer can. Three others still check less than before.
 
 | Changed check | Verdict |
 |---|---|
@@ -123,6 +123,7 @@ The same model read the tests that were added after ca63b7f6 for ways to fail by
 | Test | Change |
 |---|---|
 | The fault suite's check for kept layers before a restore of the catalog | It skips the layers of an old disk too, by the rule above. `TestRandomFaultsWithoutStaging` may draw both faults. No run has had such a layer |
+| `TestGitSurvivesTheWorkersDeath`, an older test | It failed with the delay below. It now waits for the new worker's watch, which only makes git faster here, with commands that write no index |
 | `TestLeftoverBelowAWrapperGetsSIGTERM` | It waits until the signalled process has closed its output. `timeout` could exit before its child; that was reasoned, not seen |
 | `TestWatchdogStopsWritesToAnOverlayThatLeftItsPathBeforeTheCrash` | Its last write created a file, which an empty directory accepts too. It now truncates the mount's file |
 

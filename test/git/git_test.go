@@ -163,12 +163,14 @@ func TestRestoreAroundExcludedFilesHidesNoDifference(t *testing.T) {
 func TestGitSurvivesTheWorkersDeath(t *testing.T) {
 	t.Parallel()
 	runWithCluster(t, func(f fixture) {
-		f.run(`
+		f.runCommits(`
 			tine fork main job --name job
 			(cd job; echo 1 >d1/added; git add d1; git status; rm d1/added; echo 1 >>d2/f1); tine checkpoint job
 			kill -9 $(tine dev status --dir $CLUSTER --json | jq '.nodes[] | select(.name == "host0") | .pid')
 			expect "$(printf 'AD d1/added\n M d2/f1')" "$(git -C job --no-optional-locks status --porcelain)"
 			expect 1 "$(tine checkpoint job --json | jq .sequence)"
+			# A new worker watches the mount in the background. These tries leave the index as it is.
+			wait_until 'test $(GIT_OPTIONAL_LOCKS=0 count_examined job) -lt 15'
 			test $(count_examined job) -lt 15`)
 	})
 }
