@@ -4,7 +4,7 @@ A model tester left a script with a `TERM` trap, whose foreground child was a se
 
 **Cause.** `run` signalled only its own children, and a grandchild becomes one only when its parent ends. The shell deferred its trap until the server had ended.
 
-**Fix.** The first scan sends `SIGTERM` to every descendant, through a pidfd and after a comparison of its start time, because `run` does not reap those. Later scans signal only new children, so a trap's own commands can finish.
+**Fix.** Every descendant of the first scan gets `SIGTERM`, the deeper ones [after half of `--kill-timeout`](leftover-child-gets-early-sigterm.md), through a pidfd and after a comparison of its start time, because `run` does not reap those. Later scans signal only new children, so a trap's own commands can finish.
 
 **Cost.** A process whose wrapper forwards the signal gets it twice, as under systemd.
 

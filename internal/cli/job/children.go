@@ -111,10 +111,16 @@ func getExitStatus(status syscall.WaitStatus) int {
 }
 
 // terminateChildren ends what the command left running, which would keep the mount busy.
-// The first scan sends SIGTERM to every descendant, and later ones only to new children, so a handler's commands can
-// finish. The children of a process that ends become children of this one, and are found by the next scan.
+// The children of a process that ends become children of this one, and are found by the next scan.
 func terminateChildren(killTimeout time.Duration) error {
+	return terminateDescendants(killTimeout/2, killTimeout)
+}
+
+// terminateDescendants sends SIGTERM to each child at once. The other descendants of the first scan get it after
+// descendantDelay, so that their parents can end them in order. Later ones get none, so a handler's commands can finish.
+func terminateDescendants(descendantDelay, killTimeout time.Duration) error {
 	start := time.Now()
+	var descendants []procfs.ProcStat
 	isNotified := map[int]bool{}
 	for isFirstScan := true; ; isFirstScan = false {
 		if _, _, hasChildren := reapChildren(0); !hasChildren {
@@ -138,7 +144,10 @@ func terminateChildren(killTimeout time.Duration) error {
 			}
 		} else {
 			if isFirstScan {
-				children = listDescendants(byParent, procfs.ProcStat{PID: os.Getpid()})
+				descendants = listDescendants(byParent, procfs.ProcStat{PID: os.Getpid()})
+			}
+			if time.Since(start) >= descendantDelay {
+				children = append(children, descendants...)
 			}
 			for _, child := range children {
 				if !isNotified[child.PID] {

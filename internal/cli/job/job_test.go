@@ -53,10 +53,30 @@ func TestLeftoverBelowAWrapperGetsSIGTERM(t *testing.T) {
 	_, err = bufio.NewReader(input).ReadString('\n')
 	require.NoError(t, err)
 
-	require.NoError(t, terminateChildren(time.Minute))
+	require.NoError(t, terminateDescendants(0, time.Minute))
 	// timeout exits without its child if a signal comes before its fork has returned, and this process is no subreaper.
 	_, err = io.ReadAll(input)
 	require.NoError(t, err)
+	require.FileExists(t, directory+"/state")
+}
+
+func TestLeftoverEndsItsOwnChildBeforeThatGetsSIGTERM(t *testing.T) {
+	directory := t.TempDir()
+	input, output, err := os.Pipe()
+	require.NoError(t, err)
+	defer func() { require.NoError(t, input.Close()) }()
+	// Only the end of its input lets the child write the file.
+	server := exec.Command("bash", "-c", `trap 'is_ended=1' TERM
+		{ until [ -e stop ]; do sleep 0.05; done; } | { echo started; cat; echo flushed >state; } &
+		until [ "$is_ended" ]; do sleep 0.05; done; touch stop; wait`)
+	server.Dir = directory
+	server.Stdout = output
+	require.NoError(t, server.Start())
+	require.NoError(t, output.Close())
+	_, err = bufio.NewReader(input).ReadString('\n')
+	require.NoError(t, err)
+
+	require.NoError(t, terminateChildren(2*time.Minute))
 	require.FileExists(t, directory+"/state")
 }
 
