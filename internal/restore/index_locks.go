@@ -5,6 +5,7 @@ import (
 	"errors"
 	"os"
 	"path"
+	"slices"
 	"strings"
 	"time"
 
@@ -16,26 +17,42 @@ import (
 	"github.com/nuvola-labs/tine/internal/tree"
 )
 
-// git reads an index under its lock file, and later renames that file over the index. If a restore exchanged the index
-// in between, git would put the old one back. So a commit holds the lock of each index that it moves. The lock is a
-// symlink to the name of the staging directory, by which a rollback knows it after a crash.
+// git reads an index or its packed refs under a lock file, and later renames that file over them. If a restore exchanged
+// them in between, git would put the old ones back, or name a deleted object. So a commit holds the locks of each
+// repository in which it moves one of lockedNames. A lock is a symlink to the name of the staging directory, by which
+// a rollback knows it after a crash.
 
 const (
-	indexName    = "index"
-	lockSuffix   = ".lock"
 	lockTimeout  = 2 * time.Second
 	lockInterval = 20 * time.Millisecond
 )
 
-// isGitIndex reports whether filePath is the index of a repository, a linked worktree or a submodule.
-func (c *Config) isGitIndex(filePath string) bool {
-	return path.Base(filePath) == indexName && c.Classify(filePath+lockSuffix, false) == exclude.Transient
+var (
+	lockNames   = []string{"index.lock", "HEAD.lock", "packed-refs.lock"}
+	lockedNames = []string{"index", "HEAD", "packed-refs", "refs", "objects"}
+)
+
+// isRepository reports whether directory can hold the state of a repository, a linked worktree or a submodule.
+// The second name tells those from the directories of refs, in which every name with that suffix is a lock.
+func (c *Config) isRepository(directory string) bool {
+	return c.Classify(directory+"/index.lock", false) == exclude.Transient &&
+		c.Classify(directory+"/other.lock", false) != exclude.Transient
 }
 
 func (s *staging) listLockPaths(planned *journal) (lockPaths []string) {
+	isVisited := map[string]bool{}
 	for _, current := range planned.Moves {
-		if s.config.isGitIndex(string(current.Path)) {
-			lockPaths = append(lockPaths, string(current.Path)+lockSuffix)
+		for moved := string(current.Path); strings.Contains(moved, "/"); moved = path.Dir(moved) {
+			directory := path.Dir(moved)
+			if isVisited[directory] || !slices.Contains(lockedNames, path.Base(moved)) {
+				continue
+			}
+			isVisited[directory] = true
+			if s.config.isRepository(directory) {
+				for _, name := range lockNames {
+					lockPaths = append(lockPaths, directory+"/"+name)
+				}
+			}
 		}
 	}
 	return lockPaths
@@ -133,7 +150,7 @@ func (s *staging) finishLocks(planned *journal) error {
 		return err
 	}
 	for _, current := range planned.Edits {
-		if current.IsFile || !s.config.isGitIndex(string(current.Path)+"/"+indexName) {
+		if current.IsFile || !s.config.isRepository(string(current.Path)) {
 			continue
 		}
 		if err := s.setAttributes(current, current.After, current.After); err != nil {

@@ -1,6 +1,9 @@
 package restore
 
 import (
+	"path"
+	"slices"
+
 	"golang.org/x/sys/unix"
 
 	"github.com/nuvola-labs/tine/internal/tree"
@@ -45,8 +48,8 @@ func (p *plan) getTemporarySpace() space {
 			total.byteCount += current.freed.byteCount
 			total.inodeCount += current.freed.inodeCount
 		}
-		if p.config.isGitIndex(current.Path) {
-			total.inodeCount++ // For its lock.
+		if slices.Contains(lockedNames, path.Base(current.Path)) && p.config.isRepository(path.Dir(current.Path)) {
+			total.inodeCount += int64(len(lockNames))
 		}
 	}
 	return total

@@ -84,6 +84,22 @@ func TestRestoreAndAdvanceRespectTheIndexLock(t *testing.T) {
 		expect upstream "$(cat job/d1/f1)"; expect '' "$(git -C job status -s --untracked-files=no)"`)
 }
 
+func TestRestoreAndAdvanceRespectTheLocksOfRefsAndObjects(t *testing.T) {
+	t.Parallel()
+	newImportedFixture(t).runCommits(`
+		tine fork main job --name job; first=$(tine checkpoint job --quiet); push 'echo upstream >d1/f1'
+		for lock in packed-refs.lock HEAD.lock; do
+			exec 3>job/.git/$lock; expect_error busy $lock advance job main; exec 3>&-; rm job/.git/$lock
+		done
+		# A running "git add" has written an object, and has not replaced the index yet.
+		exec 3>job/.git/index.lock; blob=$(echo pending | git -C job hash-object -w --stdin)
+		expect_error busy index.lock restore job $first; git -C job cat-file -e $blob
+		exec 3>&-; rm job/.git/index.lock
+		tine restore job $first; expect '' "$(find job/.git -name '*.lock')"
+		expect "$(tine log job --json | jq -r ".checkpoints[] | select(.sequence == ${first#*@}) | .digest")" \
+			"$(tine log job --json | jq -r '.checkpoints[0].digest')"`)
+}
+
 func TestRestoreHoldsTheIndexLockAndReleasesItAfterACrash(t *testing.T) {
 	t.Parallel()
 	f := newImportedFixture(t)
