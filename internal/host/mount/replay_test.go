@@ -1,6 +1,8 @@
 package mount
 
 import (
+	"context"
+	"os"
 	"testing"
 	"time"
 
@@ -8,6 +10,7 @@ import (
 
 	"github.com/nuvola-labs/tine/api/tinev1"
 	"github.com/nuvola-labs/tine/internal/errcode"
+	"github.com/nuvola-labs/tine/internal/host/checkpoint"
 )
 
 // failReplay mounts the restored workspace "job" under the request id "mount", and fails its replay.
@@ -44,6 +47,29 @@ func TestFailedReplayFailsASlowCall(t *testing.T) {
 	})
 	require.ErrorIs(t, f.failReplay(false), errInjected)
 	require.Empty(t, f.List())
+}
+
+func TestRepeatedMountRunsAReplayThatWasRolledBack(t *testing.T) {
+	t.Parallel()
+	f := startWithRestoredWorkspace(t)
+	ctx, cancel := context.WithCancel(t.Context())
+	defer cancel()
+	f.faults.start("SetStage#1")
+	f.faults.setHook("OpenRoot#1", cancel)
+	_, err := f.MountWorkspace(ctx, f.newCall("mount"), &tinev1.MountWorkspaceRequest{RequestId: "mount", Ref: "job"})
+	f.faults.stop()
+	require.Equal(t, errcode.OutcomeUnknown, errcode.Classify(err), "%v", err)
+
+	require.NoError(t, runMount(false)(f, f.newCall("mount"), "job"))
+	head, err := f.Catalog.Resolve(t.Context(), f.newCall("resolve"), "job")
+	require.NoError(t, err)
+	root, err := checkpoint.DecodeRoot(head)
+	require.NoError(t, err)
+	saved, err := f.Reader.Lookup(t.Context(), root.Ref, "work")
+	require.NoError(t, err)
+	live, err := os.Stat(f.getPath("job") + "/work")
+	require.NoError(t, err)
+	require.True(t, live.ModTime().After(saved.ModTime.Time()), "the restored file has its old mtime")
 }
 
 func TestFailedReplayLeavesAMountOnlyWithAnUnknownOutcome(t *testing.T) {

@@ -142,6 +142,7 @@ func (m *Mount) saveRestoreIntent(intent *record.Restore) error {
 // finishRestore carries out the mount's intent. After a failure the intent stays, and blocks every checkpoint, if the
 // mount may be half restored, is restored but not published, or may have changed while time may remove the cause.
 // A fenced mount has no later checkpoint, and keeps the intent of a replay as the proof that it never was ready.
+// A replay also outlasts a transient failure that was rolled back, since no repetition of its call would plan it again.
 func (m *Mount) finishRestore(ctx context.Context, c *call.Call) (checkpoint.Outcome, error) {
 	result, isRolledBack, err := m.runRestore(ctx, c)
 	code := errcode.Classify(err)
@@ -151,7 +152,7 @@ func (m *Mount) finishRestore(ctx context.Context, c *call.Call) (checkpoint.Out
 		!errors.Is(err, restore.ErrLeftover)
 	isUnpublished := errors.Is(err, errUnpublished) && code != errcode.Fenced
 	if (isTransient || mayBeMixed || isUnpublished) && !isRolledBack ||
-		code == errcode.Fenced && m.record.Restore.HasReplays() {
+		(isTransient || code == errcode.Fenced) && m.record.Restore.HasReplays() {
 		return checkpoint.Outcome{}, err
 	}
 	saveErr := m.saveRestoreIntent(nil)
