@@ -86,14 +86,14 @@ func (c *Client) Export(ctx context.Context, request *tinev1.ExportRequest) (*ti
 
 // Delete removes unmounted workspaces and their history.
 func (c *Client) Delete(ctx context.Context, request *tinev1.DeleteRequest) (*tinev1.DeleteResponse, error) {
-	return call(ctx, c, c.service.Delete, request, mutates|reportsProgress)
+	return call(withFirstSendTime(ctx), c, c.service.Delete, request, mutates|reportsProgress)
 }
 
 // UpdateWorkspace changes a workspace's labels and retention.
 func (c *Client) UpdateWorkspace(
 	ctx context.Context, request *tinev1.UpdateWorkspaceRequest,
 ) (*tinev1.UpdateWorkspaceResponse, error) {
-	return call(ctx, c, c.service.UpdateWorkspace, request, mutates)
+	return call(withFirstSendTime(ctx), c, c.service.UpdateWorkspace, request, mutates)
 }
 
 // Verify reads every object of a snapshot from the store and checks it. Corruption is in the response, not an error.

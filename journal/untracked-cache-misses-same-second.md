@@ -9,12 +9,14 @@ The test failed so in two of the first three runs of its package under that load
 
 It needs `core.fsmonitor=false`, or a hook that gets no reply. With a reply, git lists each changed directory again. No stored data is affected.
 
-**Open.** No fix was built, for lack of time. `TestStatusWithoutTheMonitorSeesTwoChangesInOneSecond` is expected to fail. It repeats its first steps until they fall in one second.
+**Open.** `TestStatusWithoutTheMonitorSeesTwoChangesInOneSecond` is expected to fail. It repeats its first steps until they fall in one second.
 
-| Option | Why it was not built |
+Two fixes were built, and timed in three forks each of 60,000 files in 20,000 directories, on a loaded machine.
+
+| Attempt | Result |
 |---|---|
-| Turn the untracked cache off | Every status would list every directory, also with the monitor |
-| Discard the cache when a git without the monitor starts | The daemon would change `.git` for a command that only reads, and cannot act while it is down |
+| Turn the untracked cache off | It ended the wrong listing, with `core.fsmonitor=false` and with a failing hook. But a fork's first ordinary status took 0.5 to 3.7 s instead of 0.08 to 0.17 s, and five tests of what a status examines failed. The setting is in the snapshot, so it also changes an import's digest, and helps no existing workspace |
+| Discard the cache when a git with `-c core.fsmonitor=false` starts | It ended the wrong listing for that option, but not with a failing hook. Each such command copied the index, and a repeated status took 0.41 to 0.52 s instead of 0.22 to 0.41 s. It was dropped as half a fix |
 
 **The test that found it** asserted more than git guarantees, and so failed by chance. It still runs the same command with the same seeds, and compares its tracked lines. The untracked ones come from a second command without the cache.
 Waiting for the next second before each change would have added up to two minutes. `TestUntrackedCacheIsValidWithoutTheMonitor` does wait, and checks the cache without the monitor after an import, a checkpoint, a fork and restores.

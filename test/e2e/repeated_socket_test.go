@@ -6,21 +6,34 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/nuvola-labs/tine/internal/devcluster"
-	"github.com/nuvola-labs/tine/internal/knownbug"
 )
 
 func TestRepeatedForkFailsWithoutItsControlSocket(t *testing.T) {
 	t.Parallel()
-	if knownbug.ExpectFailure(t, "repeated-fork-lacks-control-socket", "the fork succeeded without its socket") {
-		return
+	h, _ := startHosts(t, devcluster.Options{ServerCount: 1})
+	h.importScript("main", "touch file; mkdir directory")
+	forkWithCrash := func(path, socket string) (errorCode string) {
+		step := h.pauseAt("mount-after-overlay")
+		waitForReply := h.startTine("fork", "main", path, "--control-socket", path+socket)
+		step.waitUntilReached()
+		h.killWorker()
+		step.resume()
+		return string(waitForReply().Error.Code)
 	}
+	path := h.newDirectory()
+	require.Equal(t, "failed_precondition", forkWithCrash(path, "/file/socket"))
+	require.NoFileExists(t, path+"/file")
+	require.Empty(t, forkWithCrash(path, "/directory/socket"))
+	h.runScript("", "tine --socket "+path+"/directory/socket status")
+}
+
+func TestRepeatedForkKeepsAMountThatHasLostItsControlSocket(t *testing.T) {
+	t.Parallel()
 	h, _ := startHosts(t, devcluster.Options{ServerCount: 1})
 	h.importScript("main", "touch file")
-	path := h.newDirectory()
-	step := h.pauseAt("mount-after-overlay")
-	waitForReply := h.startTine("fork", "main", path, "--control-socket", path+"/file/socket")
-	step.waitUntilReached()
-	h.killWorker()
-	step.resume()
-	require.NotZero(t, waitForReply().Error, "the fork succeeded without its socket")
+	directory := h.newDirectory()
+	fork := []string{"fork", "main", "--request-id", "fork", "--control-socket", directory + "/socket"}
+	path := h.runTine(fork...).Path
+	h.runScript(directory, "rm socket; touch socket; tine host upgrade")
+	require.Equal(t, path, h.runTine(fork...).Path)
 }

@@ -22,6 +22,11 @@ func (m *Mount) beginCreation(ctx context.Context, o *opening) (finishCreation f
 	if err := os.WriteFile(g.getProvisionalPath(m.record.ID), nil, 0o600); err != nil {
 		return nil, err
 	}
+	if m.record.ControlSocket != "" {
+		if err := os.WriteFile(g.getPendingSocketPath(m.record.ID), nil, 0o600); err != nil {
+			return nil, err
+		}
+	}
 	flush, err := g.Records.CreateMount(m.record)
 	if err != nil {
 		return nil, err

@@ -69,6 +69,8 @@ type Mount struct {
 	lockHolder atomic.Pointer[call.Call]
 	// stopServices ends autosave and the control socket, and is nil while they are stopped.
 	stopServices func()
+	// isSocketServed is true while stopServices closes a control socket.
+	isSocketServed bool
 	// hasPath is true until the mount's path and control socket are given up.
 	hasPath bool
 	// isRetentionReleased is true once releaseRetainedHead has succeeded for record.EndedRestore.

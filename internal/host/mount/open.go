@@ -168,6 +168,8 @@ func (m *Mount) finishRepeated(ctx context.Context, c *call.Call) (Info, error) 
 	err := m.finishReplays(ctx, c)
 	if errors.Is(err, errcode.Fenced) {
 		err = errors.Join(err, m.removeUnchanged(ctx, c))
+	} else if err == nil {
+		err = m.finishControlSocket(ctx, c)
 	}
 	if err != nil {
 		return Info{}, m.classifyOpenError(err)

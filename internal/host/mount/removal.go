@@ -125,7 +125,8 @@ func (g *Manager) startRecordDeletion(id string, layerErr error) {
 // The record outlasts the layer, because a layer that a power loss brought back without one would be kept.
 func (g *Manager) deleteRecord(id string, layerErr error) {
 	g.saveTombstone(id)
-	_ = os.Remove(g.getProvisionalPath(id)) // Most mounts have none by now.
+	_ = os.Remove(g.getProvisionalPath(id)) // Most mounts have neither file by now.
+	_ = os.Remove(g.getPendingSocketPath(id))
 	err := layerErr
 	if err == nil {
 		err = g.Layers.CommitDeletions()

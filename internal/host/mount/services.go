@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"math/rand/v2"
+	"os"
 	"strings"
 	"syscall"
 	"time"
@@ -55,9 +56,12 @@ func (m *Mount) startControlSocket(ctx context.Context) error {
 	}
 	closeSocket, err := m.serveControlSocket(ctx)
 	if stopOthers := m.stopServices; err == nil {
+		m.isSocketServed = true
+		_ = os.Remove(m.manager.getPendingSocketPath(m.record.ID)) // It exists only until the first success.
 		m.stopServices = func() {
 			stopOthers()
 			closeSocket()
+			m.isSocketServed = false
 		}
 	}
 	return err
@@ -72,7 +76,7 @@ func (m *Mount) resumeControlSocket(ctx context.Context, err error) {
 			return
 		}
 		err = runOwnOperation(ctx, m, func(context.Context, *call.Call) error {
-			if ctx.Err() != nil { // The services ended before this call had the lock.
+			if ctx.Err() != nil || m.isSocketServed { // Either can happen before this call has the lock.
 				return nil
 			}
 			return m.startControlSocket(ctx)
