@@ -15,7 +15,7 @@ import (
 
 const laterSendTimeFailure = "the second try has a later send time"
 
-// requireOneSendTime breaks the connection of the first try of send, and compares its send time with that of the second.
+// requireOneSendTime breaks the connection of the first try of send, and compares the send times of two tries.
 func requireOneSendTime(t *testing.T, send func(*client.Client) error) {
 	socket := filepath.Join(t.TempDir(), "s")
 	listener, err := net.Listen("unix", socket)

@@ -17,7 +17,7 @@ import (
 	"github.com/nuvola-labs/tine/internal/tree"
 )
 
-// git reads an index or its packed refs under a lock file, and later renames that file over them. If a restore exchanged
+// git reads an index or packed refs under a lock file, and later renames that file over them. If a restore exchanged
 // them in between, git would put the old ones back, or name a deleted object. So a commit holds the locks of each
 // repository in which it moves one of lockedNames. A lock is a symlink to the name of the staging directory, by which
 // a rollback knows it after a crash.

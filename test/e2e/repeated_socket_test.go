@@ -18,7 +18,7 @@ func TestRepeatedForkFailsWithoutItsControlSocket(t *testing.T) {
 		step.waitUntilReached()
 		h.killWorker()
 		step.resume()
-		return string(waitForReply().Error.Code)
+		return waitForReply().Error.Code
 	}
 	path := h.newDirectory()
 	require.Equal(t, "failed_precondition", forkWithCrash(path, "/file/socket"))

@@ -117,7 +117,7 @@ func terminateChildren(killTimeout time.Duration) error {
 }
 
 // terminateDescendants sends SIGTERM to each child at once. The other descendants of the first scan get it after
-// descendantDelay, so that their parents can end them in order. Later ones get none, so a handler's commands can finish.
+// descendantDelay, so their parents can end them in order. Later ones get none, so a handler's commands can finish.
 func terminateDescendants(descendantDelay, killTimeout time.Duration) error {
 	start := time.Now()
 	var descendants []procfs.ProcStat
