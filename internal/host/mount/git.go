@@ -70,6 +70,13 @@ func (m *Mount) attachGitToNewMount() {
 	}
 }
 
+// attachGitAfterRestore watches the new files before the restore returns, if their directories are cached.
+func (m *Mount) attachGitAfterRestore() {
+	if head, err := m.getHeadRoot(); err != nil || m.watchCachedGitPaths(*head) != nil {
+		m.attachGit()
+	}
+}
+
 // watchCachedGitPaths fails if a path needs a fetch, but watches the others.
 func (m *Mount) watchCachedGitPaths(head tree.Entry) error {
 	withoutFetching, cancel := context.WithCancel(m.lifetime)

@@ -187,7 +187,7 @@ func (m *Mount) runRestore(
 	if err != nil || !checkpoint.IsSame(head.Checkpoint, intent.From.Checkpoint) {
 		return head, false, err
 	}
-	defer m.attachGit()
+	defer m.attachGitAfterRestore()
 	if err := m.restoreFiles(ctx, c); err != nil && m.record.Restore.IsApplied {
 		return checkpoint.Outcome{}, false, fmt.Errorf("%w: %w", errUnpublished, err)
 	} else if err != nil {
