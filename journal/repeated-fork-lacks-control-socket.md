@@ -11,3 +11,4 @@ A file in the runtime directory exists until the mount's first socket, so a moun
 **Cost.** One more file for a mount with a socket. The workspace of such a failed repetition stays, as the error says. A reboot deletes the file, and a repetition after that still does not check the socket.
 
 **Tests.** `TestRepeatedForkFailsWithoutItsControlSocket` failed before the fix. `TestRepeatedForkKeepsAMountThatHasLostItsControlSocket` covers the returned mount.
+`TestForkRepeatedAfterARebootFailsWithoutItsControlSocket` shows the remainder after a reboot, and is expected to fail. No fix of that was built.

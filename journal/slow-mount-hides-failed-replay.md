@@ -13,3 +13,4 @@ The unreleased activation put a commit of the catalog into that interval, which 
 **Not fixed.** After that call has given `outcome_unknown`, or after a restart of the worker, the task can still run the replay before a repetition of the call does, as it could before.
 
 **Test.** `TestFailedReplayFailsASlowCall` stalls the call in that interval, and fails without the fix.
+`TestRepeatedMountReportsAReplayThatFailedInTheBackground` shows the remainder after `outcome_unknown`, and is expected to fail. No fix of that was built.

@@ -108,3 +108,18 @@ func TestFileBeyondTheMemoryBudgetIsCapturedOnFullDisk(t *testing.T) {
 	require.NoError(t, err)
 	captured.Close()
 }
+
+func TestHolesTakeNoMemoryOnFullDisk(t *testing.T) {
+	t.Parallel()
+	if knownbug.ExpectFailure(t, "sparse-file-copied-whole", "the copy holds memory for the file's holes") {
+		return
+	}
+	const fileBytes = 2 * maxMemoryBytes
+	tracker, upper := newFullDiskTracker(t, fileBytes)
+	require.NoError(t, os.WriteFile(upper+"/table", getRandomBytes(64<<10), 0o644))
+	require.NoError(t, os.Truncate(upper+"/table", fileBytes))
+	captured, err := tracker.Capture(t.Context(), Options{CopyAll: true})
+	require.NoError(t, err)
+	defer captured.Close()
+	require.True(t, tracker.config.SpoolMemory.TryAcquire(fileBytes/2), "the copy holds memory for the file's holes")
+}

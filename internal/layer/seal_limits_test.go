@@ -12,6 +12,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/nuvola-labs/tine/internal/fd"
+	"github.com/nuvola-labs/tine/internal/knownbug"
 	"github.com/nuvola-labs/tine/internal/layer/immutable"
 	"github.com/nuvola-labs/tine/internal/layer/overlay"
 )
@@ -129,4 +130,23 @@ func TestPowerLossDuringASealLeavesNoImmutableFile(t *testing.T) {
 	err := os.WriteFile(f.getPath("open"), nil, 0o644)
 	require.NotErrorIs(t, err, unix.EPERM, "the file is still immutable")
 	require.NoError(t, err)
+}
+
+func TestSealStopsChangesThroughADirectoryDescriptorOfADetachedOverlay(t *testing.T) {
+	if knownbug.ExpectFailure(t, "directory-descriptor-passes-grace", "a deletion succeeded after the seal") {
+		return
+	}
+	f := newFixture(t, nil)
+	f.config.OverlayDevices = OverlayDevices(t.TempDir())
+	f.start(CreateOptions{})
+	require.NoError(t, os.Mkdir(f.getPath("output"), 0o755))
+	f.writeFile("output/unsaved", "data")
+	directory := f.openFile("output", os.O_RDONLY)
+	require.NoError(t, unix.Unmount(f.root, unix.MNT_DETACH))
+	f.stopManager()
+	sealer := Sealer{Directory: f.config.Directory, OverlayDevices: f.config.OverlayDevices}
+	defer sealer.Close()
+	require.NoError(t, sealer.Seal(t.Context()))
+	require.Error(t, unix.Unlinkat(int(directory.Fd()), "unsaved", 0), "a deletion succeeded after the seal")
+	require.True(t, sealer.TrackOverlays(), "the watchdog would exit")
 }

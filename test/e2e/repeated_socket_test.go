@@ -6,6 +6,8 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/nuvola-labs/tine/internal/devcluster"
+	"github.com/nuvola-labs/tine/internal/devcluster/devclustertest"
+	"github.com/nuvola-labs/tine/internal/knownbug"
 )
 
 func TestRepeatedForkFailsWithoutItsControlSocket(t *testing.T) {
@@ -36,4 +38,30 @@ func TestRepeatedForkKeepsAMountThatHasLostItsControlSocket(t *testing.T) {
 	path := h.runTine(fork...).Path
 	h.runScript(directory, "rm socket; touch socket; tine host upgrade")
 	require.Equal(t, path, h.runTine(fork...).Path)
+}
+
+func TestForkRepeatedAfterARebootFailsWithoutItsControlSocket(t *testing.T) {
+	t.Parallel()
+	if knownbug.ExpectFailure(t, "repeated-fork-lacks-control-socket", "the fork succeeded without its socket") {
+		return
+	}
+	h, _ := startHosts(t, devcluster.Options{ServerCount: 1})
+	h.importScript("main", "touch file")
+	path := h.newDirectory()
+	arguments := []string{"fork", "main", path, "--request-id", "fork", "--control-socket", path + "/file/socket"}
+	step := h.pauseAt("mount-after-overlay")
+	fork := h.newCommand("", append([]string{devclustertest.GetBinary()}, arguments...)...)
+	require.NoError(t, fork.Start())
+	step.waitUntilReached()
+	require.NoError(t, fork.Process.Kill())
+	require.Error(t, fork.Wait())
+	h.killForReboot()
+	// A reboot empties the runtime directory.
+	require.NotEmpty(t, h.runScript(h.node.Directory, "find . -xdev -name 'pending-socket-*' -print -delete"))
+	step.resume()
+	require.NoError(t, h.startDaemon())
+	h.waitForHealth(h.node, "200", "")
+	code := h.tryTine(arguments...).Error.Code
+	require.NotEmpty(t, code, "the fork succeeded without its socket")
+	require.Equal(t, "failed_precondition", code)
 }

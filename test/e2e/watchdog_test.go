@@ -5,6 +5,7 @@ import (
 	"errors"
 	"os"
 	"os/exec"
+	"strings"
 	"syscall"
 	"testing"
 	"time"
@@ -13,6 +14,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/nuvola-labs/tine/internal/devcluster"
+	"github.com/nuvola-labs/tine/internal/knownbug"
 )
 
 func TestWatchdogStopsWritesWhileTheDaemonIsPausedOrDead(t *testing.T) {
@@ -160,4 +162,35 @@ func TestWatchdogStopsWritesToAnOverlayThatHasLeftItsPath(t *testing.T) {
 	require.NoError(t, log.Close())
 	require.NoError(t, h.startDaemon())
 	h.waitUntil("an accepted write", func() bool { return os.WriteFile(path+"/later", nil, 0o644) == nil })
+}
+
+func TestWritesResumeInASealedOverlayThatLeftItsPath(t *testing.T) {
+	t.Parallel()
+	if knownbug.ExpectFailure(t, "lazy-mount-stays-sealed", "writes did not resume") {
+		return
+	}
+	h, _ := startHosts(t, devcluster.Options{ServerCount: 1, Grace: 8 * time.Second})
+	h.importScript("main", "true")
+	path := h.runTine("fork", "main", "--name", "job").Path
+	var log *os.File
+	h.waitUntil("a new file", func() bool {
+		log, _ = os.Create(path + "/log") // A stall of the machine can make the mount read-only for a while.
+		return log != nil
+	})
+	defer func() { require.NoError(t, log.Close()) }()
+	writeLine := func() error {
+		_, err := log.WriteAt([]byte("line\n"), 0)
+		return err
+	}
+	require.NoError(t, syscall.Unmount(path, syscall.MNT_DETACH))
+	require.NoError(t, h.cluster.Kill(t.Context(), h.node.Name))
+	h.waitUntil("a rejected write", func() bool { return errors.Is(writeLine(), syscall.EPERM) })
+	require.NoError(t, h.startDaemon())
+	var status reply
+	h.waitUntil("the result of the recovery", func() bool {
+		status = h.tryTine("status", "job")
+		return status.State == "writable" || strings.Contains(status.Reason, "still uses the detached mount")
+	})
+	require.Equal(t, "writable", status.State, "writes did not resume: %s", status.Reason)
+	h.waitUntil("an accepted write", func() bool { return writeLine() == nil })
 }

@@ -84,6 +84,9 @@ var abortTests = []string{
 // xfsTests need a module that the guests lack.
 var xfsTests = []string{"TestHeadroomSurvivesRestartOnXFS"}
 
+// kernelIndependentTests show nothing that depends on the kernel's version.
+var kernelIndependentTests = []string{"TestSealStopsChangesThroughADirectoryDescriptorOfADetachedOverlay"}
+
 // testCase is one top-level test of the package whose import path ends in program.
 type testCase struct{ program, name string }
 
@@ -200,7 +203,7 @@ func TestOldKernels(t *testing.T) {
 			startGuest(version, fmt.Sprint("pause", index), layerCoreCount, []testCase{test})
 		}
 		var shards [layerGuestCount][]testCase
-		for index, test := range listLayerTests(t, programs, excluded) {
+		for index, test := range listLayerTests(t, programs, slices.Concat(excluded, kernelIndependentTests)) {
 			shards[index%layerGuestCount] = append(shards[index%layerGuestCount], test)
 		}
 		for index, tests := range shards {

@@ -34,6 +34,8 @@ type injector struct {
 	hooks sync.Map
 	// hasLostData makes every layer report a failed write of the disk.
 	hasLostData atomic.Bool
+	// shouldFailExtraSpace makes the next WithExtraSpace fail, which clears it. A restore then changes no file.
+	shouldFailExtraSpace atomic.Bool
 }
 
 // start begins a recording in which the step failing, if any, fails.
@@ -227,6 +229,13 @@ func (l faultyLayer) CheckVolume() error {
 		return errcode.Corrupt.Errorf("the disk failed to store data")
 	}
 	return l.Layer.CheckVolume()
+}
+
+func (l faultyLayer) WithExtraSpace(extraBytes, extraInodes int64, run func() error) error {
+	if l.shouldFailExtraSpace.Swap(false) {
+		return errInjected
+	}
+	return l.Layer.WithExtraSpace(extraBytes, extraInodes, run)
 }
 
 func (l faultyLayer) TryDetach(ctx context.Context) error {

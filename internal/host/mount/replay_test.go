@@ -11,6 +11,7 @@ import (
 	"github.com/nuvola-labs/tine/api/tinev1"
 	"github.com/nuvola-labs/tine/internal/errcode"
 	"github.com/nuvola-labs/tine/internal/host/checkpoint"
+	"github.com/nuvola-labs/tine/internal/knownbug"
 )
 
 // failReplay mounts the restored workspace "job" under the request id "mount", and fails its replay.
@@ -61,6 +62,34 @@ func TestRepeatedMountRunsAReplayThatWasRolledBack(t *testing.T) {
 	require.Equal(t, errcode.OutcomeUnknown, errcode.Classify(err), "%v", err)
 
 	require.NoError(t, runMount(false)(f, f.newCall("mount"), "job"))
+	requireReplayedModTime(t, f)
+}
+
+func TestRepeatedMountReportsAReplayThatFailedInTheBackground(t *testing.T) {
+	t.Parallel()
+	if knownbug.ExpectFailure(t, "slow-mount-hides-failed-replay", "the restored file has its old mtime") {
+		return
+	}
+	f := startWithRestoredWorkspace(t)
+	ctx, cancel := context.WithCancel(t.Context())
+	defer cancel()
+	f.faults.start("SetStage#1")
+	f.faults.setHook("OpenRoot#1", cancel)
+	// The fault of the task's replay is set before the call returns, and so before the task can start.
+	f.faults.setHook("SetStage#1", func() { f.faults.shouldFailExtraSpace.Store(true) })
+	_, err := f.MountWorkspace(ctx, f.newCall("mount"), &tinev1.MountWorkspaceRequest{RequestId: "mount", Ref: "job"})
+	require.Equal(t, errcode.OutcomeUnknown, errcode.Classify(err), "%v", err)
+	f.faults.stop()
+	f.waitUntil("the task's replay", func() bool { return !f.faults.shouldFailExtraSpace.Load() })
+
+	if err := runMount(false)(f, f.newCall("mount"), "job"); err == nil {
+		requireReplayedModTime(t, f)
+	}
+}
+
+// requireReplayedModTime checks the file that startWithRestoredWorkspace has restored.
+func requireReplayedModTime(t *testing.T, f *fixture) {
+	t.Helper()
 	head, err := f.Catalog.Resolve(t.Context(), f.newCall("resolve"), "job")
 	require.NoError(t, err)
 	root, err := checkpoint.DecodeRoot(head)
