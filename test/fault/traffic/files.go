@@ -112,6 +112,12 @@ func scanMount(mountPath string) *history.Result {
 			if err != nil || entry.IsDir() {
 				return err
 			}
+			if entry.Type() == fs.ModeSymlink && path.Ext(name) == ".lock" {
+				// A restore's lock is a symlink to the name of its staging directory, and may exist only if that may.
+				stagingName, err := root.Readlink(name)
+				files[stagingName+"/"+name] = "lock"
+				return err
+			}
 			content, err := root.ReadFile(name)
 			files[name] = history.HashContent(content)
 			if name == secondLinkPath && isPairLinked(root) {
