@@ -49,5 +49,8 @@ MinIO was killed for ten minutes under 30 checkpoints a second on 200 mounts, wi
 | Heads read back on another host | 200 of 200, with `--timeout 10m`. The slowest waited 271 s for its packs, so the default timeout would have made it `unavailable` |
 | `verify --all` | 84,375 objects and no error, in 17 s |
 
+At 9028612 the outage ran again with `--staging-size=256MiB`, which holds less than half of it. Once that was full, 1,342 of the 18,900 checkpoints were `unavailable`, and others waited for the store.
+All 200 heads were read back, the slowest in 16 s, and `verify --all` found no error in 87,185 objects.
+
 A first run had 50 checkpoints a second, and 438 of its 32,000 were `unavailable`. At 33 KiB a pack, ten minutes of that rate exceed the staging space, which was not measured in that run.
 It was stopped during its reading back, because its hosts' default headroom had taken 28 GB of the disk.
