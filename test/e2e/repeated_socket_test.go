@@ -65,3 +65,20 @@ func TestForkRepeatedAfterARebootFailsWithoutItsControlSocket(t *testing.T) {
 	require.NotEmpty(t, code, "the fork succeeded without its socket")
 	require.Equal(t, "failed_precondition", code)
 }
+
+func TestForkThatFailsInItsRepetitionDeletesItsWorkspace(t *testing.T) {
+	t.Parallel()
+	if knownbug.ExpectFailure(t, "failed-repetition-keeps-workspace", "the failed fork has left its workspace") {
+		return
+	}
+	h, _ := startHosts(t, devcluster.Options{ServerCount: 1})
+	h.importScript("main", "touch file")
+	path := h.newDirectory()
+	step := h.pauseAt("mount-after-overlay")
+	waitForReply := h.startTine("fork", "main", path, "--name", "job", "--control-socket", path+"/file/socket")
+	step.waitUntilReached()
+	h.killWorker()
+	step.resume()
+	require.Equal(t, "failed_precondition", waitForReply().Error.Code)
+	require.Equal(t, "not_found", h.tryTine("log", "job").Error.Code, "the failed fork has left its workspace")
+}
