@@ -129,3 +129,25 @@ The same model read the tests that were added after ca63b7f6 for ways to fail by
 
 Repetition found no failure: 4 runs of each new test on a cluster, 10 in `internal/layer`, and 40 with the race detector in 13 other packages.
 A delay of 4 s in the goroutine that renews the watch on git's files did: two tests of worktrees then failed, because a restore returned before that watch. That is a fault of the product, so no wait was added.
+
+## The last reviews
+
+A sixth model, which wrote none of these changes, checked the fifth's own changes and the last ones to other tests.
+
+| Changed check | Verdict |
+|---|---|
+| The fault suite skips an old disk's layers before a restore too (adc1e2c0) | **Looser**, but acceptable. The exemption covers every kept layer that was mounted before that host's last return on an old disk |
+| `TestGitSurvivesTheWorkersDeath` | Slightly looser, and justified |
+| `TestRepeatedForkFailsWithoutItsControlSocket`, `TestDatabaseReaderOutlastsTheGraceWindow`, `TestJobPathOfAKilledRunIsNotGeneratedWhileItsChildSurvives` | Stricter |
+| `TestLeftoverBelowAWrapperGetsSIGTERM` called `terminateDescendants` with no delay | **Would have passed** if `terminateChildren` never signalled a deeper descendant |
+| `TestForkCreatesItsLayerDuringTheFlushAndAttachesAfterIt` | **Passes without the wait for the flush**, as it did before 64c9da33 |
+
+A seventh model closed the last two gaps, and no other model has checked that. The first test now calls `terminateChildren` on a simulated clock, and fails if the deeper descendants get no signal.
+The second is unchanged, since only a delay could show that a fork is waiting. The new `TestForkAttachesNothingIfTheFlushFails` fails without the wait.
+
+The seventh model also read e5843e8c, which it did not write: the fault suite's scan [lists a restore's locks below their staging directory](fault-scan-follows-restore-lock.md). It ran no fault test for this.
+**The suite is as strict as before about lost or wrong data.** The workload creates no symlink, so its own files, locks included, are compared as before. A lock is excused only if its target has the form of a staging directory's name,
+and only where that directory is: in the rescue of a fenced restore or of an old disk, and in a scan while a replay may resume. It is slightly looser in two ways:
+
+- There it accepts a lock whose staging directory is gone, since the scan does not check that the directory exists.
+- A lock that is listed but cannot be read now fails the scan as a file error, which is no violation. Before, a missing one was "listed but absent".

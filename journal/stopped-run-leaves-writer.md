@@ -6,6 +6,6 @@ A model tester suspended `run`, discarded its mount, killed it, and mounted the 
 
 **Fix.** The runner's state no longer matters. That became affordable when [the mark got an end](killed-run-moves-parent-path.md).
 
-**Cost.** A parent that is mounted just after a `discard`, while the job is still being ended, gets another path for that mount.
+**Cost.** A parent that is mounted just after a `discard`, while the job is still being ended, gets another path for that mount, and [a checkpoint of it keeps that path](discard-moves-parent-path.md).
 
 **Test.** `TestJobPathOfAKilledRunIsNotGeneratedWhileItsChildSurvives/stopped_and_discarded` in `test/recipes` failed without the fix. The tester's reproduction passes.

@@ -1,6 +1,12 @@
 package git_test
 
-import "testing"
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/nuvola-labs/tine/internal/knownbug"
+)
 
 func TestAdvanceAppliesAGlobalConversionOrIsRejected(t *testing.T) {
 	t.Parallel()
@@ -55,4 +61,18 @@ func TestAdvanceIgnoresANestedRepositoryAndHarmlessAttributes(t *testing.T) {
 		export GIT_CONFIG_GLOBAL=$PWD/global.config; git config --global core.attributesFile $PWD/attributes
 		seq -f '*.%g diff=other' 1000 >attributes; git config --global core.sparseCheckout true
 		(cd job/nested; tine advance main); cmp author/d1/f1 job/d1/f1`)
+}
+
+func TestForcedAdvanceConvertsAFileAfterTheJobHasDeletedItsAttributes(t *testing.T) {
+	t.Parallel()
+	const failure = "the file keeps the line ending of the old commit"
+	if knownbug.ExpectFailure(t, "advance-keeps-converted-file", failure) {
+		return
+	}
+	content := newImportedFixture(t).runCommits(`
+		{ push 'printf "d1/f1 eol=crlf\n*.bin binary\n" >.gitattributes'; tine fork main job --name job
+			push 'echo "*.bin binary" >.gitattributes'
+			rm job/.gitattributes; tine advance job main --force; } >&2
+		cat -v job/d1/f1`)
+	require.Equal(t, "1.1", content, failure)
 }

@@ -4,6 +4,8 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/nuvola-labs/tine/internal/knownbug"
 )
 
 func TestControlSocketPathBelongsToOneMount(t *testing.T) {
@@ -54,6 +56,27 @@ func TestJobPathOfAKilledRunIsNotGeneratedWhileItsChildSurvives(t *testing.T) {
 				wait_until has_first_path`)
 		})
 	}
+}
+
+func TestParentKeepsItsJobPathAfterTheDiscardOfARunningFork(t *testing.T) {
+	t.Parallel()
+	const failure = "the parent's job path has moved"
+	if knownbug.ExpectFailure(t, "discard-moves-parent-path", failure) {
+		return
+	}
+	// The stop keeps run from ending its job before the parent's mount.
+	result := newSmallFixture(t).runScript(jobFunctions + `
+		is_stopped() { grep -q '^State:.T' /proc/$1/status; }
+		path=$(tine run main --name parent -- sh -c 'touch edit; pwd')
+		tine run parent --rm --name job -- sh -c 'touch $SCRATCH/started; exec sleep 1200' >/dev/null 2>&1 &
+		wait_until test -e started; kill -STOP $!; wait_until is_stopped $!
+		tine discard job >&2
+		next_path=$(tine mount parent --json | jq -r .path)
+		kill -CONT $!; wait $! || true
+		echo new >$next_path/edit; tine unmount parent --checkpoint >&2
+		later_path=$(tine run parent --rm -- pwd)
+		if [ $later_path = $path ]; then echo same; else echo $later_path; fi`)
+	require.Equal(t, "same", result, failure)
 }
 
 func TestRepeatedCallKeepsItsResultAfterItsSymlinkChanges(t *testing.T) {

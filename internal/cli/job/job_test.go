@@ -9,6 +9,7 @@ import (
 	"runtime"
 	"slices"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/require"
@@ -40,6 +41,10 @@ func TestHelperIsStoppedIfADescriptorIsDropped(t *testing.T) {
 
 // It reaps every child of the test binary, so it is not parallel.
 func TestLeftoverBelowAWrapperGetsSIGTERM(t *testing.T) {
+	synctest.Test(t, checkLeftoverBelowAWrapper)
+}
+
+func checkLeftoverBelowAWrapper(t *testing.T) {
 	directory := t.TempDir()
 	input, output, err := os.Pipe()
 	require.NoError(t, err)
@@ -53,10 +58,13 @@ func TestLeftoverBelowAWrapperGetsSIGTERM(t *testing.T) {
 	_, err = bufio.NewReader(input).ReadString('\n')
 	require.NoError(t, err)
 
-	require.NoError(t, terminateDescendants(0, time.Minute))
+	waitForResult := startTermination(t, wrapper.Process.Pid)
+	time.Sleep(testKillTimeout * 3 / 4)
+	synctest.Wait()
 	// timeout exits without its child if a signal comes before its fork has returned, and this process is no subreaper.
 	_, err = io.ReadAll(input)
 	require.NoError(t, err)
+	require.NoError(t, waitForResult())
 	require.FileExists(t, directory+"/state")
 }
 

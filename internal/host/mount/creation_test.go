@@ -1,11 +1,14 @@
 package mount
 
 import (
+	"crypto/rand"
 	"path/filepath"
 	"testing"
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
+
+	"github.com/nuvola-labs/tine/api/tinev1"
 )
 
 func TestForkCreatesItsLayerDuringTheFlushAndAttachesAfterIt(t *testing.T) {
@@ -24,4 +27,15 @@ func TestForkCreatesItsLayerDuringTheFlushAndAttachesAfterIt(t *testing.T) {
 	})
 	f.forkWithWork("job")
 	require.Contains(t, f.faults.stop(), "FinishLayer#1")
+}
+
+// Only a fork that waits for the flush can know of its failure before the attachment.
+func TestForkAttachesNothingIfTheFlushFails(t *testing.T) {
+	t.Parallel()
+	f := startFixture(t)
+	f.faults.start("FlushMount#1")
+	c := f.newCall(rand.Text())
+	_, err := f.Fork(f.Context(), c, &tinev1.ForkRequest{RequestId: c.RequestID, Ref: "main", Name: "job"}, nil)
+	require.ErrorIs(t, err, errInjected)
+	require.NotContains(t, f.faults.stop(), "Mount#1")
 }
