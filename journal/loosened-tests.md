@@ -150,4 +150,4 @@ The seventh model also read e5843e8c, which it did not write: the fault suite's 
 and only where that directory is: in the rescue of a fenced restore or of an old disk, and in a scan while a replay may resume. It is slightly looser in two ways:
 
 - There it accepts a lock whose staging directory is gone, since the scan does not check that the directory exists.
-- A lock that is listed but cannot be read now fails the scan as a file error, which is no violation. Before, a missing one was "listed but absent".
+- A lock that was listed but could not be read failed the scan as a file error, which is no violation. After this review it is "listed but absent" again.

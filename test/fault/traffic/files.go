@@ -114,9 +114,10 @@ func scanMount(mountPath string) *history.Result {
 			}
 			if entry.Type() == fs.ModeSymlink && path.Ext(name) == ".lock" {
 				// A restore's lock is a symlink to the name of its staging directory, and may exist only if that may.
-				stagingName, err := root.Readlink(name)
-				files[stagingName+"/"+name] = "lock"
-				return err
+				if stagingName, err := root.Readlink(name); err == nil {
+					files[stagingName+"/"+name] = "lock"
+					return nil
+				}
 			}
 			content, err := root.ReadFile(name)
 			files[name] = history.HashContent(content)
