@@ -11,9 +11,6 @@ import (
 func TestOwnerRepairsAnOutsideWorktreeThatItListedBesideAnUnwritableMount(t *testing.T) {
 	t.Parallel()
 	const failure = "the worktree is not repaired"
-	if knownbug.ExpectFailure(t, "list-orphans-rescued-worktree", failure) {
-		return
-	}
 	f := newImportedFixture(t)
 	for _, mountOwner := range []string{
 		"tine mount job taken --force; tine rescue $PWD/job --name rescued; tine mount rescued later",

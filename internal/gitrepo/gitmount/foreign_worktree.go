@@ -62,7 +62,7 @@ func resolveRecordedPath(repository, content string) string {
 }
 
 // isOtherRepository reports whether target, resolved in root, is a directory other than the directory repository of a
-// mount of this workspace.
+// mount that isInRelatedMount accepts.
 func (a *attachment) isOtherRepository(root *os.File, target, repository string) bool {
 	// An overlay's directory keeps its inode number only while it is in use.
 	other, err := openDirectoryInRoot(root, target)
@@ -74,7 +74,7 @@ func (a *attachment) isOtherRepository(root *os.File, target, repository string)
 	ownStatus, err := statBeneath(a.root, repository)
 	return err == nil && unix.Fstat(int(other.Fd()), &otherStatus) == nil &&
 		getFileID(&ownStatus) != getFileID(&otherStatus) &&
-		!a.isInMountOfSameWorkspace(repository, getFileID(&otherStatus))
+		!a.isInRelatedMount(repository, getFileID(&otherStatus))
 }
 
 func openDirectoryInRoot(root *os.File, directory string) (*os.File, error) {

@@ -62,35 +62,50 @@ func (m *Monitor) ShareWorktrees(rescuedID uint64) {
 	}
 }
 
-// hasOtherOwner reports whether only other workspaces than the mount's have written the gitdir file of repository.
-func (a *attachment) hasOtherOwner(repository string) bool {
+// getOwnership reports whether any workspace, and whether workspaceID, owns the mount's gitdir file of repository.
+func (a *attachment) getOwnership(repository string, workspaceID uint64) (hasOwner, isOwner bool) {
 	status, err := statBeneath(a.root, repository+"/gitdir")
 	if err != nil {
-		return false
+		return false, false
 	}
 	config := &a.monitor.config
 	name := formatOwnerFileName(path.Base(repository), status.Size, config.GetStoredTime(getLiveTime(&status)))
-	hasOwner, isOwner := config.Interceptor.registry.getOwnership(name, config.WorkspaceID)
+	return config.Interceptor.registry.getOwnership(name, workspaceID)
+}
+
+// hasOtherOwner reports whether only other workspaces than the mount's have written the gitdir file of repository.
+func (a *attachment) hasOtherOwner(repository string) bool {
+	hasOwner, isOwner := a.getOwnership(repository, a.monitor.config.WorkspaceID)
 	return hasOwner && !isOwner
 }
 
-// isInMountOfSameWorkspace reports whether directory is repository in a mount of the same workspace.
-func (a *attachment) isInMountOfSameWorkspace(repository string, directory fileID) (isFound bool) {
-	for other := range a.monitor.config.Interceptor.claimWorkspace(a.monitor.config.WorkspaceID) {
-		status, err := statBeneath(other.root, repository)
-		isFound = isFound || err == nil && getFileID(&status) == directory
+// isInRelatedMount reports whether directory is repository in a mount of the same workspace. If that workspace owns
+// the worktree, a read-only mount counts too, and so does a mount of another owner, such as the source of a rescue.
+func (a *attachment) isInRelatedMount(repository string, directory fileID) (isFound bool) {
+	ownID := a.monitor.config.WorkspaceID
+	_, isOwner := a.getOwnership(repository, ownID)
+	for other := range a.monitor.config.Interceptor.claimAttachments() {
+		otherID := other.monitor.config.WorkspaceID
+		isRelated := otherID == ownID && ownID != 0 || isOwner && otherID == 0
+		if isOwner && !isRelated {
+			_, isRelated = a.getOwnership(repository, otherID)
+		}
+		if isRelated {
+			status, err := statBeneath(other.root, repository)
+			isFound = isFound || err == nil && getFileID(&status) == directory
+		}
 		other.tasks.Done()
 	}
 	return isFound
 }
 
-// claimWorkspace returns the attachments of the mounts of workspaceID, with one task added to each.
-func (i *Interceptor) claimWorkspace(workspaceID uint64) map[*attachment]bool {
+// claimAttachments returns the attachments of all mounts, with one task added to each.
+func (i *Interceptor) claimAttachments() map[*attachment]bool {
 	i.mutex.Lock()
 	defer i.mutex.Unlock()
 	claimed := map[*attachment]bool{}
 	for _, target := range i.attachments {
-		if workspaceID != 0 && target.owner.monitor.config.WorkspaceID == workspaceID && !claimed[target.owner] {
+		if !claimed[target.owner] {
 			claimed[target.owner] = true
 			target.owner.tasks.Add(1)
 		}
