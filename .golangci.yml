@@ -79,63 +79,141 @@ linters:
         - name: unreachable-code
         - name: var-naming
     depguard:
-      # Imports point downward. Each rule names one layer and everything above it; tests may import upward.
+      # One rule for each top directory lists what it may import. Only internal/cli and tests may import everything.
       rules:
-        below-commands:
-          files: ["**/internal/**", "**/client/**", "!**/internal/cli/**", "!$test"]
-          deny:
-            - { pkg: github.com/nuvola-labs/tine/internal/cli, desc: only cmd/tine imports the commands }
-            - { pkg: github.com/spf13/cobra, desc: commands belong in internal/cli }
-        below-tools:
-          files: ["**/internal/**", "**/client/**", "!**/internal/cli/**", "!**/internal/bench/**", "!**/internal/devcluster/**", "!**/internal/follow/**", "!$test"]
-          deny:
-            - { pkg: github.com/nuvola-labs/tine/internal/bench, desc: imports point downward }
-            - { pkg: github.com/nuvola-labs/tine/internal/devcluster, desc: imports point downward }
+        base:
+          files: ["**/internal/base/**", "!$test"]
+          list-mode: lax
+          allow:
+            - github.com/nuvola-labs/tine/internal/base
+          deny: &project-packages
+            - { pkg: github.com/nuvola-labs/tine/internal, desc: imports point downward }
             - { pkg: github.com/nuvola-labs/tine/client, desc: imports point downward }
+            - { pkg: github.com/spf13/cobra, desc: commands belong in internal/cli }
+        linux:
+          files: ["**/internal/linux/**", "!$test"]
+          list-mode: lax
+          allow:
+            - github.com/nuvola-labs/tine/internal/linux
+            - github.com/nuvola-labs/tine/internal/base
+          deny: *project-packages
+        format:
+          files: ["**/internal/format/**", "!$test"]
+          list-mode: lax
+          allow:
+            - github.com/nuvola-labs/tine/internal/format
+            - github.com/nuvola-labs/tine/internal/base
+          deny: *project-packages
+        store:
+          files: ["**/internal/store/**", "!$test"]
+          list-mode: lax
+          allow:
+            - github.com/nuvola-labs/tine/internal/store
+            - github.com/nuvola-labs/tine/internal/base
+            - github.com/nuvola-labs/tine/internal/linux
+            - github.com/nuvola-labs/tine/internal/format
+          deny: *project-packages
+        snapshot:
+          files: ["**/internal/snapshot/**", "!$test"]
+          list-mode: lax
+          allow:
+            - github.com/nuvola-labs/tine/internal/snapshot
+            - github.com/nuvola-labs/tine/internal/base
+            - github.com/nuvola-labs/tine/internal/linux
+            - github.com/nuvola-labs/tine/internal/format
+            - github.com/nuvola-labs/tine/internal/store
+          deny: *project-packages
+        git:
+          files: ["**/internal/git/**", "!$test"]
+          list-mode: lax
+          allow:
+            - github.com/nuvola-labs/tine/internal/git
+            - github.com/nuvola-labs/tine/internal/base
+            - github.com/nuvola-labs/tine/internal/linux
+            - github.com/nuvola-labs/tine/internal/format
+            - github.com/nuvola-labs/tine/internal/store
+            - github.com/nuvola-labs/tine/internal/snapshot
+          deny: *project-packages
+        protocol:
+          files: ["**/internal/protocol/**", "!$test"]
+          list-mode: lax
+          allow:
+            - github.com/nuvola-labs/tine/internal/protocol
+            - github.com/nuvola-labs/tine/internal/base
+            - github.com/nuvola-labs/tine/internal/linux
+            - github.com/nuvola-labs/tine/internal/format
+            - github.com/nuvola-labs/tine/internal/store
+          deny: *project-packages
+        server:
+          files: ["**/internal/server/**", "!$test"]
+          list-mode: lax
+          allow:
+            - github.com/nuvola-labs/tine/internal/server
+            - github.com/nuvola-labs/tine/internal/base
+            - github.com/nuvola-labs/tine/internal/linux
+            - github.com/nuvola-labs/tine/internal/format
+            - github.com/nuvola-labs/tine/internal/store
+            - github.com/nuvola-labs/tine/internal/snapshot
+            - github.com/nuvola-labs/tine/internal/protocol
+          deny: *project-packages
+        host:
+          files: ["**/internal/host/**", "!$test"]
+          list-mode: lax
+          allow:
+            - github.com/nuvola-labs/tine/internal/host
+            - github.com/nuvola-labs/tine/internal/base
+            - github.com/nuvola-labs/tine/internal/linux
+            - github.com/nuvola-labs/tine/internal/format
+            - github.com/nuvola-labs/tine/internal/store
+            - github.com/nuvola-labs/tine/internal/snapshot
+            - github.com/nuvola-labs/tine/internal/git
+            - github.com/nuvola-labs/tine/internal/protocol
+          deny: *project-packages
+        gateway:
+          files: ["**/internal/gateway/**", "!$test"]
+          list-mode: lax
+          allow:
+            - github.com/nuvola-labs/tine/internal/gateway
+            - github.com/nuvola-labs/tine/internal/base
+            - github.com/nuvola-labs/tine/internal/format
+            - github.com/nuvola-labs/tine/internal/protocol
+          deny: *project-packages
+        node:
+          files: ["**/internal/node/**", "!$test"]
+          list-mode: lax
+          allow:
+            - github.com/nuvola-labs/tine/internal/node
+            - github.com/nuvola-labs/tine/internal/base
+            - github.com/nuvola-labs/tine/internal/linux
+            - github.com/nuvola-labs/tine/internal/format
+            - github.com/nuvola-labs/tine/internal/store
+            - github.com/nuvola-labs/tine/internal/protocol
+            - github.com/nuvola-labs/tine/internal/server
+            - github.com/nuvola-labs/tine/internal/host
+            - github.com/nuvola-labs/tine/internal/gateway
+          deny: *project-packages
+        dev:
+          files: ["**/internal/dev/**", "!$test"]
+          list-mode: lax
+          allow:
+            - github.com/nuvola-labs/tine/internal/dev
+            - github.com/nuvola-labs/tine/internal/base
+            - github.com/nuvola-labs/tine/internal/linux
+            - github.com/nuvola-labs/tine/internal/format
+            - github.com/nuvola-labs/tine/internal/store
+            - github.com/nuvola-labs/tine/internal/snapshot
+            - github.com/nuvola-labs/tine/internal/git
+            - github.com/nuvola-labs/tine/internal/protocol
+            - github.com/nuvola-labs/tine/internal/server
+            - github.com/nuvola-labs/tine/internal/host
+            - github.com/nuvola-labs/tine/internal/gateway
+            - github.com/nuvola-labs/tine/internal/node
+          deny:
+            - { pkg: github.com/nuvola-labs/tine/internal, desc: imports point downward }
         client:
           files: ["**/client/**", "!$test"]
           list-mode: lax
-          allow: [github.com/nuvola-labs/tine/internal/errcode]
-          deny:
-            - { pkg: github.com/nuvola-labs/tine/internal, desc: programs that use the client must not link the daemons }
-        below-daemons:
-          files:
-            - "**/internal/{gc,gitrepo,patch,exclude,restore,layer,capture,writers,watch,fd,lowerfs,supervisor,lease,storeid,caller,prefetch,profile,residency,control,consensus,catalog}/**"
-            - "**/internal/{snapshot,tree,peer,cache,store,garage,minio,pack,object,pki,errcode,failpoint}/**"
-            - "!$test"
-          deny:
-            - { pkg: github.com/nuvola-labs/tine/internal/host, desc: imports point downward }
-            - { pkg: github.com/nuvola-labs/tine/internal/server, desc: imports point downward }
-        below-layers:
-          files: ["**/internal/{writers,watch,fd}/**", "!$test"]
-          deny:
-            - { pkg: github.com/nuvola-labs/tine/internal/layer, desc: imports point downward }
-            - { pkg: github.com/nuvola-labs/tine/internal/capture, desc: imports point downward }
-        below-services:
-          files:
-            - "**/internal/{consensus,catalog,snapshot,tree,peer,cache,store,garage,minio,pack,object,pki,errcode,failpoint}/**"
-            - "!$test"
-          deny:
-            - { pkg: github.com/nuvola-labs/tine/internal/gc, desc: imports point downward }
-            - { pkg: github.com/nuvola-labs/tine/internal/gitrepo, desc: imports point downward }
-            - { pkg: github.com/nuvola-labs/tine/internal/layer, desc: imports point downward }
-            - { pkg: github.com/nuvola-labs/tine/internal/capture, desc: imports point downward }
-            - { pkg: github.com/nuvola-labs/tine/internal/lowerfs, desc: imports point downward }
-            - { pkg: github.com/nuvola-labs/tine/internal/lease, desc: imports point downward }
-            - { pkg: github.com/nuvola-labs/tine/internal/control, desc: imports point downward }
-        below-snapshots:
-          files: ["**/internal/{peer,cache,store,garage,minio,pack,object,pki,errcode,failpoint}/**", "!$test"]
-          deny:
-            - { pkg: github.com/nuvola-labs/tine/internal/catalog, desc: imports point downward }
-            - { pkg: github.com/nuvola-labs/tine/internal/consensus, desc: imports point downward }
-            - { pkg: github.com/nuvola-labs/tine/internal/snapshot, desc: imports point downward }
-            - { pkg: github.com/nuvola-labs/tine/internal/tree, desc: imports point downward }
-        below-caches:
-          files: ["**/internal/{store,garage,minio,pack,object,pki,errcode,failpoint}/**", "!$test"]
-          deny:
-            - { pkg: github.com/nuvola-labs/tine/internal/cache, desc: imports point downward }
-            - { pkg: github.com/nuvola-labs/tine/internal/peer, desc: imports point downward }
-        formats:
-          files: ["**/internal/{pack,object}/**", "!$test"]
-          deny:
-            - { pkg: github.com/nuvola-labs/tine/internal/store, desc: formats do no I/O }
+          allow:
+            - github.com/nuvola-labs/tine/internal/base/errcode
+            - github.com/nuvola-labs/tine/internal/protocol/archive
+          deny: *project-packages

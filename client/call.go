@@ -6,7 +6,6 @@ import (
 	"errors"
 	"fmt"
 	"net/http/httptrace"
-	"strings"
 	"sync/atomic"
 	"syscall"
 	"time"
@@ -16,7 +15,7 @@ import (
 	"google.golang.org/protobuf/proto"
 	"google.golang.org/protobuf/reflect/protoreflect"
 
-	"github.com/nuvola-labs/tine/internal/errcode"
+	"github.com/nuvola-labs/tine/internal/base/errcode"
 )
 
 const (
@@ -28,6 +27,8 @@ const (
 	listenerWaitWindow = 2 * time.Second
 	firstRetryDelay    = 5 * time.Millisecond
 	maxRetryDelay      = 250 * time.Millisecond
+	// generatedIDHeader tells a daemon that no other host can have seen the request id.
+	generatedIDHeader = "Tine-Generated-Id"
 )
 
 // traits say how a call may be timed and repeated.
@@ -81,16 +82,14 @@ func call[Request, Response any, Pointer messagePointer[Request]](
 			Message: fmt.Sprintf("names, paths and messages in a request must be UTF-8: %v", err),
 		}
 	}
-	request, requestID := ensureRequestID(request)
+	identified, requestID := ensureRequestID(request)
 	var response *connect.Response[Response]
 	failure := c.sendWithTimeout(ctx, kind, requestID, func(ctx context.Context) (err error) {
-		response, err = method(ctx, connect.NewRequest((*Request)(request)))
-		if errors.Is(errcode.FromConnect(err), FailedPrecondition) &&
-			strings.Contains(err.Error(), errcode.InvisibleCallerText) {
-			identified := connect.NewRequest((*Request)(request))
-			identified.Header().Set(directoriesHeader, strings.Join(identifyDirectories(request.ProtoReflect()), " "))
-			response, err = method(ctx, identified)
+		sent := connect.NewRequest((*Request)(identified))
+		if identified != request {
+			sent.Header().Set(generatedIDHeader, "1")
 		}
+		response, err = method(ctx, sent)
 		return err
 	})
 	if failure == nil {
@@ -146,6 +145,9 @@ func (c *Client) sendWithTimeout(
 func (c *Client) send(
 	ctx context.Context, isMutating bool, requestID string, attempt func(context.Context) error,
 ) *Error {
+	if c.configError != nil {
+		return new(*c.configError)
+	}
 	var hasConnected atomic.Bool
 	ctx = httptrace.WithClientTrace(ctx, &httptrace.ClientTrace{
 		GotConn: func(httptrace.GotConnInfo) { hasConnected.Store(true) },
@@ -162,7 +164,7 @@ func (c *Client) send(
 		}
 		failure := decodeDaemonError(err)
 		// A rejection of a later attempt says nothing about an earlier one that got no response.
-		if failure != nil && (failure.Code != Unavailable || !mayHaveRun) {
+		if failure != nil && (!mayHaveRun || isFinalRejection(failure, err)) {
 			return failure
 		}
 		isBroken := failure == nil
@@ -174,7 +176,7 @@ func (c *Client) send(
 			firstFailureTime = time.Now()
 			windowCount++
 		}
-		wasConnectionRefused = wasConnectionRefused || errors.Is(err, syscall.ECONNREFUSED)
+		wasConnectionRefused = wasConnectionRefused || errors.Is(err, syscall.ECONNREFUSED) || c.hasOtherGateway()
 		var window time.Duration
 		switch isRepeatable := !isMutating || requestID != ""; {
 		case mayHaveRun && isRepeatable, !mayHaveRun && errors.Is(err, syscall.EAGAIN): // EAGAIN is a full backlog.
@@ -191,6 +193,14 @@ func (c *Client) send(
 		}
 		return failure
 	}
+}
+
+// isFinalRejection reports whether failure, which is the decoded err, also holds for earlier attempts.
+func isFinalRejection(failure *Error, err error) bool {
+	// A gateway rejects these by the token, before it reads the request.
+	isUnadmitted := connect.CodeOf(err) == connect.CodeUnauthenticated ||
+		(connect.CodeOf(err) == connect.CodeResourceExhausted && failure.Code == LimitExceeded)
+	return failure.Code != Unavailable && !isUnadmitted
 }
 
 // sleep reports whether the whole duration passed before ctx ended.

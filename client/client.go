@@ -1,4 +1,4 @@
-// Package client calls a Tine host daemon over its Unix socket.
+// Package client calls a Tine host daemon over its Unix socket, or a whole fleet through its gateways.
 //
 // Every call ends within Config.Timeout of its last progress, and every error is an *Error. A mutating request
 // without a request id gets a random one, and is sent again with that id if the connection breaks.
@@ -11,11 +11,13 @@ import (
 	"net"
 	"net/http"
 	"os"
+	"sync"
 	"time"
 
 	"connectrpc.com/connect"
 
 	"github.com/nuvola-labs/tine/api/tinev1/tinev1connect"
+	"github.com/nuvola-labs/tine/internal/base/errcode"
 )
 
 const (
@@ -34,17 +36,30 @@ const (
 type Config struct {
 	// Socket is the daemon's main socket, or a job's control socket; default: FindSocket().
 	Socket string
+	// Endpoint is the URL of a gateway, or several that are separated by commas. It replaces Socket.
+	// The default is TINE_ENDPOINT, unless Socket is set.
+	Endpoint string
+	// Token is for Endpoint; default: TINE_TOKEN.
+	Token string
+	// CAFile has the only CAs to trust for Endpoint; default: TINE_CA_FILE. Without one, the client trusts the CAs of
+	// the system, which SSL_CERT_FILE replaces, and the CA that has signed Token.
+	CAFile string
 	// Timeout is how long a call may run without progress. A context's deadline limits the whole call.
 	Timeout time.Duration
 }
 
-// Client is a pool of connections to one daemon. It is safe for concurrent use.
+// Client is a pool of connections to one daemon, or to gateways. It is safe for concurrent use.
 type Client struct {
 	config    Config
-	transport *http.Transport
-	// service sends JSON, in which every release rejects a field that it does not know. Those before 0.3.0 ignore one
-	// in the encoding of bulkService, so that is only for large responses to requests whose fields 0.1.0 has.
-	service, bulkService tinev1connect.HostServiceClient
+	transport interface {
+		http.RoundTripper
+		CloseIdleConnections()
+	}
+	// configError fails every call.
+	configError *Error
+	// getService sends JSON, so a daemon can name a field that it does not know. getBulkService is for large responses.
+	// Each builds a client for every method at its first use, which is a visible part of a short command's time.
+	getService, getBulkService func() tinev1connect.HostServiceClient
 }
 
 // FindSocket returns TINE_SOCKET if it is set, else DevSocket if only that exists, else SystemSocket.
@@ -63,6 +78,7 @@ func FindSocket() string {
 // New returns a client. It connects on the first call.
 func New(config Config) *Client {
 	if config.Socket == "" {
+		config.Endpoint = cmp.Or(config.Endpoint, os.Getenv("TINE_ENDPOINT"))
 		config.Socket = FindSocket()
 	}
 	config.Timeout = cmp.Or(config.Timeout, DefaultTimeout)
@@ -74,31 +90,35 @@ func New(config Config) *Client {
 		IdleConnTimeout:     time.Minute,
 		DisableCompression:  true,
 	}}
+	if c.UsesGateway() {
+		if transport, err := newGatewayTransport(config); err != nil {
+			c.configError = &Error{Code: errcode.Classify(err), Message: err.Error()}
+		} else {
+			c.transport = transport
+		}
+	}
 	uncompressed := connect.WithAcceptCompression("gzip", nil, nil)
 	transport := callTransport{c.transport}
-	c.service = tinev1connect.NewHostServiceClient(transport, baseURL, uncompressed, connect.WithProtoJSON())
-	c.bulkService = tinev1connect.NewHostServiceClient(transport, baseURL, uncompressed)
+	c.getService = sync.OnceValue(func() tinev1connect.HostServiceClient {
+		return tinev1connect.NewHostServiceClient(transport, baseURL, uncompressed, connect.WithProtoJSON())
+	})
+	c.getBulkService = sync.OnceValue(func() tinev1connect.HostServiceClient {
+		return tinev1connect.NewHostServiceClient(transport, baseURL, uncompressed)
+	})
 	return c
 }
 
-// pagedRequest is a request whose page fields release 0.1.0 lacks.
-type pagedRequest interface {
-	GetPageSize() uint32
-}
-
-// selectService looks only at the page size, since a page token comes from a daemon that knows both fields.
-func (c *Client) selectService(request pagedRequest) tinev1connect.HostServiceClient {
-	if request.GetPageSize() != 0 {
-		return c.service
-	}
-	return c.bulkService
-}
+// UsesGateway reports whether the client calls a gateway, whose hosts do not share this machine's paths.
+func (c *Client) UsesGateway() bool { return c.config.Endpoint != "" }
 
 // Close closes the idle connections.
 func (c *Client) Close() { c.transport.CloseIdleConnections() }
 
 // GetMetrics returns the daemon's metrics in the Prometheus text format.
 func (c *Client) GetMetrics(ctx context.Context) ([]byte, error) {
+	if c.UsesGateway() {
+		return nil, &Error{Code: Unsupported, Message: "a gateway does not serve a host's metrics"}
+	}
 	ctx, cancel := context.WithTimeout(ctx, c.config.Timeout)
 	defer cancel()
 	request, err := http.NewRequestWithContext(ctx, http.MethodGet, baseURL+"/metrics", nil)

@@ -22,7 +22,7 @@ import (
 	"github.com/nuvola-labs/tine/api/tinev1"
 	"github.com/nuvola-labs/tine/api/tinev1/tinev1connect"
 	"github.com/nuvola-labs/tine/client"
-	"github.com/nuvola-labs/tine/internal/errcode"
+	"github.com/nuvola-labs/tine/internal/base/errcode"
 )
 
 // step is what the fake daemon does with one call.

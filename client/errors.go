@@ -9,7 +9,7 @@ import (
 
 	"connectrpc.com/connect"
 
-	"github.com/nuvola-labs/tine/internal/errcode"
+	"github.com/nuvola-labs/tine/internal/base/errcode"
 )
 
 // Code is the class of an error. It is an error itself, so errors.Is(err, client.Fenced) tests the class.
@@ -94,6 +94,9 @@ func decodeDaemonError(err error) *Error {
 
 // newTransportError classifies the failure of a call that is known to have changed nothing.
 func (c *Client) newTransportError(err error) *Error {
+	if c.UsesGateway() {
+		return c.newGatewayError(err)
+	}
 	failure := &Error{
 		Code:    Unavailable,
 		cause:   err,

@@ -48,3 +48,10 @@ func (c *Client) GetFullStatus(
 		}
 	}
 }
+
+// ListDirectory returns one page of a snapshot's directory.
+func (c *Client) ListDirectory(
+	ctx context.Context, request *tinev1.ListDirectoryRequest,
+) (*tinev1.ListDirectoryResponse, error) {
+	return call(ctx, c, c.getBulkService().ListDirectory, request, readsOnly)
+}

@@ -11,18 +11,36 @@ import (
 	"connectrpc.com/connect"
 
 	"github.com/nuvola-labs/tine/api/tinev1"
-	"github.com/nuvola-labs/tine/internal/errcode"
+	"github.com/nuvola-labs/tine/internal/base/errcode"
 )
 
 // WriteArchive writes a snapshot to writer as a tar archive. After an error the output is incomplete.
 func (c *Client) WriteArchive(ctx context.Context, request *tinev1.StreamArchiveRequest, writer io.Writer) error {
-	return copyStream(ctx, c, c.bulkService.StreamArchive, request, (*tinev1.StreamArchiveResponse).GetData, writer)
+	getData := (*tinev1.StreamArchiveResponse).GetData
+	return copyStream(ctx, c, c.getBulkService().StreamArchive, request, getData, writer)
 }
 
 // WritePatch writes the difference of two snapshots to writer, for `git apply`.
-// After an error the output is incomplete.
+// After an error the output is incomplete. If that is the LimitExceeded of MaxBytes, it has only whole files.
 func (c *Client) WritePatch(ctx context.Context, request *tinev1.StreamPatchRequest, writer io.Writer) error {
-	return copyStream(ctx, c, c.bulkService.StreamPatch, request, (*tinev1.StreamPatchResponse).GetData, writer)
+	return copyStream(ctx, c, c.getBulkService().StreamPatch, request, (*tinev1.StreamPatchResponse).GetData, writer)
+}
+
+// CopyFile writes a file of a snapshot to writer, and returns its checkpoint and entry. After an error the output is
+// incomplete.
+func (c *Client) CopyFile(
+	ctx context.Context, request *tinev1.StreamFileRequest, writer io.Writer,
+) (description *tinev1.StreamFileResponse, err error) {
+	getData := func(response *tinev1.StreamFileResponse) []byte {
+		if response.GetEntry() != nil {
+			description = response
+		}
+		return response.GetData()
+	}
+	if err := copyStream(ctx, c, c.getBulkService().StreamFile, request, getData, writer); err != nil {
+		return nil, err
+	}
+	return description, nil
 }
 
 // copyStream times each message separately, and does not count the time that writer takes.

@@ -65,7 +65,7 @@ func (c *Client) watchProgress(parent context.Context, requestID string) (contex
 		var previous *tinev1.GetProgressResponse
 		for sleep(ctx, max(min(interval, c.config.Timeout/4), firstRetryDelay)) {
 			request := &tinev1.GetProgressRequest{RequestId: requestID}
-			response, err := c.service.GetProgress(ctx, connect.NewRequest(request))
+			response, err := c.getService().GetProgress(ctx, connect.NewRequest(request))
 			if err != nil {
 				continue // The call itself reports the failure.
 			}

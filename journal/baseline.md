@@ -57,6 +57,6 @@ Times are p50 / p99 in ms, in the order of the runs. No run had an error. Steal 
 - One figure was worse: the p99 of the last run's forks.
 - Other benchmarks ran between these runs, never beside them.
 
-A rehearsal at 841676e had one run of some scenarios of [host performance](../docs/performance-host.md). Ready took 214 / 602 ms in the wiped storm on 2M files and 44 / 125 ms in the fresh one on 50,000.
+A rehearsal at 841676e had one run of some scenarios of [host performance](figures-before-0.4.0.md#hosts-on-one-machine). Ready took 214 / 602 ms in the wiped storm on 2M files and 44 / 125 ms in the fresh one on 50,000.
 `tine fork` took 26.1 ms, and a checkpoint 10.5 / 20.1 ms. After 2,000 commits, `aged` gave 68 / 545 ms against 63 / 464 ms for a fresh import.
 A fresh storm on 2M files lost its report, because its git baseline passed a limit of 15 minutes; `git fast-import` alone takes nearly nine.

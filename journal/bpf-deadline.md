@@ -41,3 +41,12 @@ Stores through an existing mapping are not stopped, nor is `mprotect` of a share
 
 The first version tried to load wherever BTF exists, so every host of a local cluster or a test would have added its programs to the developer's machine. Local clusters now
 turn `bpf_deadline` off, and only the guests of `test/kernels` turn it on. The one Linux 7.3 on which that version ran denied the load with `EPERM`, so they are known to work only on 6.1 and 6.12.
+
+## Several processors, and preemption
+
+`TestDeadlineStopsConcurrentWritersOnEveryProcessor` lets two writers for each processor spin across the deadline. With four processors and voluntary preemption, the tracing programs passed it on Linux 6.1 and 6.12.
+With `preempt=full` on 6.12 a late write succeeded in 2 of 3 runs: while a preempted task is inside a tracing program, every other task of that processor skips it.
+
+The kernel makes no such check for a program of the BPF security module. So the same instructions are now attached there if the module is enabled, and the guests test both kinds.
+With the module and `preempt=full`, the test passed 8 of 8 runs on each kernel.
+A second copy of each tracing program would only make the skip rarer, at twice the cost, and was not built.

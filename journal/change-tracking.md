@@ -21,6 +21,10 @@ just advance the first version, and nothing has to be undone.
   a package install from overflowing the hints.
 - **Coarse ctimes.** A file whose ctime is in the current tick is not trusted until a later scan, or a freeze that outlasts
   the tick. The test uses ext4 with 128-byte inodes, which has whole-second ctimes on any kernel.
+  The first version took a ctime beyond the coarse clock for one from the future, and trusted it. But since Linux 6.13 a fine-grained timestamp on any
+  filesystem is a floor for all later ones, so in the first milliseconds of a second a ctime is ahead of that clock. A second edit of equal size in that
+  second was then not saved. CI showed it once; a test that raises the floor at the start of a second failed 8 times of 8. The bound is now the precise clock.
+  Only a device with 128-byte inodes was affected: older kernels have no floor, and newer ones give other devices fine-grained ctimes.
 
 ## Figures (loaded shared machine)
 

@@ -48,7 +48,7 @@ So any server may reject any pack at no cost, which is all that rules 6 and 7 ne
 | At most 256 KiB, and the PUT has taken 8 ms on a faster store, or 50 ms after a rejection | As an *urgent* request, which may queue |
 | At most 1 MiB, or a call has just waited for this workspace to be stored | Urgently, once the PUT has taken 250 ms |
 | Any of these, while the host's last PUT failed or is over 250 ms old | Urgently, at once |
-| Larger; a checkpoint's second pack; an import or rescue; a [resident](../docs/caching.md#residency) workspace | Never. The call waits for the store, as today |
+| Larger; a checkpoint's second pack; an import or rescue; a [resident](../docs/design/caching.md#residency) workspace | Never. The call waits for the store, as today |
 
 A resident workspace is excluded because its head is what jobs fork. One staged checkpoint of a trunk would block every fork of it for the whole
 outage, where today the head stays forkable. That exclusion was [later removed](staging-and-the-control-path.md#resident-workspaces).

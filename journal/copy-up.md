@@ -18,7 +18,7 @@
 
 So 97% is one `fsync` for each copied file. The kernel needs it, or a power loss could replace a snapshot's file by an empty copy.
 
-- `volatile` removes it together with the job's own `fsync`: none of 50 synced files survived a power loss. The option `fsync=` of this kernel has no setting in between.
+- `volatile` removes it together with the job's own `fsync`: none of 50 synced files survived a power loss. The option `fsync=` of this kernel has no setting in between. It is now used for [forks that are discarded anyway](volatile-layers.md).
 - `fast_commit` is within the noise, since the flushes remain.
 - `metacopy` copies no data and so needs no `fsync`. It does nothing for `touch`, which opens the file for writing. **That target of 10 times cannot be met with an overlay.**
 

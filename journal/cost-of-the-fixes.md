@@ -34,11 +34,25 @@ The storm also ran with `--jobs 5000 --duration 30s --working-set 100 --git-jobs
 
 Forks take 4 to 5 ms more, imports about 30% longer, unmounts 9 ms more, and unstaged checkpoints about 2 ms more. The storm's final check takes 1.6 times as long, because
 [it mounts twice as often](store-runs.md#why-the-storms-final-check-takes-twice-as-long). The other differences of the smaller storm are within the spread of the runs.
-At c17b201, before [a second commit activated each mount](reboot-leaks-pins.md), a fork took 8.6, 10.5 and 9.7 against 8.1, 8.4 and 10.1.
-At 27cc929, before an unmount [read its saved data back](unmount-drops-lost-pack.md), it took 22.4, 23.5 and 22.7 against 16.2, 16.4 and 15.3. That read grows with the layer.
+At c17b201, before [a second commit activated each mount](bugs/reboot-leaks-pins.md), a fork took 8.6, 10.5 and 9.7 against 8.1, 8.4 and 10.1.
+At 27cc929, before an unmount [read its saved data back](bugs/unmount-drops-lost-pack.md), it took 22.4, 23.5 and 22.7 against 16.2, 16.4 and 15.3. That read grows with the layer.
 At e35c35a, before a majority confirmed each pack, the unstaged checkpoint took 8.2, 8.1 and 7.6 against 6.9, 7.2 and 6.9.
 
 The largest cost does not show on this store: each pack now takes a PUT and four GETs, which [lowers the rate](read-back.md) that a
 store with a request limit allows.
 
-Not measured here: restores, advances, a second import, forks with an owner process or `--max-bytes`, [forks beside jobs that have namespaces](fork-burst-exposes-workspaces.md#cost), and [the pause](inode-lock-pauses.md) of a writer with no gaps. The writer above leaves gaps of 200 µs.
+Not measured here: restores, advances, a second import, forks with an owner process or `--max-bytes`, [forks beside jobs that have namespaces](bugs/fork-burst-exposes-workspaces.md#cost), and [the pause](inode-lock-pauses.md) of a writer with no gaps. The writer above leaves gaps of 200 µs.
+
+## From 0.3.0 to the mount's record, the gateway and the scrub
+
+The same storm ran on e982b66b and 6246b47e, alternately, on an otherwise idle 32-core AMD EPYC VM. Only these rows of its output were kept.
+
+| | e982b66b | 6246b47e |
+|---|---|---|
+| Import, ms | 672, 691, 640 | 624, 639, 642 |
+| A host's first job until ready, p50, ms | 360, 266, 191 | 207, 237, 205 |
+| Unmount, p50, ms | 27.6, 25.8, 23.4 | 24.9, 25.9, 23.0 |
+| Ready p50 over a local directory's | 7.0, 5.9, 7.1 | 5.8, 6.5, 5.7 |
+| The hosts' CPU time, s | 49.0, 38.0, 32.9 | 34.3, 33.8, 29.6 |
+
+The ranges overlap, so this shows no cost and no gain.

@@ -22,6 +22,13 @@ The snapshot has 5,000 files and 20 databases of 1 MB. Times are medians of 15 a
 A build marks files with an SQLite or LMDB header, and the directories above them, outside the digest. A mount must not wait for the store to find them, so it starts with the third option
 and narrows to the fourth in the background. With the root's node in memory and no database below it, there is no mark at all.
 
+## Which path `--copy-up` matches
+
+A permission event has only the opener's path. The first version matched its suffixes, and a tester (a model) showed that an anchored pattern then missed a file below a bind mount of a subdirectory, or with a second hard link.
+The daemon now reads the mount's root from the opener's `mountinfo`, remembers it by mount id, and verifies the inode number at the resulting path on every open. The first open of any hard link lists the base's matching links.
+Reading `mountinfo` for each open was rejected, since it grows with the host's mounts. File handles would need `nfs_export`. Copying every hard link would copy all of a pnpm store. None of those was measured.
+A hard link is still missed under its other name if only a directory's rename has made its first name match.
+
 ## What is left
 
 - Any reader copies the database, `rg` included, because a permission event does not say that a mapping will follow. SQLite's default open, for writing, always did.

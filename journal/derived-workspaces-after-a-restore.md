@@ -14,5 +14,5 @@ The two features were written at the same time, and no test had both.
 | Delete all derived workspaces in the restore | Also loses intact imports of pull requests, which the follower does not repeat |
 | Replace one when a call finds it corrupt (chosen) | One deletion and one import for each. The deletion names the workspace's id, so racing callers cannot delete the replacement |
 
-Only the last was built. A detached import that came before the audit [still returned such a checkpoint](detached-import-precedes-audit.md).
+Only the last was built. A detached import that came before the audit [still returned such a checkpoint](bugs/detached-import-precedes-audit.md).
 The test is `TestCommitsThatLostTheirPacksAreImportedAgain`.

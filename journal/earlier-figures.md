@@ -1,7 +1,7 @@
 # Figures from earlier commits
 
 The manual has only figures of the current code. These were measured during development, most of them on a shared machine.
-Where a section names no commit, it is from before 7de22b2. [docs/benchmarks.md](../docs/benchmarks.md#component-benchmarks) has the commands.
+Where a section names no commit, it is from before 7de22b2. [docs/design/benchmarks.md](../docs/design/benchmarks.md#component-benchmarks) has the commands.
 
 ## From a push to a test result
 
@@ -162,7 +162,7 @@ With 600 hosts this takes about ten minutes and 30 GB of memory.
 
 Except under Layers, these figures come from `tine dev up` clusters on one 32-core AMD EPYC VM with Linux 7.3: real processes and mounts, the embedded store,
 and loopback. "Quiet" means that the VM ran nothing else (commit 1c17ee6). The other rows give the load average of a shared VM, where
-times are several times higher and only bytes and ratios carry over. No run had a wrong byte, and only the overloaded storm below had errors. [Benchmarks](../docs/benchmarks.md) has the methods.
+times are several times higher and only bytes and ratios carry over. No run had a wrong byte, and only the overloaded storm below had errors. [Benchmarks](../docs/design/benchmarks.md) has the methods.
 
 ```sh
 sudo tine dev up --hosts 2 --servers 1 --store-latency 25ms
@@ -254,7 +254,7 @@ sudo tine bench layers --mounts 67,500 --files 5000 --calls 100 --repeats 3 --id
 | Measure | Among 67 | Among 500 | Target |
 |---|---|---|---|
 | `ENOSPC` from a 4.2 GB `fallocate`, a linker's output or a burst of 300 forks | None | None | None |
-| Available space in `df`, with 12.3 GB free | 5.3 GB | 5.3 GB | The real space: **missed**; `df` shows [the headroom](../docs/layers.md#space) |
+| Available space in `df`, with 12.3 GB free | 5.3 GB | 5.3 GB | The real space: **missed**; `df` shows [the headroom](../docs/design/layers.md#space) |
 | Disk for an idle mount | 20 KiB | 20 KiB | 1 MiB |
 | The idle worker's CPU, above its 3.6% of a core with no mount | 0.2% | 1.2% | 1%: **missed** among 500 |
 | Large writes; `fsync`; creating small files | 0.97x; 0.92x; 1.73x | 1.03x; 0.91x; 1.38x | 1.2x; 1.5x; 1.8x |
@@ -286,7 +286,7 @@ On two clusters that ran at once on a loaded VM, going from 67 to 500 mounts add
 Three real server processes, the embedded store and the load generator share one otherwise idle 32-core AMD EPYC VM and its one disk.
 **The 1,000 hosts and 100,000 mounts are simulated:** each host runs the daemon's lease and publish code over its own TLS connections,
 and has no filesystem. Their checkpoints upload no pack, so the figures leave out the store. Arrivals are open-loop, and an error counts
-as 60 s. [benchmarks.md](../docs/benchmarks.md) has the rules. Each figure is from **one run** unless it says three runs. The `rejoin` and `collect` rows and the rate of collection
+as 60 s. [benchmarks.md](../docs/design/benchmarks.md) has the rules. Each figure is from **one run** unless it says three runs. The `rejoin` and `collect` rows and the rate of collection
 are from commit `b0d46a4`. The `saturation` rows, of which there are two runs, and `backlog` are from `70f400c`. Of the others, single runs are from `aac1213`, and sets of three from `403260a` to `86a10b8`.
 
 ```sh

@@ -161,7 +161,7 @@ run 103 of 200 heads were read, all correctly, before the time limit of the run 
 
 ## 50 hosts with 4 cores, at 61eee8f
 
-[The manual](../docs/performance.md) has these three rounds. Some details that it leaves out:
+[The manual of that time](figures-before-0.4.0.md) had these three rounds. Some details that it leaves out:
 
 - The hosts sent 713 to 4,029 PUTs for the 5,000 checkpoints of a burst, and 23,779 to 28,911 for the 40,800 of the larger
   one. The leader flushed the rest, and its PUTs were not counted, so the bound of 1.1 PUTs each was last shown without staging.

@@ -18,6 +18,8 @@ Later jobs lose without the directories, so the host now fetches them from 0.5 s
 
 ## What following costs
 
+This design has since been replaced: see [cells.md](cells.md).
+
 Following starts only after a minute of mounts, so that one storm never pays for it. At first a follower slowed down only while one of its own fetches was
 running. A host in a storm fetches for about a third of the time, so it would have followed at more than its jobs' rate, and no owner could object.
 Now both ends count the bytes that they move for jobs, and an owner queues its followers.

@@ -54,8 +54,10 @@ that; `tar` would then have seen `.git` change while it read it.
 
 **A race that I thought could not be lost.** The mark was first set in the background, so that a fork never waits for a fetch.
 At a load average of 100, git got there first in one of five forks, and that status took 127 s; on a small tree it was 1 of 240.
-Now the mark is set before the fork's reply whenever the directories are cached: 0 of 240. On a cold host the race remains,
-but git needs the same fetches and one more.
+Now the mark is set before the fork's reply whenever the directories are cached: 0 of 240. On a cold host the race remained,
+which seemed harmless since git needs the same fetches and one more. It stopped being so when the watch also began to adapt Tine's defaults and the paths of linked worktrees.
+While the fetch runs, the daemon now holds every open in the mount, with the mark that a cold mount has for its databases anyway. An open below a `.git` first sets the watches, from the directories that its own lookups have fetched.
+git opens `HEAD` before any watched path, so it is never first. A second fanotify group for this was rejected, since root has only 128. The background fetch is also repeated after an outage of the store, where it used to give up.
 
 ## Traps in git, 2.39 and 2.56 alike
 

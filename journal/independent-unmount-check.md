@@ -2,7 +2,7 @@
 
 ## Problem
 
-Model testers found [several](checkpoint-drops-files-after-restore.md) [ways](mapping-in-new-directory-missed.md) in which the tracker took an unsaved change for saved. `unmount` ended with a full scan,
+Model testers found [several](bugs/checkpoint-drops-files-after-restore.md) [ways](bugs/mapping-in-new-directory-missed.md) in which the tracker took an unsaved change for saved. `unmount` ended with a full scan,
 but compared that with the tracker's committed tree, so it repeated the mistake and deleted the only copy.
 
 ## Design
@@ -15,3 +15,5 @@ Resetting the mount's tracker in every case was rejected: after each rejected `u
 An `unmount` now reads all saved files of its layer, and the head's directories above them. If those are in no cache during a store outage, it gives `unavailable`. `discard` and `run --rm` compare nothing.
 
 `TestUnmountFindsChangesThatEveryCheckpointHasMissed` switches on a deliberate bug that drops every incremental change.
+
+That comparison has since [moved behind the call](unmount-reads-after-the-call.md), except on a draining host. A difference now keeps the layer for a rescue.

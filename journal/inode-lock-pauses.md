@@ -2,8 +2,8 @@
 
 ## Problem
 
-A job that writes without a gap was held by [a freeze of the shared volume](pause-truncates-dd-output.md). `FIFREEZE` waits for every running write of every mount, and cannot be aborted.
-That gave three bugs that release 0.2.0 did not have: [a stalled write](stalled-write-fails-busy-checkpoints.md) or [a hidden process](hidden-writer-fails-busy-checkpoints.md) prevented the checkpoint, and [a late stall](late-stall-holds-freeze.md) held the whole host.
+A job that writes without a gap was held by [a freeze of the shared volume](bugs/pause-truncates-dd-output.md). `FIFREEZE` waits for every running write of every mount, and cannot be aborted.
+That gave three bugs that release 0.2.0 did not have: [a stalled write](bugs/stalled-write-fails-busy-checkpoints.md) or [a hidden process](bugs/hidden-writer-fails-busy-checkpoints.md) prevented the checkpoint, and [a late stall](bugs/late-stall-holds-freeze.md) held the whole host.
 
 A hold need not be complete, because the two scans are the proof. It only has to stop the job somewhere, without a signal, and to end on request.
 
@@ -25,7 +25,7 @@ Closing the fanotify group admits the open, and the kernel then rejects the requ
 
 - The lock is the overlay's, and a capture reads the upper directory, so it waits for nothing. An ignore mark on its mount lets its opens pass.
 - It needs no process ids, so it holds hidden processes and io_uring too.
-- A wait for an inode lock is uninterruptible, and `pv > log` keeps its file's lock for as long as its pipe is empty. A worker with such a thread could not exit. So a helper process makes the calls. The worker kept the group at first, which [was a mistake](killed-worker-keeps-inode-locks.md).
+- A wait for an inode lock is uninterruptible, and `pv > log` keeps its file's lock for as long as its pipe is empty. A worker with such a thread could not exit. So a helper process makes the calls. The worker kept the group at first, which [was a mistake](bugs/killed-worker-keeps-inode-locks.md).
 - The locked paths are those that changed between the capture's scans, at most 256. The pause also holds opens of directories, which stops `rm -r` and `chmod -R`.
 - If a future kernel no longer opens the upper file there, the call returns at once, and the capture goes on to a freeze. `TestInodeLocksHoldEveryChangeBySystemCall` would fail.
 
@@ -58,5 +58,5 @@ It follows one failed pause with locks if a busy file is mapped, and three other
 
 - A job with a busy mapping has one more failed pause, and a search of `/proc`, before its freeze.
 - A growing log is read twice in the pause, where a freeze needed one read.
-- The pause opens the busy directories through the overlay, and before Linux 6.17 the busy files too. A job's watcher sees that, and it [broke write leases](checkpoint-kills-lease-holder.md).
+- The pause opens the busy directories through the overlay, and before Linux 6.17 the busy files too. A job's watcher sees that, and it [broke write leases](bugs/checkpoint-kills-lease-holder.md).
 - A daemon that is stopped in a pause holds that mount's busy files, as it already held its opens, until it continues or is killed, and at most for 10 s.

@@ -7,7 +7,7 @@ figures: a round trip cost about 200 µs, and a serial read of 50,000 files took
 0.5 s on ext4. The first real version (81964ab) agreed: 2,134 requests and 240 to 440 ms for 1,000 files, most of a 0.5 s target
 before any network delay.
 
-All figures here come from `BenchmarkJob`: a real overlay and FUSE mount, a job in its own process, packs in memory, a new mount
+[The triggers and the task's thread have changed since](cold-read-cost.md). All figures here come from `BenchmarkJob`: a real overlay and FUSE mount, a job in its own process, packs in memory, a new mount
 for each run. The 32-core VM was shared and loaded (load average 10 to 60), and the same binary varied by up to 2x between
 minutes. Variants were run alternately. Request counts repeat well; time differences under 15% mean nothing.
 

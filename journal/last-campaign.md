@@ -12,8 +12,8 @@ The run exited with 1. The checkers reported seven cases, and the verdicts are m
 
 | Count | Report | Verdict |
 |---|---|---|
-| 3 | A failed fork left its workspace | [An open bug](failed-repetition-keeps-workspace.md) |
-| 3 | While bytes were flipped, one unmount gave `unsaved_changes` and so left its mount, and another saved twice | [Documented](../docs/stores.md#reused-data). The message that the store has lost data was wrong, as the packs were intact |
+| 3 | A failed fork left its workspace | [An open bug](bugs/failed-repetition-keeps-workspace.md) |
+| 3 | While bytes were flipped, one unmount gave `unsaved_changes` and so left its mount, and another saved twice | [Documented](../docs/design/stores.md#reused-data). The message that the store has lost data was wrong, as the packs were intact |
 | 1 | The repetition of an unacknowledged fork with a TTL of 4 s gave `not_found` after 9.8 s | Its expiry and an undo on a full disk both fit. Not proved |
 
 **Gaps.** The harness dropped its record of 28 checkpoints that were acknowledged just before a host's disk was replaced. Only `verify --all` covered them, which would not notice a missing one.

@@ -68,7 +68,7 @@ the result, and the storm stored 24% more files. A confirmation now needs two th
 ## Common accesses, deleted
 
 A host used to load the union of a workspace's confirmed profiles from its second mount on. No run above shows a gain from that, and recorded
-storms with it stored 10 to 14% more files than with profiles alone.
+storms with it stored 10 to 14% more files than with profiles alone. [Hot sets](hot-sets.md) are a later attempt, which loads before the first job.
 
 ## Jobs that never repeat
 

@@ -2,9 +2,9 @@
 
 ## Problem
 
-Four losses had one cause: a store's acknowledgement was taken as proof. They are [an empty 200](empty-200-loses-checkpoints.md),
-[full Garage disks](full-garage-disk-loses-checkpoint.md), [a flush to another store](flush-to-swapped-endpoint.md) and
-[an unsynced copy](swapped-endpoint-and-power-loss.md). [store-identity.md](store-identity.md) had found that no exact test fits 1.1 requests a checkpoint,
+Four losses had one cause: a store's acknowledgement was taken as proof. They are [an empty 200](bugs/empty-200-loses-checkpoints.md),
+[full Garage disks](bugs/full-garage-disk-loses-checkpoint.md), [a flush to another store](bugs/flush-to-swapped-endpoint.md) and
+[an unsynced copy](bugs/swapped-endpoint-and-power-loss.md). [store-identity.md](store-identity.md) had found that no exact test fits 1.1 requests a checkpoint,
 and kept that budget. This gives the budget up.
 
 ## Options
@@ -22,7 +22,7 @@ The counts are computed, for one pack.
 A read-back of up to 1 MiB has the class of a demand read. In its upload's class it would queue behind the whole backlog of PUTs, and no checkpoint of a burst would finish before the last PUT.
 
 The first version let the read-back decide if the leader had not replied in 2 s, to keep checkpoints independent of the leader's store.
-That [lost checkpoints](replica-failover-loses-checkpoint.md).
+That [lost checkpoints](bugs/replica-failover-loses-checkpoint.md).
 
 ## Cost
 
@@ -37,11 +37,11 @@ A storm had 600 jobs in 15 s. The burst had 5,000 checkpoints in 3 s on 600 moun
 | MinIO | This change | 59 | 8 / 14 | 8 / 15 | 753 / 2,590 | 1,200 |
 
 The loads differ too much for a close comparison, and the old MinIO row shows only the load. The burst on the limited store is clearly slower.
-By computation that store now takes about 260 checkpoints a second instead of 580, against a design peak of 250. [A later fix](confirmation-load.md) added a GET.
+By computation that store now takes about 260 checkpoints a second instead of 580, against a design peak of 250. [A later fix](bugs/confirmation-load.md) added a GET.
 
 MinIO was also killed for ten minutes under 10 checkpoints a second on 200 mounts. All 6,400 checkpoints succeeded and were read back, and `verify --all` then found no error
 in 336,135 objects, in 8 s. The earlier run that did not finish had 25 times that rate.
 
 ## What remains
 
-A copy that has the marker, and that a host and [most servers](leader-confirms-pack-in-store-copy.md) reach, cannot be told from a move of the store.
+A copy that has the marker, and that a host and [most servers](bugs/leader-confirms-pack-in-store-copy.md) reach, cannot be told from a move of the store.

@@ -37,6 +37,8 @@ a fingerprint too, so a second host rejects the same misuse.
 - **Jobs have a second log with a size limit.** With one log, a job in a loop could fill the disk or displace an operator's entries.
 - **A fork's response is not stored.** Its path would be a bare directory once the mount is gone, and `run` would write there.
 - **Wrong guess:** binding every argument. A test of 0.1.0 repeats a checkpoint without its message, and `run` advises the same. A missing message now matches.
+- **Unbound fields have full names.** A list of short names also matched `discard_excluded` when a restore got that option, so a reused id reported a deletion that never ran. A tester (a model) found it.
+  The same review showed that an upload had no binding, and that a move did not bind its host. A test now sets each field of each request, and another has fingerprints of 0.3.0. An upload's content stays unbound, like an imported directory's.
 - **The old ring cannot be converted,** since it has only hashes. It is read beside the log for a day. Its fixture was written by fc2a9c3.
 
 ## Figures

@@ -43,6 +43,6 @@ Protected blocks are copied out of a segment before its eviction. Copying a whol
 ## Limits
 
 - The owners of a large fleet are its oldest hosts, which may share a rack. If many of them return with empty disks, they displace hosts that hold the data, and the store is read once.
-- The list is in memory. After a restart of all owners, nothing is protected until the next 8 forks.
+- The list was in memory at first, so after a restart of all owners nothing was protected until the next 8 forks. It is now [saved](load-gate.md).
 - Owners and loaders of resident stripes are not chosen by failure domain.
 - Joining on one loaded machine with six hosts and 2M files read no pack, but the hosts that were already running had a p99 of 965 ms. The cause was not isolated.

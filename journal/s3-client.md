@@ -53,7 +53,7 @@ serial requests, as the median of three alternating runs:
 | PUT 16 KiB | 67 / 105 | 67 / 109 | 31 / 39 | 34 / 46 |
 
 The client's option takes 32 ms from a small GET, the request of a storm. It does nothing for a PUT, whose response has no body:
-the 2 KiB median jumps between 11 and 46 ms from run to run. So the client cannot avoid the PUT's delay, and docs/stores.md gives
+the 2 KiB median jumps between 11 and 46 ms from run to run. So the client cannot avoid the PUT's delay, and docs/design/stores.md gives
 operators the route. `dev up` does not change the machine's routes.
 
 ## Other findings

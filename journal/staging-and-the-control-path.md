@@ -156,7 +156,7 @@ The second reproduction showed the stall but no election. Neither change has run
 
 ## Git commits at 2M files
 
-[The sizes](../docs/staging.md#git-commits) follow the number of changed chunks of the index more than its size. At 2M files the index has 287 MB, and such a checkpoint took
+[The sizes](../docs/design/staging.md#during-an-outage-of-the-store) follow the number of changed chunks of the index more than its size. At 2M files the index has 287 MB, and such a checkpoint took
 1.5 s at best and 11 s at worst, at a load of 55 to 105. At 200,000 files it took 0.17 to 0.87 s.
 I left the limit at 1 MiB. It is also the window of grants, so 4 MiB would let a heartbeat wait for 47 ms instead of 12.
 

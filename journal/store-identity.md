@@ -103,7 +103,7 @@ In a simulation with the real budget and timers, a storm of 5,000 checkpoints in
 
 **A false alarm.** The collector deletes a batch of packs before their rows. A host that had its copy of such a pack confirmed in between got "missing": the leader logged an error,
 became strict for a minute, and uploaded the garbage again. Three of nine benchmark clusters showed this, each at its first collection. The first fix reported the packs of the
-collector's latest batch as orphaned. That set was in memory, and it was one case of several: see [false-store-alarms.md](false-store-alarms.md).
+collector's latest batch as orphaned. That set was in memory, and it was one case of several: see [false-store-alarms.md](bugs/false-store-alarms.md).
 
 **What remains,** only beyond the budget:
 

@@ -1,7 +1,7 @@
 # Storms, a burst and a ten-minute store outage with every pack confirmed
 
-These runs test that [the confirmations](confirmation-load.md) cause no error under load. Each ran once, with real hosts and mounts and three servers on one machine of 32 cores.
-**The machine was shared and heavily loaded,** with a load average of 110 to 420, so the times show little but that load. The new build had all of the store's fixes, up to [the unmount's check](unmount-drops-lost-pack.md).
+These runs test that [the confirmations](bugs/confirmation-load.md) cause no error under load. Each ran once, with real hosts and mounts and three servers on one machine of 32 cores.
+**The machine was shared and heavily loaded,** with a load average of 110 to 420, so the times show little but that load. The new build had all of the store's fixes, up to [the unmount's check](bugs/unmount-drops-lost-pack.md).
 
 ## Storms and a burst
 

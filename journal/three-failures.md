@@ -34,7 +34,7 @@ The cores were 4% idle, and arrivals were up to 0.5 s late. A job read 100 files
 In the first, 823 of 828 sampled blocked threads were reading `mountinfo`, and waited for the kernel's lock on mount namespaces, which the whole machine shares. The generators' threads were not blocked there.
 An unmount [reads that table four times](store-runs.md#why-the-storms-final-check-takes-twice-as-long) and adds a placeholder to it, and nothing bounds the unmounts in progress. So once they fall behind, each makes the others slower.
 
-**This was the product's cost, not the generator's.** Those reads are [now shared](unmounts-pile-up.md). It took 167 unmounts a second on one kernel that was short of CPU. A storm of 5,000 on 600 hosts gives each host about eight. 400 jobs in 12 s, with unmounts, had no error below.
+**This was the product's cost, not the generator's.** Those reads are [now shared](bugs/unmounts-pile-up.md). It took 167 unmounts a second on one kernel that was short of CPU. A storm of 5,000 on 600 hosts gives each host about eight. 400 jobs in 12 s, with unmounts, had no error below.
 On an idle machine, [5,000 jobs with unmounts](cost-of-the-fixes.md) have none either, at 67a595b and at 8467e9d.
 
 ## An outage past the grace window, with a backlog of 20,000

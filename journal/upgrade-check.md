@@ -44,3 +44,19 @@ It is kept, and the changelog says so.
 | 2 | Restored files have new mtimes | Yes |
 | 1 each | A hard link has `st_nlink` 2; a reused request id is `invalid_argument`; a corrupt pack is served intact from the import's cache | Yes |
 | 1 | A rescue puts `tine-conflict-…` into the root | **No, and `guarantees.md` still said "beside the file".** Both are corrected |
+
+## The upgrade to 0.4.0
+
+A model that wrote none of the product's changes ran `test/upgrade/run.sh` on bebeebab, on one machine with the embedded store. The script had two gaps. It had no staged pack: now the store turns
+read-only, a third host stages a checkpoint and ends for good, and the new servers must store that pack. And it could not start before 0.3.0, whose hosts the servers reject: now it takes every node
+through e982b66b first, as the changelog says, with the unsaved changes of the first release.
+
+| Release | Live upgrade, with SIGTERM and with SIGKILL | Its recipe tests on the new daemons |
+|---|---|---|
+| e982b66b (0.3.0) | Nothing was lost | 65 of 65 passed |
+| f4357d8c (0.3.0, catalog version 3), through 0.3.0 | Nothing was lost | 60 of 60 |
+| 8467e9d (0.2.0), through 0.3.0 | Nothing was lost | 23 of 23 |
+| fc2a9c3 (0.1.0), through 0.3.0 | Nothing was lost | 12 of 12 |
+
+The counts leave out the tests that `run.sh` skips, whose behaviour the changelog ends. The staged pack, the busy writer and the interrupted restore are always those of e982b66b.
+No run had an S3 store or the BPF deadline, and none checks that the servers begin to write bundles.

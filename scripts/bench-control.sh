@@ -1,5 +1,5 @@
 #!/usr/bin/env bash
-# Runs one measurement of docs/performance-control.md on a new local cluster, and removes the cluster. It needs root.
+# Runs one measurement of docs/performance.md on a new local cluster, and removes the cluster. It needs root.
 # Usage: bench-control.sh SCENARIO [flags of tine bench]. TINE names the binary, bin/tine by default.
 # For large and rejoin, CHECKPOINTS sets the size of the catalog, and TABLES names a directory that keeps its rows between runs.
 set -euo pipefail
@@ -20,7 +20,7 @@ start_large_cluster() {
   start_cluster
   $dev down >/dev/null
   local states=("$cluster"/nodes/server*/data/state-*)
-  go test ./internal/catalog -run '^$' -bench Fill -benchtime 1x -timeout 0 -tables "${TABLES:-}" \
+  go test ./internal/server/catalog -run '^$' -bench Fill -benchtime 1x -timeout 0 -tables "${TABLES:-}" \
     -checkpoints "${CHECKPOINTS:-20000000}" -states "$(IFS=,; echo "${states[*]}")" | grep '^Benchmark'
   du -sh "${states[0]}" | cut -f 1
   start_cluster

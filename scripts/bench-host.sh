@@ -1,5 +1,5 @@
 #!/usr/bin/env bash
-# Runs one measurement of docs/performance-host.md on a new local cluster, and removes the cluster. It needs root.
+# Runs one measurement of docs/performance.md on a new local cluster, and removes the cluster. It needs root.
 # Usage: bench-host.sh SCENARIO [flags of tine bench]. TINE names the binary, bin/tine by default.
 # STORE_LATENCY replaces the scenario's delay for each store request.
 set -euo pipefail

@@ -4,7 +4,8 @@ set -euo pipefail
 cd "$(dirname "$0")/.."
 
 hash_generated_files() {
-  find api internal \( -name '*.pb.go' -o -name '*.connect.go' \) -print0 | sort -z | xargs -0 sha256sum
+  find api internal sdk/python/src sdk/typescript/src -type f \( -name '*.pb.go' -o -name '*.connect.go' \
+    -o -name messages.py -o -name _service.py -o -path 'sdk/*/generated/*' \) -print0 | sort -z | xargs -0 sha256sum
 }
 
 before=$(hash_generated_files)

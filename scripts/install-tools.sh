@@ -105,6 +105,7 @@ unpack_kernel() (
 install_debian_packages
 install_pinned_tools
 scripts/install-git-libraries.sh
+scripts/install-sdk-tools.sh
 install_pnpm
 unpack_prometheus
 unpack_kernel 6.1 linux-image-amd64

@@ -20,7 +20,7 @@ for architecture in ${ARCHITECTURES:-amd64 arm64}; do
   stage=dist/$name
   mkdir -p "$stage/completions" "$stage/deploy"
   CGO_ENABLED=0 GOOS=linux GOARCH=$architecture go build -trimpath -o "$stage/tine" \
-    -ldflags "-s -w -X github.com/nuvola-labs/tine/internal/version.release=v$version" ./cmd/tine
+    -ldflags "-s -w -X github.com/nuvola-labs/tine/internal/base/version.release=v$version" ./cmd/tine
   for shell in bash fish zsh; do
     go run ./cmd/tine completion "$shell" >"$stage/completions/tine.$shell"
   done

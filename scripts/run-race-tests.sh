@@ -1,6 +1,6 @@
 #!/usr/bin/env bash
 # Runs the tests again with the race detector. The end-to-end and fault tests then build their daemons with it too.
-# It makes code that handles file data about ten times slower, so this leaves out what would take CI past 15 minutes.
+# It makes code that handles file data about ten times slower, so this leaves out the tests that do little else.
 set -euo pipefail
 cd "$(dirname "$0")/.."
 
@@ -25,7 +25,7 @@ omitted_tests=(
   TestWipedStormReadsEachStoredByteAboutOnce
 )
 # The tests of layer and peer take over five minutes each. Their code runs with the detector in the daemons.
-mapfile -t packages < <(go list ./internal/... | grep -vE '/internal/(bench.*|layer|peer)$')
+mapfile -t packages < <(go list ./internal/... | grep -vE '/(bench(/.*)?|layer|peer)$')
 
-exec scripts/run-tests.sh -race -skip "^($(IFS='|' && echo "${omitted_tests[*]}"))\$" \
+exec scripts/run-test-groups.sh -race -skip "^($(IFS='|' && echo "${omitted_tests[*]}"))\$" -- \
   ./test/e2e ./test/fault "${packages[@]}"

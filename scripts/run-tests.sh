@@ -1,6 +1,6 @@
 #!/usr/bin/env bash
 # Runs `go test` in private mount and PID namespaces, so that even a crashed test leaves no mount or process.
-# A skipped test is a failure. Arguments replace the default ones.
+# A skipped test is a failure, and go vet is left to the linters. The arguments are those of `go test`.
 set -euo pipefail
 cd "$(dirname "$0")/.."
 
@@ -8,17 +8,22 @@ if ((EUID != 0)); then
   echo "The tests mount filesystems, so they need root: sudo env PATH=\"\$PATH\" make test" >&2
   exit 1
 fi
-if (($# == 0)); then
-  package_list=$(go list -tags failpoint ./... | grep -v '/test/kernels$') # `make run-kernel-tests` runs that one.
-  mapfile -t packages <<<"$package_list"
-  set -- "${packages[@]}"
-fi
-# A make that a test runs is not a child of this one.
-unset MAKELEVEL MAKEFLAGS MFLAGS
+# A test must not depend on its caller's environment, so only the toolchain's settings and TINE_TEST_* remain.
+for name in $(compgen -e); do
+  case ${name^^} in
+  PATH | HOME | TMPDIR | XDG_CACHE_HOME | GO* | CGO_* | CC | *_PROXY | SSL_CERT_* | PYENV_* | TINE_TEST_*) ;;
+  *) export -n "${name?}" ;;
+  esac
+done
+umask 022
+export AWS_EC2_METADATA_DISABLED=true
 # Only the tests in virtual machines load BPF programs.
 export TINE_BPF_DEADLINE=false
 export PATH=$PATH:/usr/sbin:/sbin
 export TINE_TEST_NEWEST_GIT=$PWD/.tools/conda/bin/git
+test_tags=failpoint
+# shellcheck source=/dev/null
+[[ " $* " != *" -race "* ]] || source scripts/race-settings.sh
 events=$(mktemp)
 trap 'rm -f "$events"' EXIT
 
@@ -27,7 +32,7 @@ trap 'rm -f "$events"' EXIT
 # each test binary gets a session too. Otherwise all of them together would have the share of one daemon.
 unshare --mount --propagation private --pid --kill-child --mount-proc bash -c '"$@"; exit' init \
   gotestsum --format pkgname --format-hide-empty-pkg --jsonfile "$events" -- \
-  -exec 'setsid --wait' -count=1 -timeout=30m -tags failpoint "$@"
+  -exec 'setsid --wait' -count=1 -timeout=30m -vet=off -tags "$test_tags" "$@" </dev/null
 
 skipped=$(jq -r 'select(.Action == "skip" and .Test != null) | "\(.Package) \(.Test)"' "$events")
 if [[ -n $skipped ]]; then

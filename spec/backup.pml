@@ -1,5 +1,5 @@
 /*
- * Backups against the collector: internal/server/backup_packs.go and internal/gc/deferred.go.
+ * Backups against the collector: internal/server/backup_packs.go and internal/server/gc/deferred.go.
  *
  * One pack is published and released at any time. A backup commits its beginning, copies the catalog, may write its
  * manifest, and commits its end. The collector acts on a view of any age.

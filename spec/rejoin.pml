@@ -1,5 +1,5 @@
 /*
- * Raft with the rejoin check of internal/consensus/replica/rejoin_check.go.
+ * Raft with the rejoin check of internal/server/consensus/replica/rejoin_check.go.
  *
  * Replica 0 restarts once, on a disk that has lost its log and its vote, and perhaps its term.
  * Replicas 1 and 2 may lead.

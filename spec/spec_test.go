@@ -26,22 +26,40 @@ var (
 	}
 	stagingRecoveries       = []string{"CHECKPOINT_COUNT=1", "FLUSH_COUNT=2", "RECOVERY_COUNT=2"}
 	stagingLossWithRecovery = []string{"SERVER_COUNT=2", "CHECKPOINT_COUNT=1", "DISK_LOSS_COUNT=1"}
+	// The default bounds of inherit.pml have no mount.
+	inheritingMount = []string{"WORKSPACE_COUNT=2", "MOUNT_COUNT=1"}
+	// The default bounds of bundle.pml have one writer and no restore.
+	bundleWriters = []string{"WRITER_COUNT=2", "PACK_COUNT=1"}
+	bundleRestore = []string{"RESTORE_COUNT=1", "NUMBER_COUNT=2"}
 
 	// mutantBounds lists the mutants that the default bounds are too small to expose.
 	mutantBounds = map[string][]string{
-		"SKIP_FENCE":                 fiveReplicasInPart,
-		"FENCE_ONE_TERM":             fiveReplicasInPart,
-		"PUBLISH_WITH_MINORITY":      stagingDiskLosses,
-		"SKIP_INCARNATION_CHECK":     stagingDiskLosses,
-		"KEEP_INCARNATION_ON_DISK":   stagingDiskLosses,
-		"SKIP_REPAIR":                stagingDiskLosses,
-		"REPAIR_FROM_OLD_VIEW":       stagingDiskLosses,
-		"COUNT_RETIRED_SERVER":       stagingDiskLosses,
-		"REMOVE_BEFORE_REPAIR":       stagingDiskLosses,
-		"DELETE_SURPLUS_KEYS":        stagingRecoveries,
-		"SEARCH_ACROSS_INCARNATIONS": stagingLossWithRecovery,
+		"SKIP_FENCE":                  fiveReplicasInPart,
+		"FENCE_ONE_TERM":              fiveReplicasInPart,
+		"PUBLISH_WITH_MINORITY":       stagingDiskLosses,
+		"SKIP_INCARNATION_CHECK":      stagingDiskLosses,
+		"KEEP_INCARNATION_ON_DISK":    stagingDiskLosses,
+		"SKIP_REPAIR":                 stagingDiskLosses,
+		"REPAIR_FROM_OLD_VIEW":        stagingDiskLosses,
+		"COUNT_RETIRED_SERVER":        stagingDiskLosses,
+		"REMOVE_BEFORE_REPAIR":        stagingDiskLosses,
+		"DELETE_SURPLUS_KEYS":         stagingRecoveries,
+		"SEARCH_ACROSS_INCARNATIONS":  stagingLossWithRecovery,
+		"MOUNT_BEFORE_COPY":           inheritingMount,
+		"EVICT_COPY":                  inheritingMount,
+		"DELETE_COPY_OF_LOST_PACK":    inheritingMount,
+		"RECORD_LOWER_NUMBER":         bundleWriters,
+		"REUSE_NUMBERS_AFTER_RESTORE": bundleRestore,
+		"COMPACT_WITHOUT_DEFERRED":    bundleRestore,
+		"COLLECT_BEFORE_AUDIT":        bundleRestore,
+		"SKIP_DELETION_RECORD":        bundleRestore,
+		"ADOPT_FOUND_OBJECT":          bundleRestore,
+		"AUDIT_NAMED_OBJECTS_ONLY":    bundleRestore,
 	}
-	models = []string{"backup.pml", "lease.pml", "publish.pml", "clone.pml", "collect.pml", "rejoin.pml", "stage.pml"}
+	models = []string{
+		"backup.pml", "lease.pml", "publish.pml", "clone.pml", "mount.pml", "collect.pml", "rejoin.pml", "stage.pml",
+		"inherit.pml", "backup_log.pml",
+	}
 )
 
 // runVerifier searches the model's state space under the given macros, and returns the verifier's report.
@@ -80,12 +98,19 @@ func TestModelsHold(t *testing.T) {
 	checks := [][]string{
 		{"lease.pml"}, {"publish.pml"}, {"clone.pml"}, {"collect.pml"}, {"backup.pml"}, {"rejoin.pml"},
 		{"clone.pml", "MEMORY_CLONE_COUNT=0"},
+		{"mount.pml"}, {"mount.pml", "ACTIVATION_COUNT=1"},
 		{"rejoin.pml", "REPLICA_COUNT=5", "CAMPAIGN_COUNT=1"},
 		append([]string{"rejoin.pml"}, fiveReplicasInPart...),
 		{"stage.pml"},
 		append([]string{"stage.pml"}, stagingDiskLosses...),
 		append([]string{"stage.pml"}, stagingRecoveries...),
 		append([]string{"stage.pml"}, stagingLossWithRecovery...),
+		{"inherit.pml"}, {"backup_log.pml"},
+		append([]string{"inherit.pml"}, inheritingMount...),
+		{"bundle.pml"},
+		append([]string{"bundle.pml"}, bundleWriters...),
+		append([]string{"bundle.pml", "PACK_COUNT=1"}, bundleRestore...),
+		append([]string{"bundle.pml", "DOUBT_COUNT=0"}, bundleRestore...),
 	}
 	if *isLong {
 		checks = append(checks,
@@ -93,6 +118,8 @@ func TestModelsHold(t *testing.T) {
 			[]string{"clone.pml", "RECONCILE_COUNT=4", "RESTART_COUNT=2"},
 			[]string{"rejoin.pml", "CAMPAIGN_COUNT=4"},
 			[]string{"rejoin.pml", "REPLICA_COUNT=5", "CAMPAIGN_COUNT=2"},
+			[]string{"bundle.pml", "WRITER_COUNT=2"},
+			append([]string{"bundle.pml"}, bundleRestore...),
 			[]string{"stage.pml", "RECOVERY_COUNT=2"},
 			[]string{"stage.pml", "SERVER_COUNT=3", "DISK_LOSS_COUNT=2", "RECOVERY_COUNT=0"},
 			[]string{"stage.pml", "FLUSH_COUNT=2", "RECOVERY_COUNT=0"},

@@ -12,7 +12,8 @@
  *
  * Properties:
  *   - Every pack of a held checkpoint is in the store or on a member, and a reader of both finds it.
- *   - Every pack of a checkpoint that may become a base is in the store, under a key that a reader tries.
+ *   - Every pack of a checkpoint that may become a base is in the store, under a key that a reader tries. That is the
+ *     rule for a host that copies no staged pack; inherit.pml has the others.
  *   - A restore loses no pack. A recovery loses only packs whose copy it did not keep, and ends with a complete head.
  *
  * The product of all bounds is too large, so the test varies the servers' faults and the store's separately.

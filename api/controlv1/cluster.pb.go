@@ -780,6 +780,104 @@ func (x *GetLeaderResponse) GetName() string {
 	return ""
 }
 
+type GetReadIndexRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *GetReadIndexRequest) Reset() {
+	*x = GetReadIndexRequest{}
+	mi := &file_tine_control_v1_cluster_proto_msgTypes[12]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *GetReadIndexRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*GetReadIndexRequest) ProtoMessage() {}
+
+func (x *GetReadIndexRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_tine_control_v1_cluster_proto_msgTypes[12]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use GetReadIndexRequest.ProtoReflect.Descriptor instead.
+func (*GetReadIndexRequest) Descriptor() ([]byte, []int) {
+	return file_tine_control_v1_cluster_proto_rawDescGZIP(), []int{12}
+}
+
+type GetReadIndexResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// A catalog of this generation that has this command has all that were acknowledged before the call.
+	Generation   uint64 `protobuf:"varint,1,opt,name=generation,proto3" json:"generation,omitempty"`
+	CommandIndex uint64 `protobuf:"varint,2,opt,name=command_index,json=commandIndex,proto3" json:"command_index,omitempty"`
+	// The clock on which ages are measured, in nanoseconds.
+	SteadyTime    int64 `protobuf:"varint,3,opt,name=steady_time,json=steadyTime,proto3" json:"steady_time,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *GetReadIndexResponse) Reset() {
+	*x = GetReadIndexResponse{}
+	mi := &file_tine_control_v1_cluster_proto_msgTypes[13]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *GetReadIndexResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*GetReadIndexResponse) ProtoMessage() {}
+
+func (x *GetReadIndexResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_tine_control_v1_cluster_proto_msgTypes[13]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use GetReadIndexResponse.ProtoReflect.Descriptor instead.
+func (*GetReadIndexResponse) Descriptor() ([]byte, []int) {
+	return file_tine_control_v1_cluster_proto_rawDescGZIP(), []int{13}
+}
+
+func (x *GetReadIndexResponse) GetGeneration() uint64 {
+	if x != nil {
+		return x.Generation
+	}
+	return 0
+}
+
+func (x *GetReadIndexResponse) GetCommandIndex() uint64 {
+	if x != nil {
+		return x.CommandIndex
+	}
+	return 0
+}
+
+func (x *GetReadIndexResponse) GetSteadyTime() int64 {
+	if x != nil {
+		return x.SteadyTime
+	}
+	return 0
+}
+
 type GetClusterStatusRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	unknownFields protoimpl.UnknownFields
@@ -788,7 +886,7 @@ type GetClusterStatusRequest struct {
 
 func (x *GetClusterStatusRequest) Reset() {
 	*x = GetClusterStatusRequest{}
-	mi := &file_tine_control_v1_cluster_proto_msgTypes[12]
+	mi := &file_tine_control_v1_cluster_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -800,7 +898,7 @@ func (x *GetClusterStatusRequest) String() string {
 func (*GetClusterStatusRequest) ProtoMessage() {}
 
 func (x *GetClusterStatusRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tine_control_v1_cluster_proto_msgTypes[12]
+	mi := &file_tine_control_v1_cluster_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -813,7 +911,7 @@ func (x *GetClusterStatusRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetClusterStatusRequest.ProtoReflect.Descriptor instead.
 func (*GetClusterStatusRequest) Descriptor() ([]byte, []int) {
-	return file_tine_control_v1_cluster_proto_rawDescGZIP(), []int{12}
+	return file_tine_control_v1_cluster_proto_rawDescGZIP(), []int{14}
 }
 
 type ServerStatus struct {
@@ -831,7 +929,7 @@ type ServerStatus struct {
 
 func (x *ServerStatus) Reset() {
 	*x = ServerStatus{}
-	mi := &file_tine_control_v1_cluster_proto_msgTypes[13]
+	mi := &file_tine_control_v1_cluster_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -843,7 +941,7 @@ func (x *ServerStatus) String() string {
 func (*ServerStatus) ProtoMessage() {}
 
 func (x *ServerStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_tine_control_v1_cluster_proto_msgTypes[13]
+	mi := &file_tine_control_v1_cluster_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -856,7 +954,7 @@ func (x *ServerStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ServerStatus.ProtoReflect.Descriptor instead.
 func (*ServerStatus) Descriptor() ([]byte, []int) {
-	return file_tine_control_v1_cluster_proto_rawDescGZIP(), []int{13}
+	return file_tine_control_v1_cluster_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *ServerStatus) GetName() string {
@@ -911,7 +1009,7 @@ type HostStatus struct {
 
 func (x *HostStatus) Reset() {
 	*x = HostStatus{}
-	mi := &file_tine_control_v1_cluster_proto_msgTypes[14]
+	mi := &file_tine_control_v1_cluster_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -923,7 +1021,7 @@ func (x *HostStatus) String() string {
 func (*HostStatus) ProtoMessage() {}
 
 func (x *HostStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_tine_control_v1_cluster_proto_msgTypes[14]
+	mi := &file_tine_control_v1_cluster_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -936,7 +1034,7 @@ func (x *HostStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HostStatus.ProtoReflect.Descriptor instead.
 func (*HostStatus) Descriptor() ([]byte, []int) {
-	return file_tine_control_v1_cluster_proto_rawDescGZIP(), []int{14}
+	return file_tine_control_v1_cluster_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *HostStatus) GetId() string {
@@ -1007,19 +1105,27 @@ type GetClusterStatusResponse struct {
 	StoreError string `protobuf:"bytes,13,opt,name=store_error,json=storeError,proto3" json:"store_error,omitempty"`
 	// The audit of the checkpoints from before a restore or recovery is in progress.
 	Auditing bool `protobuf:"varint,14,opt,name=auditing,proto3" json:"auditing,omitempty"`
-	// Checkpoints in which it found a pack missing, until they are collected.
+	// Checkpoints in which it or the scrub found data lost, until that is back or they are collected.
 	CorruptCheckpointCount uint64 `protobuf:"varint,15,opt,name=corrupt_checkpoint_count,json=corruptCheckpointCount,proto3" json:"corrupt_checkpoint_count,omitempty"`
 	// The first 100 of them that are retained, as NAME@SEQUENCE.
 	CorruptCheckpoints []string `protobuf:"bytes,16,rep,name=corrupt_checkpoints,json=corruptCheckpoints,proto3" json:"corrupt_checkpoints,omitempty"`
 	// Absent if no server has registered for staging.
-	Staging       *StagingStatus `protobuf:"bytes,17,opt,name=staging,proto3" json:"staging,omitempty"`
+	Staging *StagingStatus `protobuf:"bytes,17,opt,name=staging,proto3" json:"staging,omitempty"`
+	Scrub   *ScrubStatus   `protobuf:"bytes,30,opt,name=scrub,proto3" json:"scrub,omitempty"`
+	// The size of the leader's catalog, and the free space on its disk.
+	CatalogBytes  uint64 `protobuf:"varint,40,opt,name=catalog_bytes,json=catalogBytes,proto3" json:"catalog_bytes,omitempty"`
+	DiskFreeBytes uint64 `protobuf:"varint,41,opt,name=disk_free_bytes,json=diskFreeBytes,proto3" json:"disk_free_bytes,omitempty"`
+	// Over the last day, or the time for which the leader has run. It is absent in the first hour.
+	CatalogGrowthBytesPerDay *float64 `protobuf:"fixed64,42,opt,name=catalog_growth_bytes_per_day,json=catalogGrowthBytesPerDay,proto3,oneof" json:"catalog_growth_bytes_per_day,omitempty"`
+	// Absent if backups are off, or the catalog has never had a workspace.
+	Backup        *BackupStatus `protobuf:"bytes,50,opt,name=backup,proto3" json:"backup,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *GetClusterStatusResponse) Reset() {
 	*x = GetClusterStatusResponse{}
-	mi := &file_tine_control_v1_cluster_proto_msgTypes[15]
+	mi := &file_tine_control_v1_cluster_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1031,7 +1137,7 @@ func (x *GetClusterStatusResponse) String() string {
 func (*GetClusterStatusResponse) ProtoMessage() {}
 
 func (x *GetClusterStatusResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tine_control_v1_cluster_proto_msgTypes[15]
+	mi := &file_tine_control_v1_cluster_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1044,7 +1150,7 @@ func (x *GetClusterStatusResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetClusterStatusResponse.ProtoReflect.Descriptor instead.
 func (*GetClusterStatusResponse) Descriptor() ([]byte, []int) {
-	return file_tine_control_v1_cluster_proto_rawDescGZIP(), []int{15}
+	return file_tine_control_v1_cluster_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *GetClusterStatusResponse) GetClusterId() string {
@@ -1166,6 +1272,202 @@ func (x *GetClusterStatusResponse) GetStaging() *StagingStatus {
 	return nil
 }
 
+func (x *GetClusterStatusResponse) GetScrub() *ScrubStatus {
+	if x != nil {
+		return x.Scrub
+	}
+	return nil
+}
+
+func (x *GetClusterStatusResponse) GetCatalogBytes() uint64 {
+	if x != nil {
+		return x.CatalogBytes
+	}
+	return 0
+}
+
+func (x *GetClusterStatusResponse) GetDiskFreeBytes() uint64 {
+	if x != nil {
+		return x.DiskFreeBytes
+	}
+	return 0
+}
+
+func (x *GetClusterStatusResponse) GetCatalogGrowthBytesPerDay() float64 {
+	if x != nil && x.CatalogGrowthBytesPerDay != nil {
+		return *x.CatalogGrowthBytesPerDay
+	}
+	return 0
+}
+
+func (x *GetClusterStatusResponse) GetBackup() *BackupStatus {
+	if x != nil {
+		return x.Backup
+	}
+	return nil
+}
+
+// BackupStatus describes what `cluster restore` would get.
+type BackupStatus struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The time of the newest change that is backed up; absent until the leader has found or written a full copy.
+	NewestChangeAt *timestamppb.Timestamp `protobuf:"bytes,1,opt,name=newest_change_at,json=newestChangeAt,proto3" json:"newest_change_at,omitempty"`
+	// The age of the oldest change that is not backed up, or 0 if there is none.
+	LagSeconds float64 `protobuf:"fixed64,2,opt,name=lag_seconds,json=lagSeconds,proto3" json:"lag_seconds,omitempty"`
+	// Why the last write of changes or of a full copy has failed, unless a later one has succeeded.
+	Error         string `protobuf:"bytes,3,opt,name=error,proto3" json:"error,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *BackupStatus) Reset() {
+	*x = BackupStatus{}
+	mi := &file_tine_control_v1_cluster_proto_msgTypes[18]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *BackupStatus) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*BackupStatus) ProtoMessage() {}
+
+func (x *BackupStatus) ProtoReflect() protoreflect.Message {
+	mi := &file_tine_control_v1_cluster_proto_msgTypes[18]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use BackupStatus.ProtoReflect.Descriptor instead.
+func (*BackupStatus) Descriptor() ([]byte, []int) {
+	return file_tine_control_v1_cluster_proto_rawDescGZIP(), []int{18}
+}
+
+func (x *BackupStatus) GetNewestChangeAt() *timestamppb.Timestamp {
+	if x != nil {
+		return x.NewestChangeAt
+	}
+	return nil
+}
+
+func (x *BackupStatus) GetLagSeconds() float64 {
+	if x != nil {
+		return x.LagSeconds
+	}
+	return 0
+}
+
+func (x *BackupStatus) GetError() string {
+	if x != nil {
+		return x.Error
+	}
+	return ""
+}
+
+type ScrubStatus struct {
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Enabled bool                   `protobuf:"varint,1,opt,name=enabled,proto3" json:"enabled,omitempty"`
+	// A pass has begun and not ended.
+	Running bool `protobuf:"varint,2,opt,name=running,proto3" json:"running,omitempty"`
+	// The packs that the running pass has checked, or else the last one.
+	CheckedPackCount uint64 `protobuf:"varint,3,opt,name=checked_pack_count,json=checkedPackCount,proto3" json:"checked_pack_count,omitempty"`
+	// The time since the start of the last complete pass, and its duration. Any earlier loss has been found.
+	LastPassAgeSeconds *float64 `protobuf:"fixed64,4,opt,name=last_pass_age_seconds,json=lastPassAgeSeconds,proto3,oneof" json:"last_pass_age_seconds,omitempty"`
+	LastPassSeconds    *float64 `protobuf:"fixed64,5,opt,name=last_pass_seconds,json=lastPassSeconds,proto3,oneof" json:"last_pass_seconds,omitempty"`
+	// Packs that were missing, changed or unreadable at their last check.
+	SuspectPackCount uint64 `protobuf:"varint,6,opt,name=suspect_pack_count,json=suspectPackCount,proto3" json:"suspect_pack_count,omitempty"`
+	// The checkpoints that need such packs are being determined.
+	Searching     bool `protobuf:"varint,7,opt,name=searching,proto3" json:"searching,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ScrubStatus) Reset() {
+	*x = ScrubStatus{}
+	mi := &file_tine_control_v1_cluster_proto_msgTypes[19]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ScrubStatus) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ScrubStatus) ProtoMessage() {}
+
+func (x *ScrubStatus) ProtoReflect() protoreflect.Message {
+	mi := &file_tine_control_v1_cluster_proto_msgTypes[19]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ScrubStatus.ProtoReflect.Descriptor instead.
+func (*ScrubStatus) Descriptor() ([]byte, []int) {
+	return file_tine_control_v1_cluster_proto_rawDescGZIP(), []int{19}
+}
+
+func (x *ScrubStatus) GetEnabled() bool {
+	if x != nil {
+		return x.Enabled
+	}
+	return false
+}
+
+func (x *ScrubStatus) GetRunning() bool {
+	if x != nil {
+		return x.Running
+	}
+	return false
+}
+
+func (x *ScrubStatus) GetCheckedPackCount() uint64 {
+	if x != nil {
+		return x.CheckedPackCount
+	}
+	return 0
+}
+
+func (x *ScrubStatus) GetLastPassAgeSeconds() float64 {
+	if x != nil && x.LastPassAgeSeconds != nil {
+		return *x.LastPassAgeSeconds
+	}
+	return 0
+}
+
+func (x *ScrubStatus) GetLastPassSeconds() float64 {
+	if x != nil && x.LastPassSeconds != nil {
+		return *x.LastPassSeconds
+	}
+	return 0
+}
+
+func (x *ScrubStatus) GetSuspectPackCount() uint64 {
+	if x != nil {
+		return x.SuspectPackCount
+	}
+	return 0
+}
+
+func (x *ScrubStatus) GetSearching() bool {
+	if x != nil {
+		return x.Searching
+	}
+	return false
+}
+
 type RemoveHostRequest struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
 	RequestId string                 `protobuf:"bytes,1,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
@@ -1184,7 +1486,7 @@ type RemoveHostRequest struct {
 
 func (x *RemoveHostRequest) Reset() {
 	*x = RemoveHostRequest{}
-	mi := &file_tine_control_v1_cluster_proto_msgTypes[16]
+	mi := &file_tine_control_v1_cluster_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1196,7 +1498,7 @@ func (x *RemoveHostRequest) String() string {
 func (*RemoveHostRequest) ProtoMessage() {}
 
 func (x *RemoveHostRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tine_control_v1_cluster_proto_msgTypes[16]
+	mi := &file_tine_control_v1_cluster_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1209,7 +1511,7 @@ func (x *RemoveHostRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RemoveHostRequest.ProtoReflect.Descriptor instead.
 func (*RemoveHostRequest) Descriptor() ([]byte, []int) {
-	return file_tine_control_v1_cluster_proto_rawDescGZIP(), []int{16}
+	return file_tine_control_v1_cluster_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *RemoveHostRequest) GetRequestId() string {
@@ -1261,7 +1563,7 @@ type RemoveHostResponse struct {
 
 func (x *RemoveHostResponse) Reset() {
 	*x = RemoveHostResponse{}
-	mi := &file_tine_control_v1_cluster_proto_msgTypes[17]
+	mi := &file_tine_control_v1_cluster_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1273,7 +1575,7 @@ func (x *RemoveHostResponse) String() string {
 func (*RemoveHostResponse) ProtoMessage() {}
 
 func (x *RemoveHostResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tine_control_v1_cluster_proto_msgTypes[17]
+	mi := &file_tine_control_v1_cluster_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1286,7 +1588,7 @@ func (x *RemoveHostResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RemoveHostResponse.ProtoReflect.Descriptor instead.
 func (*RemoveHostResponse) Descriptor() ([]byte, []int) {
-	return file_tine_control_v1_cluster_proto_rawDescGZIP(), []int{17}
+	return file_tine_control_v1_cluster_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *RemoveHostResponse) GetHostIds() []string {
@@ -1327,7 +1629,7 @@ type AddServerRequest struct {
 
 func (x *AddServerRequest) Reset() {
 	*x = AddServerRequest{}
-	mi := &file_tine_control_v1_cluster_proto_msgTypes[18]
+	mi := &file_tine_control_v1_cluster_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1339,7 +1641,7 @@ func (x *AddServerRequest) String() string {
 func (*AddServerRequest) ProtoMessage() {}
 
 func (x *AddServerRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tine_control_v1_cluster_proto_msgTypes[18]
+	mi := &file_tine_control_v1_cluster_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1352,7 +1654,7 @@ func (x *AddServerRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AddServerRequest.ProtoReflect.Descriptor instead.
 func (*AddServerRequest) Descriptor() ([]byte, []int) {
-	return file_tine_control_v1_cluster_proto_rawDescGZIP(), []int{18}
+	return file_tine_control_v1_cluster_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *AddServerRequest) GetName() string {
@@ -1377,7 +1679,7 @@ type AddServerResponse struct {
 
 func (x *AddServerResponse) Reset() {
 	*x = AddServerResponse{}
-	mi := &file_tine_control_v1_cluster_proto_msgTypes[19]
+	mi := &file_tine_control_v1_cluster_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1389,7 +1691,7 @@ func (x *AddServerResponse) String() string {
 func (*AddServerResponse) ProtoMessage() {}
 
 func (x *AddServerResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tine_control_v1_cluster_proto_msgTypes[19]
+	mi := &file_tine_control_v1_cluster_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1402,7 +1704,7 @@ func (x *AddServerResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AddServerResponse.ProtoReflect.Descriptor instead.
 func (*AddServerResponse) Descriptor() ([]byte, []int) {
-	return file_tine_control_v1_cluster_proto_rawDescGZIP(), []int{19}
+	return file_tine_control_v1_cluster_proto_rawDescGZIP(), []int{23}
 }
 
 type RemoveServerRequest struct {
@@ -1414,7 +1716,7 @@ type RemoveServerRequest struct {
 
 func (x *RemoveServerRequest) Reset() {
 	*x = RemoveServerRequest{}
-	mi := &file_tine_control_v1_cluster_proto_msgTypes[20]
+	mi := &file_tine_control_v1_cluster_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1426,7 +1728,7 @@ func (x *RemoveServerRequest) String() string {
 func (*RemoveServerRequest) ProtoMessage() {}
 
 func (x *RemoveServerRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tine_control_v1_cluster_proto_msgTypes[20]
+	mi := &file_tine_control_v1_cluster_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1439,7 +1741,7 @@ func (x *RemoveServerRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RemoveServerRequest.ProtoReflect.Descriptor instead.
 func (*RemoveServerRequest) Descriptor() ([]byte, []int) {
-	return file_tine_control_v1_cluster_proto_rawDescGZIP(), []int{20}
+	return file_tine_control_v1_cluster_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *RemoveServerRequest) GetName() string {
@@ -1457,7 +1759,7 @@ type RemoveServerResponse struct {
 
 func (x *RemoveServerResponse) Reset() {
 	*x = RemoveServerResponse{}
-	mi := &file_tine_control_v1_cluster_proto_msgTypes[21]
+	mi := &file_tine_control_v1_cluster_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1469,7 +1771,7 @@ func (x *RemoveServerResponse) String() string {
 func (*RemoveServerResponse) ProtoMessage() {}
 
 func (x *RemoveServerResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tine_control_v1_cluster_proto_msgTypes[21]
+	mi := &file_tine_control_v1_cluster_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1482,7 +1784,7 @@ func (x *RemoveServerResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RemoveServerResponse.ProtoReflect.Descriptor instead.
 func (*RemoveServerResponse) Descriptor() ([]byte, []int) {
-	return file_tine_control_v1_cluster_proto_rawDescGZIP(), []int{21}
+	return file_tine_control_v1_cluster_proto_rawDescGZIP(), []int{25}
 }
 
 type BackupRequest struct {
@@ -1493,7 +1795,7 @@ type BackupRequest struct {
 
 func (x *BackupRequest) Reset() {
 	*x = BackupRequest{}
-	mi := &file_tine_control_v1_cluster_proto_msgTypes[22]
+	mi := &file_tine_control_v1_cluster_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1505,7 +1807,7 @@ func (x *BackupRequest) String() string {
 func (*BackupRequest) ProtoMessage() {}
 
 func (x *BackupRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tine_control_v1_cluster_proto_msgTypes[22]
+	mi := &file_tine_control_v1_cluster_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1518,7 +1820,7 @@ func (x *BackupRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BackupRequest.ProtoReflect.Descriptor instead.
 func (*BackupRequest) Descriptor() ([]byte, []int) {
-	return file_tine_control_v1_cluster_proto_rawDescGZIP(), []int{22}
+	return file_tine_control_v1_cluster_proto_rawDescGZIP(), []int{26}
 }
 
 type BackupResponse struct {
@@ -1533,7 +1835,7 @@ type BackupResponse struct {
 
 func (x *BackupResponse) Reset() {
 	*x = BackupResponse{}
-	mi := &file_tine_control_v1_cluster_proto_msgTypes[23]
+	mi := &file_tine_control_v1_cluster_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1545,7 +1847,7 @@ func (x *BackupResponse) String() string {
 func (*BackupResponse) ProtoMessage() {}
 
 func (x *BackupResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tine_control_v1_cluster_proto_msgTypes[23]
+	mi := &file_tine_control_v1_cluster_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1558,7 +1860,7 @@ func (x *BackupResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BackupResponse.ProtoReflect.Descriptor instead.
 func (*BackupResponse) Descriptor() ([]byte, []int) {
-	return file_tine_control_v1_cluster_proto_rawDescGZIP(), []int{23}
+	return file_tine_control_v1_cluster_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *BackupResponse) GetName() string {
@@ -1635,7 +1937,15 @@ const file_tine_control_v1_cluster_proto_rawDesc = "" +
 	"leaderName\x12%\n" +
 	"\x0eleader_address\x18\x03 \x01(\tR\rleaderAddress\x12\x1b\n" +
 	"\tis_leader\x18\x04 \x01(\bR\bisLeader\x12\x12\n" +
-	"\x04name\x18\x05 \x01(\tR\x04name\"\x19\n" +
+	"\x04name\x18\x05 \x01(\tR\x04name\"\x15\n" +
+	"\x13GetReadIndexRequest\"|\n" +
+	"\x14GetReadIndexResponse\x12\x1e\n" +
+	"\n" +
+	"generation\x18\x01 \x01(\x04R\n" +
+	"generation\x12#\n" +
+	"\rcommand_index\x18\x02 \x01(\x04R\fcommandIndex\x12\x1f\n" +
+	"\vsteady_time\x18\x03 \x01(\x03R\n" +
+	"steadyTime\"\x19\n" +
 	"\x17GetClusterStatusRequest\"\xa1\x01\n" +
 	"\fServerStatus\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x18\n" +
@@ -1653,7 +1963,7 @@ const file_tine_control_v1_cluster_proto_rawDesc = "" +
 	"\x06lapsed\x18\x05 \x01(\bR\x06lapsed\x12\x1f\n" +
 	"\vmount_count\x18\x06 \x01(\x04R\n" +
 	"mountCount\x12!\n" +
-	"\fidle_seconds\x18\a \x01(\x01R\vidleSeconds\"\xc9\x05\n" +
+	"\fidle_seconds\x18\a \x01(\x01R\vidleSeconds\"\xe7\a\n" +
 	"\x18GetClusterStatusResponse\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\tR\tclusterId\x12\x1f\n" +
@@ -1677,7 +1987,28 @@ const file_tine_control_v1_cluster_proto_rawDesc = "" +
 	"\bauditing\x18\x0e \x01(\bR\bauditing\x128\n" +
 	"\x18corrupt_checkpoint_count\x18\x0f \x01(\x04R\x16corruptCheckpointCount\x12/\n" +
 	"\x13corrupt_checkpoints\x18\x10 \x03(\tR\x12corruptCheckpoints\x128\n" +
-	"\astaging\x18\x11 \x01(\v2\x1e.tine.control.v1.StagingStatusR\astaging\"\xc8\x01\n" +
+	"\astaging\x18\x11 \x01(\v2\x1e.tine.control.v1.StagingStatusR\astaging\x122\n" +
+	"\x05scrub\x18\x1e \x01(\v2\x1c.tine.control.v1.ScrubStatusR\x05scrub\x12#\n" +
+	"\rcatalog_bytes\x18( \x01(\x04R\fcatalogBytes\x12&\n" +
+	"\x0fdisk_free_bytes\x18) \x01(\x04R\rdiskFreeBytes\x12C\n" +
+	"\x1ccatalog_growth_bytes_per_day\x18* \x01(\x01H\x00R\x18catalogGrowthBytesPerDay\x88\x01\x01\x125\n" +
+	"\x06backup\x182 \x01(\v2\x1d.tine.control.v1.BackupStatusR\x06backupB\x1f\n" +
+	"\x1d_catalog_growth_bytes_per_day\"\x8b\x01\n" +
+	"\fBackupStatus\x12D\n" +
+	"\x10newest_change_at\x18\x01 \x01(\v2\x1a.google.protobuf.TimestampR\x0enewestChangeAt\x12\x1f\n" +
+	"\vlag_seconds\x18\x02 \x01(\x01R\n" +
+	"lagSeconds\x12\x14\n" +
+	"\x05error\x18\x03 \x01(\tR\x05error\"\xd4\x02\n" +
+	"\vScrubStatus\x12\x18\n" +
+	"\aenabled\x18\x01 \x01(\bR\aenabled\x12\x18\n" +
+	"\arunning\x18\x02 \x01(\bR\arunning\x12,\n" +
+	"\x12checked_pack_count\x18\x03 \x01(\x04R\x10checkedPackCount\x126\n" +
+	"\x15last_pass_age_seconds\x18\x04 \x01(\x01H\x00R\x12lastPassAgeSeconds\x88\x01\x01\x12/\n" +
+	"\x11last_pass_seconds\x18\x05 \x01(\x01H\x01R\x0flastPassSeconds\x88\x01\x01\x12,\n" +
+	"\x12suspect_pack_count\x18\x06 \x01(\x04R\x10suspectPackCount\x12\x1c\n" +
+	"\tsearching\x18\a \x01(\bR\tsearchingB\x18\n" +
+	"\x16_last_pass_age_secondsB\x14\n" +
+	"\x12_last_pass_seconds\"\xc8\x01\n" +
 	"\x11RemoveHostRequest\x12\x1d\n" +
 	"\n" +
 	"request_id\x18\x01 \x01(\tR\trequestId\x12\x12\n" +
@@ -1725,7 +2056,7 @@ func file_tine_control_v1_cluster_proto_rawDescGZIP() []byte {
 }
 
 var file_tine_control_v1_cluster_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_tine_control_v1_cluster_proto_msgTypes = make([]protoimpl.MessageInfo, 24)
+var file_tine_control_v1_cluster_proto_msgTypes = make([]protoimpl.MessageInfo, 28)
 var file_tine_control_v1_cluster_proto_goTypes = []any{
 	(PackState)(0),                   // 0: tine.control.v1.PackState
 	(*CollectRequest)(nil),           // 1: tine.control.v1.CollectRequest
@@ -1740,36 +2071,43 @@ var file_tine_control_v1_cluster_proto_goTypes = []any{
 	(*ConfirmPackResponse)(nil),      // 10: tine.control.v1.ConfirmPackResponse
 	(*GetLeaderRequest)(nil),         // 11: tine.control.v1.GetLeaderRequest
 	(*GetLeaderResponse)(nil),        // 12: tine.control.v1.GetLeaderResponse
-	(*GetClusterStatusRequest)(nil),  // 13: tine.control.v1.GetClusterStatusRequest
-	(*ServerStatus)(nil),             // 14: tine.control.v1.ServerStatus
-	(*HostStatus)(nil),               // 15: tine.control.v1.HostStatus
-	(*GetClusterStatusResponse)(nil), // 16: tine.control.v1.GetClusterStatusResponse
-	(*RemoveHostRequest)(nil),        // 17: tine.control.v1.RemoveHostRequest
-	(*RemoveHostResponse)(nil),       // 18: tine.control.v1.RemoveHostResponse
-	(*AddServerRequest)(nil),         // 19: tine.control.v1.AddServerRequest
-	(*AddServerResponse)(nil),        // 20: tine.control.v1.AddServerResponse
-	(*RemoveServerRequest)(nil),      // 21: tine.control.v1.RemoveServerRequest
-	(*RemoveServerResponse)(nil),     // 22: tine.control.v1.RemoveServerResponse
-	(*BackupRequest)(nil),            // 23: tine.control.v1.BackupRequest
-	(*BackupResponse)(nil),           // 24: tine.control.v1.BackupResponse
-	(*PackID)(nil),                   // 25: tine.control.v1.PackID
-	(*StagingStatus)(nil),            // 26: tine.control.v1.StagingStatus
-	(*durationpb.Duration)(nil),      // 27: google.protobuf.Duration
-	(*timestamppb.Timestamp)(nil),    // 28: google.protobuf.Timestamp
+	(*GetReadIndexRequest)(nil),      // 13: tine.control.v1.GetReadIndexRequest
+	(*GetReadIndexResponse)(nil),     // 14: tine.control.v1.GetReadIndexResponse
+	(*GetClusterStatusRequest)(nil),  // 15: tine.control.v1.GetClusterStatusRequest
+	(*ServerStatus)(nil),             // 16: tine.control.v1.ServerStatus
+	(*HostStatus)(nil),               // 17: tine.control.v1.HostStatus
+	(*GetClusterStatusResponse)(nil), // 18: tine.control.v1.GetClusterStatusResponse
+	(*BackupStatus)(nil),             // 19: tine.control.v1.BackupStatus
+	(*ScrubStatus)(nil),              // 20: tine.control.v1.ScrubStatus
+	(*RemoveHostRequest)(nil),        // 21: tine.control.v1.RemoveHostRequest
+	(*RemoveHostResponse)(nil),       // 22: tine.control.v1.RemoveHostResponse
+	(*AddServerRequest)(nil),         // 23: tine.control.v1.AddServerRequest
+	(*AddServerResponse)(nil),        // 24: tine.control.v1.AddServerResponse
+	(*RemoveServerRequest)(nil),      // 25: tine.control.v1.RemoveServerRequest
+	(*RemoveServerResponse)(nil),     // 26: tine.control.v1.RemoveServerResponse
+	(*BackupRequest)(nil),            // 27: tine.control.v1.BackupRequest
+	(*BackupResponse)(nil),           // 28: tine.control.v1.BackupResponse
+	(*PackID)(nil),                   // 29: tine.control.v1.PackID
+	(*StagingStatus)(nil),            // 30: tine.control.v1.StagingStatus
+	(*timestamppb.Timestamp)(nil),    // 31: google.protobuf.Timestamp
+	(*durationpb.Duration)(nil),      // 32: google.protobuf.Duration
 }
 var file_tine_control_v1_cluster_proto_depIdxs = []int32{
-	25, // 0: tine.control.v1.ConfirmPackRequest.id:type_name -> tine.control.v1.PackID
+	29, // 0: tine.control.v1.ConfirmPackRequest.id:type_name -> tine.control.v1.PackID
 	0,  // 1: tine.control.v1.ConfirmPackResponse.state:type_name -> tine.control.v1.PackState
-	14, // 2: tine.control.v1.GetClusterStatusResponse.servers:type_name -> tine.control.v1.ServerStatus
-	15, // 3: tine.control.v1.GetClusterStatusResponse.hosts:type_name -> tine.control.v1.HostStatus
-	26, // 4: tine.control.v1.GetClusterStatusResponse.staging:type_name -> tine.control.v1.StagingStatus
-	27, // 5: tine.control.v1.RemoveHostRequest.lapsed_for:type_name -> google.protobuf.Duration
-	28, // 6: tine.control.v1.BackupResponse.created_at:type_name -> google.protobuf.Timestamp
-	7,  // [7:7] is the sub-list for method output_type
-	7,  // [7:7] is the sub-list for method input_type
-	7,  // [7:7] is the sub-list for extension type_name
-	7,  // [7:7] is the sub-list for extension extendee
-	0,  // [0:7] is the sub-list for field type_name
+	16, // 2: tine.control.v1.GetClusterStatusResponse.servers:type_name -> tine.control.v1.ServerStatus
+	17, // 3: tine.control.v1.GetClusterStatusResponse.hosts:type_name -> tine.control.v1.HostStatus
+	30, // 4: tine.control.v1.GetClusterStatusResponse.staging:type_name -> tine.control.v1.StagingStatus
+	20, // 5: tine.control.v1.GetClusterStatusResponse.scrub:type_name -> tine.control.v1.ScrubStatus
+	19, // 6: tine.control.v1.GetClusterStatusResponse.backup:type_name -> tine.control.v1.BackupStatus
+	31, // 7: tine.control.v1.BackupStatus.newest_change_at:type_name -> google.protobuf.Timestamp
+	32, // 8: tine.control.v1.RemoveHostRequest.lapsed_for:type_name -> google.protobuf.Duration
+	31, // 9: tine.control.v1.BackupResponse.created_at:type_name -> google.protobuf.Timestamp
+	10, // [10:10] is the sub-list for method output_type
+	10, // [10:10] is the sub-list for method input_type
+	10, // [10:10] is the sub-list for extension type_name
+	10, // [10:10] is the sub-list for extension extendee
+	0,  // [0:10] is the sub-list for field type_name
 }
 
 func init() { file_tine_control_v1_cluster_proto_init() }
@@ -1779,13 +2117,15 @@ func file_tine_control_v1_cluster_proto_init() {
 	}
 	file_tine_control_v1_staging_proto_init()
 	file_tine_control_v1_types_proto_init()
+	file_tine_control_v1_cluster_proto_msgTypes[17].OneofWrappers = []any{}
+	file_tine_control_v1_cluster_proto_msgTypes[19].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_tine_control_v1_cluster_proto_rawDesc), len(file_tine_control_v1_cluster_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   24,
+			NumMessages:   28,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -24,7 +24,7 @@ var File_tine_control_v1_control_proto protoreflect.FileDescriptor
 
 const file_tine_control_v1_control_proto_rawDesc = "" +
 	"\n" +
-	"\x1dtine/control/v1/control.proto\x12\x0ftine.control.v1\x1a\x1dtine/control/v1/cluster.proto\x1a\x1btine/control/v1/lease.proto\x1a\x1dtine/control/v1/staging.proto\x1a\x1ftine/control/v1/workspace.proto2\xe8\x16\n" +
+	"\x1dtine/control/v1/control.proto\x12\x0ftine.control.v1\x1a\x1dtine/control/v1/cluster.proto\x1a\x1btine/control/v1/event.proto\x1a\x1dtine/control/v1/gateway.proto\x1a\x1btine/control/v1/lease.proto\x1a\x1ftine/control/v1/retention.proto\x1a\x1btine/control/v1/scrub.proto\x1a\x1dtine/control/v1/staging.proto\x1a\x1ftine/control/v1/workspace.proto2\x9e\x1f\n" +
 	"\x0eControlService\x12F\n" +
 	"\x05Renew\x12\x1d.tine.control.v1.RenewRequest\x1a\x1e.tine.control.v1.RenewResponse\x12R\n" +
 	"\tReconcile\x12!.tine.control.v1.ReconcileRequest\x1a\".tine.control.v1.ReconcileResponse\x12C\n" +
@@ -40,23 +40,36 @@ const file_tine_control_v1_control_proto_rawDesc = "" +
 	"\x11ConfirmCheckpoint\x12).tine.control.v1.ConfirmCheckpointRequest\x1a*.tine.control.v1.ConfirmCheckpointResponse\x12^\n" +
 	"\rLookupRequest\x12%.tine.control.v1.LookupRequestRequest\x1a&.tine.control.v1.LookupRequestResponse\x12d\n" +
 	"\x0fRegisterStaging\x12'.tine.control.v1.RegisterStagingRequest\x1a(.tine.control.v1.RegisterStagingResponse\x12[\n" +
-	"\fRecordStored\x12$.tine.control.v1.RecordStoredRequest\x1a%.tine.control.v1.RecordStoredResponse\x12^\n" +
-	"\rWaitForStored\x12%.tine.control.v1.WaitForStoredRequest\x1a&.tine.control.v1.WaitForStoredResponse\x12L\n" +
+	"\fRecordStored\x12$.tine.control.v1.RecordStoredRequest\x1a%.tine.control.v1.RecordStoredResponse\x12X\n" +
+	"\vCheckCopies\x12#.tine.control.v1.CheckCopiesRequest\x1a$.tine.control.v1.CheckCopiesResponse\x12^\n" +
+	"\rWaitForStored\x12%.tine.control.v1.WaitForStoredRequest\x1a&.tine.control.v1.WaitForStoredResponse\x12m\n" +
+	"\x12ReportSuspectPacks\x12*.tine.control.v1.ReportSuspectPacksRequest\x1a+.tine.control.v1.ReportSuspectPacksResponse\x12g\n" +
+	"\x10FindSuspectPacks\x12(.tine.control.v1.FindSuspectPacksRequest\x1a).tine.control.v1.FindSuspectPacksResponse\x12L\n" +
 	"\aResolve\x12\x1f.tine.control.v1.ResolveRequest\x1a .tine.control.v1.ResolveResponse\x12d\n" +
 	"\x0fListCheckpoints\x12'.tine.control.v1.ListCheckpointsRequest\x1a(.tine.control.v1.ListCheckpointsResponse\x12a\n" +
-	"\x0eListWorkspaces\x12&.tine.control.v1.ListWorkspacesRequest\x1a'.tine.control.v1.ListWorkspacesResponse\x12[\n" +
+	"\x0eListWorkspaces\x12&.tine.control.v1.ListWorkspacesRequest\x1a'.tine.control.v1.ListWorkspacesResponse\x12U\n" +
+	"\n" +
+	"ListEvents\x12\".tine.control.v1.ListEventsRequest\x1a#.tine.control.v1.ListEventsResponse\x12[\n" +
 	"\fListRetained\x12$.tine.control.v1.ListRetainedRequest\x1a%.tine.control.v1.ListRetainedResponse\x12d\n" +
 	"\x0fDeleteWorkspace\x12'.tine.control.v1.DeleteWorkspaceRequest\x1a(.tine.control.v1.DeleteWorkspaceResponse\x12a\n" +
 	"\x0eDeleteMatching\x12&.tine.control.v1.DeleteMatchingRequest\x1a'.tine.control.v1.DeleteMatchingResponse\x12U\n" +
 	"\n" +
-	"SetOptions\x12\".tine.control.v1.SetOptionsRequest\x1a#.tine.control.v1.SetOptionsResponse\x12L\n" +
+	"SetOptions\x12\".tine.control.v1.SetOptionsRequest\x1a#.tine.control.v1.SetOptionsResponse\x12O\n" +
+	"\bGetFleet\x12 .tine.control.v1.GetFleetRequest\x1a!.tine.control.v1.GetFleetResponse\x12B\n" +
+	"\tBindRoute\x12\x1d.tine.control.v1.RouteRequest\x1a\x16.tine.control.v1.Route\x12B\n" +
+	"\tFindRoute\x12\x1d.tine.control.v1.RouteRequest\x1a\x16.tine.control.v1.Route\x12X\n" +
+	"\vRevokeToken\x12#.tine.control.v1.RevokeTokenRequest\x1a$.tine.control.v1.RevokeTokenResponse\x12L\n" +
 	"\aCollect\x12\x1f.tine.control.v1.CollectRequest\x1a .tine.control.v1.CollectResponse\x12^\n" +
-	"\rSetCollection\x12%.tine.control.v1.SetCollectionRequest\x1a&.tine.control.v1.SetCollectionResponse\x12R\n" +
+	"\rSetCollection\x12%.tine.control.v1.SetCollectionRequest\x1a&.tine.control.v1.SetCollectionResponse\x12[\n" +
+	"\fSetRetention\x12$.tine.control.v1.SetRetentionRequest\x1a%.tine.control.v1.SetRetentionResponse\x12^\n" +
+	"\rListRetention\x12%.tine.control.v1.ListRetentionRequest\x1a&.tine.control.v1.ListRetentionResponse\x12^\n" +
+	"\rPlanRetention\x12%.tine.control.v1.PlanRetentionRequest\x1a&.tine.control.v1.PlanRetentionResponse\x12R\n" +
 	"\tFindProbe\x12!.tine.control.v1.FindProbeRequest\x1a\".tine.control.v1.FindProbeResponse\x12U\n" +
 	"\n" +
 	"ClaimStore\x12\".tine.control.v1.ClaimStoreRequest\x1a#.tine.control.v1.ClaimStoreResponse\x12X\n" +
 	"\vConfirmPack\x12#.tine.control.v1.ConfirmPackRequest\x1a$.tine.control.v1.ConfirmPackResponse\x12R\n" +
-	"\tGetLeader\x12!.tine.control.v1.GetLeaderRequest\x1a\".tine.control.v1.GetLeaderResponse\x12g\n" +
+	"\tGetLeader\x12!.tine.control.v1.GetLeaderRequest\x1a\".tine.control.v1.GetLeaderResponse\x12[\n" +
+	"\fGetReadIndex\x12$.tine.control.v1.GetReadIndexRequest\x1a%.tine.control.v1.GetReadIndexResponse\x12g\n" +
 	"\x10GetClusterStatus\x12(.tine.control.v1.GetClusterStatusRequest\x1a).tine.control.v1.GetClusterStatusResponse\x12U\n" +
 	"\n" +
 	"RemoveHost\x12\".tine.control.v1.RemoveHostRequest\x1a#.tine.control.v1.RemoveHostResponse\x12R\n" +
@@ -65,72 +78,94 @@ const file_tine_control_v1_control_proto_rawDesc = "" +
 	"\x06Backup\x12\x1e.tine.control.v1.BackupRequest\x1a\x1f.tine.control.v1.BackupResponseB5Z3github.com/nuvola-labs/tine/api/controlv1;controlv1b\x06proto3"
 
 var file_tine_control_v1_control_proto_goTypes = []any{
-	(*RenewRequest)(nil),              // 0: tine.control.v1.RenewRequest
-	(*ReconcileRequest)(nil),          // 1: tine.control.v1.ReconcileRequest
-	(*ForkRequest)(nil),               // 2: tine.control.v1.ForkRequest
-	(*AcquireRequest)(nil),            // 3: tine.control.v1.AcquireRequest
-	(*PinRequest)(nil),                // 4: tine.control.v1.PinRequest
-	(*ActivateRequest)(nil),           // 5: tine.control.v1.ActivateRequest
-	(*ReleaseRequest)(nil),            // 6: tine.control.v1.ReleaseRequest
-	(*PublishRequest)(nil),            // 7: tine.control.v1.PublishRequest
-	(*RetainHeadRequest)(nil),         // 8: tine.control.v1.RetainHeadRequest
-	(*ConfirmLeaseRequest)(nil),       // 9: tine.control.v1.ConfirmLeaseRequest
-	(*ConfirmCheckpointRequest)(nil),  // 10: tine.control.v1.ConfirmCheckpointRequest
-	(*LookupRequestRequest)(nil),      // 11: tine.control.v1.LookupRequestRequest
-	(*RegisterStagingRequest)(nil),    // 12: tine.control.v1.RegisterStagingRequest
-	(*RecordStoredRequest)(nil),       // 13: tine.control.v1.RecordStoredRequest
-	(*WaitForStoredRequest)(nil),      // 14: tine.control.v1.WaitForStoredRequest
-	(*ResolveRequest)(nil),            // 15: tine.control.v1.ResolveRequest
-	(*ListCheckpointsRequest)(nil),    // 16: tine.control.v1.ListCheckpointsRequest
-	(*ListWorkspacesRequest)(nil),     // 17: tine.control.v1.ListWorkspacesRequest
-	(*ListRetainedRequest)(nil),       // 18: tine.control.v1.ListRetainedRequest
-	(*DeleteWorkspaceRequest)(nil),    // 19: tine.control.v1.DeleteWorkspaceRequest
-	(*DeleteMatchingRequest)(nil),     // 20: tine.control.v1.DeleteMatchingRequest
-	(*SetOptionsRequest)(nil),         // 21: tine.control.v1.SetOptionsRequest
-	(*CollectRequest)(nil),            // 22: tine.control.v1.CollectRequest
-	(*SetCollectionRequest)(nil),      // 23: tine.control.v1.SetCollectionRequest
-	(*FindProbeRequest)(nil),          // 24: tine.control.v1.FindProbeRequest
-	(*ClaimStoreRequest)(nil),         // 25: tine.control.v1.ClaimStoreRequest
-	(*ConfirmPackRequest)(nil),        // 26: tine.control.v1.ConfirmPackRequest
-	(*GetLeaderRequest)(nil),          // 27: tine.control.v1.GetLeaderRequest
-	(*GetClusterStatusRequest)(nil),   // 28: tine.control.v1.GetClusterStatusRequest
-	(*RemoveHostRequest)(nil),         // 29: tine.control.v1.RemoveHostRequest
-	(*AddServerRequest)(nil),          // 30: tine.control.v1.AddServerRequest
-	(*RemoveServerRequest)(nil),       // 31: tine.control.v1.RemoveServerRequest
-	(*BackupRequest)(nil),             // 32: tine.control.v1.BackupRequest
-	(*RenewResponse)(nil),             // 33: tine.control.v1.RenewResponse
-	(*ReconcileResponse)(nil),         // 34: tine.control.v1.ReconcileResponse
-	(*ForkResponse)(nil),              // 35: tine.control.v1.ForkResponse
-	(*AcquireResponse)(nil),           // 36: tine.control.v1.AcquireResponse
-	(*PinResponse)(nil),               // 37: tine.control.v1.PinResponse
-	(*ActivateResponse)(nil),          // 38: tine.control.v1.ActivateResponse
-	(*ReleaseResponse)(nil),           // 39: tine.control.v1.ReleaseResponse
-	(*PublishResponse)(nil),           // 40: tine.control.v1.PublishResponse
-	(*RetainHeadResponse)(nil),        // 41: tine.control.v1.RetainHeadResponse
-	(*ConfirmLeaseResponse)(nil),      // 42: tine.control.v1.ConfirmLeaseResponse
-	(*ConfirmCheckpointResponse)(nil), // 43: tine.control.v1.ConfirmCheckpointResponse
-	(*LookupRequestResponse)(nil),     // 44: tine.control.v1.LookupRequestResponse
-	(*RegisterStagingResponse)(nil),   // 45: tine.control.v1.RegisterStagingResponse
-	(*RecordStoredResponse)(nil),      // 46: tine.control.v1.RecordStoredResponse
-	(*WaitForStoredResponse)(nil),     // 47: tine.control.v1.WaitForStoredResponse
-	(*ResolveResponse)(nil),           // 48: tine.control.v1.ResolveResponse
-	(*ListCheckpointsResponse)(nil),   // 49: tine.control.v1.ListCheckpointsResponse
-	(*ListWorkspacesResponse)(nil),    // 50: tine.control.v1.ListWorkspacesResponse
-	(*ListRetainedResponse)(nil),      // 51: tine.control.v1.ListRetainedResponse
-	(*DeleteWorkspaceResponse)(nil),   // 52: tine.control.v1.DeleteWorkspaceResponse
-	(*DeleteMatchingResponse)(nil),    // 53: tine.control.v1.DeleteMatchingResponse
-	(*SetOptionsResponse)(nil),        // 54: tine.control.v1.SetOptionsResponse
-	(*CollectResponse)(nil),           // 55: tine.control.v1.CollectResponse
-	(*SetCollectionResponse)(nil),     // 56: tine.control.v1.SetCollectionResponse
-	(*FindProbeResponse)(nil),         // 57: tine.control.v1.FindProbeResponse
-	(*ClaimStoreResponse)(nil),        // 58: tine.control.v1.ClaimStoreResponse
-	(*ConfirmPackResponse)(nil),       // 59: tine.control.v1.ConfirmPackResponse
-	(*GetLeaderResponse)(nil),         // 60: tine.control.v1.GetLeaderResponse
-	(*GetClusterStatusResponse)(nil),  // 61: tine.control.v1.GetClusterStatusResponse
-	(*RemoveHostResponse)(nil),        // 62: tine.control.v1.RemoveHostResponse
-	(*AddServerResponse)(nil),         // 63: tine.control.v1.AddServerResponse
-	(*RemoveServerResponse)(nil),      // 64: tine.control.v1.RemoveServerResponse
-	(*BackupResponse)(nil),            // 65: tine.control.v1.BackupResponse
+	(*RenewRequest)(nil),               // 0: tine.control.v1.RenewRequest
+	(*ReconcileRequest)(nil),           // 1: tine.control.v1.ReconcileRequest
+	(*ForkRequest)(nil),                // 2: tine.control.v1.ForkRequest
+	(*AcquireRequest)(nil),             // 3: tine.control.v1.AcquireRequest
+	(*PinRequest)(nil),                 // 4: tine.control.v1.PinRequest
+	(*ActivateRequest)(nil),            // 5: tine.control.v1.ActivateRequest
+	(*ReleaseRequest)(nil),             // 6: tine.control.v1.ReleaseRequest
+	(*PublishRequest)(nil),             // 7: tine.control.v1.PublishRequest
+	(*RetainHeadRequest)(nil),          // 8: tine.control.v1.RetainHeadRequest
+	(*ConfirmLeaseRequest)(nil),        // 9: tine.control.v1.ConfirmLeaseRequest
+	(*ConfirmCheckpointRequest)(nil),   // 10: tine.control.v1.ConfirmCheckpointRequest
+	(*LookupRequestRequest)(nil),       // 11: tine.control.v1.LookupRequestRequest
+	(*RegisterStagingRequest)(nil),     // 12: tine.control.v1.RegisterStagingRequest
+	(*RecordStoredRequest)(nil),        // 13: tine.control.v1.RecordStoredRequest
+	(*CheckCopiesRequest)(nil),         // 14: tine.control.v1.CheckCopiesRequest
+	(*WaitForStoredRequest)(nil),       // 15: tine.control.v1.WaitForStoredRequest
+	(*ReportSuspectPacksRequest)(nil),  // 16: tine.control.v1.ReportSuspectPacksRequest
+	(*FindSuspectPacksRequest)(nil),    // 17: tine.control.v1.FindSuspectPacksRequest
+	(*ResolveRequest)(nil),             // 18: tine.control.v1.ResolveRequest
+	(*ListCheckpointsRequest)(nil),     // 19: tine.control.v1.ListCheckpointsRequest
+	(*ListWorkspacesRequest)(nil),      // 20: tine.control.v1.ListWorkspacesRequest
+	(*ListEventsRequest)(nil),          // 21: tine.control.v1.ListEventsRequest
+	(*ListRetainedRequest)(nil),        // 22: tine.control.v1.ListRetainedRequest
+	(*DeleteWorkspaceRequest)(nil),     // 23: tine.control.v1.DeleteWorkspaceRequest
+	(*DeleteMatchingRequest)(nil),      // 24: tine.control.v1.DeleteMatchingRequest
+	(*SetOptionsRequest)(nil),          // 25: tine.control.v1.SetOptionsRequest
+	(*GetFleetRequest)(nil),            // 26: tine.control.v1.GetFleetRequest
+	(*RouteRequest)(nil),               // 27: tine.control.v1.RouteRequest
+	(*RevokeTokenRequest)(nil),         // 28: tine.control.v1.RevokeTokenRequest
+	(*CollectRequest)(nil),             // 29: tine.control.v1.CollectRequest
+	(*SetCollectionRequest)(nil),       // 30: tine.control.v1.SetCollectionRequest
+	(*SetRetentionRequest)(nil),        // 31: tine.control.v1.SetRetentionRequest
+	(*ListRetentionRequest)(nil),       // 32: tine.control.v1.ListRetentionRequest
+	(*PlanRetentionRequest)(nil),       // 33: tine.control.v1.PlanRetentionRequest
+	(*FindProbeRequest)(nil),           // 34: tine.control.v1.FindProbeRequest
+	(*ClaimStoreRequest)(nil),          // 35: tine.control.v1.ClaimStoreRequest
+	(*ConfirmPackRequest)(nil),         // 36: tine.control.v1.ConfirmPackRequest
+	(*GetLeaderRequest)(nil),           // 37: tine.control.v1.GetLeaderRequest
+	(*GetReadIndexRequest)(nil),        // 38: tine.control.v1.GetReadIndexRequest
+	(*GetClusterStatusRequest)(nil),    // 39: tine.control.v1.GetClusterStatusRequest
+	(*RemoveHostRequest)(nil),          // 40: tine.control.v1.RemoveHostRequest
+	(*AddServerRequest)(nil),           // 41: tine.control.v1.AddServerRequest
+	(*RemoveServerRequest)(nil),        // 42: tine.control.v1.RemoveServerRequest
+	(*BackupRequest)(nil),              // 43: tine.control.v1.BackupRequest
+	(*RenewResponse)(nil),              // 44: tine.control.v1.RenewResponse
+	(*ReconcileResponse)(nil),          // 45: tine.control.v1.ReconcileResponse
+	(*ForkResponse)(nil),               // 46: tine.control.v1.ForkResponse
+	(*AcquireResponse)(nil),            // 47: tine.control.v1.AcquireResponse
+	(*PinResponse)(nil),                // 48: tine.control.v1.PinResponse
+	(*ActivateResponse)(nil),           // 49: tine.control.v1.ActivateResponse
+	(*ReleaseResponse)(nil),            // 50: tine.control.v1.ReleaseResponse
+	(*PublishResponse)(nil),            // 51: tine.control.v1.PublishResponse
+	(*RetainHeadResponse)(nil),         // 52: tine.control.v1.RetainHeadResponse
+	(*ConfirmLeaseResponse)(nil),       // 53: tine.control.v1.ConfirmLeaseResponse
+	(*ConfirmCheckpointResponse)(nil),  // 54: tine.control.v1.ConfirmCheckpointResponse
+	(*LookupRequestResponse)(nil),      // 55: tine.control.v1.LookupRequestResponse
+	(*RegisterStagingResponse)(nil),    // 56: tine.control.v1.RegisterStagingResponse
+	(*RecordStoredResponse)(nil),       // 57: tine.control.v1.RecordStoredResponse
+	(*CheckCopiesResponse)(nil),        // 58: tine.control.v1.CheckCopiesResponse
+	(*WaitForStoredResponse)(nil),      // 59: tine.control.v1.WaitForStoredResponse
+	(*ReportSuspectPacksResponse)(nil), // 60: tine.control.v1.ReportSuspectPacksResponse
+	(*FindSuspectPacksResponse)(nil),   // 61: tine.control.v1.FindSuspectPacksResponse
+	(*ResolveResponse)(nil),            // 62: tine.control.v1.ResolveResponse
+	(*ListCheckpointsResponse)(nil),    // 63: tine.control.v1.ListCheckpointsResponse
+	(*ListWorkspacesResponse)(nil),     // 64: tine.control.v1.ListWorkspacesResponse
+	(*ListEventsResponse)(nil),         // 65: tine.control.v1.ListEventsResponse
+	(*ListRetainedResponse)(nil),       // 66: tine.control.v1.ListRetainedResponse
+	(*DeleteWorkspaceResponse)(nil),    // 67: tine.control.v1.DeleteWorkspaceResponse
+	(*DeleteMatchingResponse)(nil),     // 68: tine.control.v1.DeleteMatchingResponse
+	(*SetOptionsResponse)(nil),         // 69: tine.control.v1.SetOptionsResponse
+	(*GetFleetResponse)(nil),           // 70: tine.control.v1.GetFleetResponse
+	(*Route)(nil),                      // 71: tine.control.v1.Route
+	(*RevokeTokenResponse)(nil),        // 72: tine.control.v1.RevokeTokenResponse
+	(*CollectResponse)(nil),            // 73: tine.control.v1.CollectResponse
+	(*SetCollectionResponse)(nil),      // 74: tine.control.v1.SetCollectionResponse
+	(*SetRetentionResponse)(nil),       // 75: tine.control.v1.SetRetentionResponse
+	(*ListRetentionResponse)(nil),      // 76: tine.control.v1.ListRetentionResponse
+	(*PlanRetentionResponse)(nil),      // 77: tine.control.v1.PlanRetentionResponse
+	(*FindProbeResponse)(nil),          // 78: tine.control.v1.FindProbeResponse
+	(*ClaimStoreResponse)(nil),         // 79: tine.control.v1.ClaimStoreResponse
+	(*ConfirmPackResponse)(nil),        // 80: tine.control.v1.ConfirmPackResponse
+	(*GetLeaderResponse)(nil),          // 81: tine.control.v1.GetLeaderResponse
+	(*GetReadIndexResponse)(nil),       // 82: tine.control.v1.GetReadIndexResponse
+	(*GetClusterStatusResponse)(nil),   // 83: tine.control.v1.GetClusterStatusResponse
+	(*RemoveHostResponse)(nil),         // 84: tine.control.v1.RemoveHostResponse
+	(*AddServerResponse)(nil),          // 85: tine.control.v1.AddServerResponse
+	(*RemoveServerResponse)(nil),       // 86: tine.control.v1.RemoveServerResponse
+	(*BackupResponse)(nil),             // 87: tine.control.v1.BackupResponse
 }
 var file_tine_control_v1_control_proto_depIdxs = []int32{
 	0,  // 0: tine.control.v1.ControlService.Renew:input_type -> tine.control.v1.RenewRequest
@@ -147,60 +182,84 @@ var file_tine_control_v1_control_proto_depIdxs = []int32{
 	11, // 11: tine.control.v1.ControlService.LookupRequest:input_type -> tine.control.v1.LookupRequestRequest
 	12, // 12: tine.control.v1.ControlService.RegisterStaging:input_type -> tine.control.v1.RegisterStagingRequest
 	13, // 13: tine.control.v1.ControlService.RecordStored:input_type -> tine.control.v1.RecordStoredRequest
-	14, // 14: tine.control.v1.ControlService.WaitForStored:input_type -> tine.control.v1.WaitForStoredRequest
-	15, // 15: tine.control.v1.ControlService.Resolve:input_type -> tine.control.v1.ResolveRequest
-	16, // 16: tine.control.v1.ControlService.ListCheckpoints:input_type -> tine.control.v1.ListCheckpointsRequest
-	17, // 17: tine.control.v1.ControlService.ListWorkspaces:input_type -> tine.control.v1.ListWorkspacesRequest
-	18, // 18: tine.control.v1.ControlService.ListRetained:input_type -> tine.control.v1.ListRetainedRequest
-	19, // 19: tine.control.v1.ControlService.DeleteWorkspace:input_type -> tine.control.v1.DeleteWorkspaceRequest
-	20, // 20: tine.control.v1.ControlService.DeleteMatching:input_type -> tine.control.v1.DeleteMatchingRequest
-	21, // 21: tine.control.v1.ControlService.SetOptions:input_type -> tine.control.v1.SetOptionsRequest
-	22, // 22: tine.control.v1.ControlService.Collect:input_type -> tine.control.v1.CollectRequest
-	23, // 23: tine.control.v1.ControlService.SetCollection:input_type -> tine.control.v1.SetCollectionRequest
-	24, // 24: tine.control.v1.ControlService.FindProbe:input_type -> tine.control.v1.FindProbeRequest
-	25, // 25: tine.control.v1.ControlService.ClaimStore:input_type -> tine.control.v1.ClaimStoreRequest
-	26, // 26: tine.control.v1.ControlService.ConfirmPack:input_type -> tine.control.v1.ConfirmPackRequest
-	27, // 27: tine.control.v1.ControlService.GetLeader:input_type -> tine.control.v1.GetLeaderRequest
-	28, // 28: tine.control.v1.ControlService.GetClusterStatus:input_type -> tine.control.v1.GetClusterStatusRequest
-	29, // 29: tine.control.v1.ControlService.RemoveHost:input_type -> tine.control.v1.RemoveHostRequest
-	30, // 30: tine.control.v1.ControlService.AddServer:input_type -> tine.control.v1.AddServerRequest
-	31, // 31: tine.control.v1.ControlService.RemoveServer:input_type -> tine.control.v1.RemoveServerRequest
-	32, // 32: tine.control.v1.ControlService.Backup:input_type -> tine.control.v1.BackupRequest
-	33, // 33: tine.control.v1.ControlService.Renew:output_type -> tine.control.v1.RenewResponse
-	34, // 34: tine.control.v1.ControlService.Reconcile:output_type -> tine.control.v1.ReconcileResponse
-	35, // 35: tine.control.v1.ControlService.Fork:output_type -> tine.control.v1.ForkResponse
-	36, // 36: tine.control.v1.ControlService.Acquire:output_type -> tine.control.v1.AcquireResponse
-	37, // 37: tine.control.v1.ControlService.Pin:output_type -> tine.control.v1.PinResponse
-	38, // 38: tine.control.v1.ControlService.Activate:output_type -> tine.control.v1.ActivateResponse
-	39, // 39: tine.control.v1.ControlService.Release:output_type -> tine.control.v1.ReleaseResponse
-	40, // 40: tine.control.v1.ControlService.Publish:output_type -> tine.control.v1.PublishResponse
-	41, // 41: tine.control.v1.ControlService.RetainHead:output_type -> tine.control.v1.RetainHeadResponse
-	42, // 42: tine.control.v1.ControlService.ConfirmLease:output_type -> tine.control.v1.ConfirmLeaseResponse
-	43, // 43: tine.control.v1.ControlService.ConfirmCheckpoint:output_type -> tine.control.v1.ConfirmCheckpointResponse
-	44, // 44: tine.control.v1.ControlService.LookupRequest:output_type -> tine.control.v1.LookupRequestResponse
-	45, // 45: tine.control.v1.ControlService.RegisterStaging:output_type -> tine.control.v1.RegisterStagingResponse
-	46, // 46: tine.control.v1.ControlService.RecordStored:output_type -> tine.control.v1.RecordStoredResponse
-	47, // 47: tine.control.v1.ControlService.WaitForStored:output_type -> tine.control.v1.WaitForStoredResponse
-	48, // 48: tine.control.v1.ControlService.Resolve:output_type -> tine.control.v1.ResolveResponse
-	49, // 49: tine.control.v1.ControlService.ListCheckpoints:output_type -> tine.control.v1.ListCheckpointsResponse
-	50, // 50: tine.control.v1.ControlService.ListWorkspaces:output_type -> tine.control.v1.ListWorkspacesResponse
-	51, // 51: tine.control.v1.ControlService.ListRetained:output_type -> tine.control.v1.ListRetainedResponse
-	52, // 52: tine.control.v1.ControlService.DeleteWorkspace:output_type -> tine.control.v1.DeleteWorkspaceResponse
-	53, // 53: tine.control.v1.ControlService.DeleteMatching:output_type -> tine.control.v1.DeleteMatchingResponse
-	54, // 54: tine.control.v1.ControlService.SetOptions:output_type -> tine.control.v1.SetOptionsResponse
-	55, // 55: tine.control.v1.ControlService.Collect:output_type -> tine.control.v1.CollectResponse
-	56, // 56: tine.control.v1.ControlService.SetCollection:output_type -> tine.control.v1.SetCollectionResponse
-	57, // 57: tine.control.v1.ControlService.FindProbe:output_type -> tine.control.v1.FindProbeResponse
-	58, // 58: tine.control.v1.ControlService.ClaimStore:output_type -> tine.control.v1.ClaimStoreResponse
-	59, // 59: tine.control.v1.ControlService.ConfirmPack:output_type -> tine.control.v1.ConfirmPackResponse
-	60, // 60: tine.control.v1.ControlService.GetLeader:output_type -> tine.control.v1.GetLeaderResponse
-	61, // 61: tine.control.v1.ControlService.GetClusterStatus:output_type -> tine.control.v1.GetClusterStatusResponse
-	62, // 62: tine.control.v1.ControlService.RemoveHost:output_type -> tine.control.v1.RemoveHostResponse
-	63, // 63: tine.control.v1.ControlService.AddServer:output_type -> tine.control.v1.AddServerResponse
-	64, // 64: tine.control.v1.ControlService.RemoveServer:output_type -> tine.control.v1.RemoveServerResponse
-	65, // 65: tine.control.v1.ControlService.Backup:output_type -> tine.control.v1.BackupResponse
-	33, // [33:66] is the sub-list for method output_type
-	0,  // [0:33] is the sub-list for method input_type
+	14, // 14: tine.control.v1.ControlService.CheckCopies:input_type -> tine.control.v1.CheckCopiesRequest
+	15, // 15: tine.control.v1.ControlService.WaitForStored:input_type -> tine.control.v1.WaitForStoredRequest
+	16, // 16: tine.control.v1.ControlService.ReportSuspectPacks:input_type -> tine.control.v1.ReportSuspectPacksRequest
+	17, // 17: tine.control.v1.ControlService.FindSuspectPacks:input_type -> tine.control.v1.FindSuspectPacksRequest
+	18, // 18: tine.control.v1.ControlService.Resolve:input_type -> tine.control.v1.ResolveRequest
+	19, // 19: tine.control.v1.ControlService.ListCheckpoints:input_type -> tine.control.v1.ListCheckpointsRequest
+	20, // 20: tine.control.v1.ControlService.ListWorkspaces:input_type -> tine.control.v1.ListWorkspacesRequest
+	21, // 21: tine.control.v1.ControlService.ListEvents:input_type -> tine.control.v1.ListEventsRequest
+	22, // 22: tine.control.v1.ControlService.ListRetained:input_type -> tine.control.v1.ListRetainedRequest
+	23, // 23: tine.control.v1.ControlService.DeleteWorkspace:input_type -> tine.control.v1.DeleteWorkspaceRequest
+	24, // 24: tine.control.v1.ControlService.DeleteMatching:input_type -> tine.control.v1.DeleteMatchingRequest
+	25, // 25: tine.control.v1.ControlService.SetOptions:input_type -> tine.control.v1.SetOptionsRequest
+	26, // 26: tine.control.v1.ControlService.GetFleet:input_type -> tine.control.v1.GetFleetRequest
+	27, // 27: tine.control.v1.ControlService.BindRoute:input_type -> tine.control.v1.RouteRequest
+	27, // 28: tine.control.v1.ControlService.FindRoute:input_type -> tine.control.v1.RouteRequest
+	28, // 29: tine.control.v1.ControlService.RevokeToken:input_type -> tine.control.v1.RevokeTokenRequest
+	29, // 30: tine.control.v1.ControlService.Collect:input_type -> tine.control.v1.CollectRequest
+	30, // 31: tine.control.v1.ControlService.SetCollection:input_type -> tine.control.v1.SetCollectionRequest
+	31, // 32: tine.control.v1.ControlService.SetRetention:input_type -> tine.control.v1.SetRetentionRequest
+	32, // 33: tine.control.v1.ControlService.ListRetention:input_type -> tine.control.v1.ListRetentionRequest
+	33, // 34: tine.control.v1.ControlService.PlanRetention:input_type -> tine.control.v1.PlanRetentionRequest
+	34, // 35: tine.control.v1.ControlService.FindProbe:input_type -> tine.control.v1.FindProbeRequest
+	35, // 36: tine.control.v1.ControlService.ClaimStore:input_type -> tine.control.v1.ClaimStoreRequest
+	36, // 37: tine.control.v1.ControlService.ConfirmPack:input_type -> tine.control.v1.ConfirmPackRequest
+	37, // 38: tine.control.v1.ControlService.GetLeader:input_type -> tine.control.v1.GetLeaderRequest
+	38, // 39: tine.control.v1.ControlService.GetReadIndex:input_type -> tine.control.v1.GetReadIndexRequest
+	39, // 40: tine.control.v1.ControlService.GetClusterStatus:input_type -> tine.control.v1.GetClusterStatusRequest
+	40, // 41: tine.control.v1.ControlService.RemoveHost:input_type -> tine.control.v1.RemoveHostRequest
+	41, // 42: tine.control.v1.ControlService.AddServer:input_type -> tine.control.v1.AddServerRequest
+	42, // 43: tine.control.v1.ControlService.RemoveServer:input_type -> tine.control.v1.RemoveServerRequest
+	43, // 44: tine.control.v1.ControlService.Backup:input_type -> tine.control.v1.BackupRequest
+	44, // 45: tine.control.v1.ControlService.Renew:output_type -> tine.control.v1.RenewResponse
+	45, // 46: tine.control.v1.ControlService.Reconcile:output_type -> tine.control.v1.ReconcileResponse
+	46, // 47: tine.control.v1.ControlService.Fork:output_type -> tine.control.v1.ForkResponse
+	47, // 48: tine.control.v1.ControlService.Acquire:output_type -> tine.control.v1.AcquireResponse
+	48, // 49: tine.control.v1.ControlService.Pin:output_type -> tine.control.v1.PinResponse
+	49, // 50: tine.control.v1.ControlService.Activate:output_type -> tine.control.v1.ActivateResponse
+	50, // 51: tine.control.v1.ControlService.Release:output_type -> tine.control.v1.ReleaseResponse
+	51, // 52: tine.control.v1.ControlService.Publish:output_type -> tine.control.v1.PublishResponse
+	52, // 53: tine.control.v1.ControlService.RetainHead:output_type -> tine.control.v1.RetainHeadResponse
+	53, // 54: tine.control.v1.ControlService.ConfirmLease:output_type -> tine.control.v1.ConfirmLeaseResponse
+	54, // 55: tine.control.v1.ControlService.ConfirmCheckpoint:output_type -> tine.control.v1.ConfirmCheckpointResponse
+	55, // 56: tine.control.v1.ControlService.LookupRequest:output_type -> tine.control.v1.LookupRequestResponse
+	56, // 57: tine.control.v1.ControlService.RegisterStaging:output_type -> tine.control.v1.RegisterStagingResponse
+	57, // 58: tine.control.v1.ControlService.RecordStored:output_type -> tine.control.v1.RecordStoredResponse
+	58, // 59: tine.control.v1.ControlService.CheckCopies:output_type -> tine.control.v1.CheckCopiesResponse
+	59, // 60: tine.control.v1.ControlService.WaitForStored:output_type -> tine.control.v1.WaitForStoredResponse
+	60, // 61: tine.control.v1.ControlService.ReportSuspectPacks:output_type -> tine.control.v1.ReportSuspectPacksResponse
+	61, // 62: tine.control.v1.ControlService.FindSuspectPacks:output_type -> tine.control.v1.FindSuspectPacksResponse
+	62, // 63: tine.control.v1.ControlService.Resolve:output_type -> tine.control.v1.ResolveResponse
+	63, // 64: tine.control.v1.ControlService.ListCheckpoints:output_type -> tine.control.v1.ListCheckpointsResponse
+	64, // 65: tine.control.v1.ControlService.ListWorkspaces:output_type -> tine.control.v1.ListWorkspacesResponse
+	65, // 66: tine.control.v1.ControlService.ListEvents:output_type -> tine.control.v1.ListEventsResponse
+	66, // 67: tine.control.v1.ControlService.ListRetained:output_type -> tine.control.v1.ListRetainedResponse
+	67, // 68: tine.control.v1.ControlService.DeleteWorkspace:output_type -> tine.control.v1.DeleteWorkspaceResponse
+	68, // 69: tine.control.v1.ControlService.DeleteMatching:output_type -> tine.control.v1.DeleteMatchingResponse
+	69, // 70: tine.control.v1.ControlService.SetOptions:output_type -> tine.control.v1.SetOptionsResponse
+	70, // 71: tine.control.v1.ControlService.GetFleet:output_type -> tine.control.v1.GetFleetResponse
+	71, // 72: tine.control.v1.ControlService.BindRoute:output_type -> tine.control.v1.Route
+	71, // 73: tine.control.v1.ControlService.FindRoute:output_type -> tine.control.v1.Route
+	72, // 74: tine.control.v1.ControlService.RevokeToken:output_type -> tine.control.v1.RevokeTokenResponse
+	73, // 75: tine.control.v1.ControlService.Collect:output_type -> tine.control.v1.CollectResponse
+	74, // 76: tine.control.v1.ControlService.SetCollection:output_type -> tine.control.v1.SetCollectionResponse
+	75, // 77: tine.control.v1.ControlService.SetRetention:output_type -> tine.control.v1.SetRetentionResponse
+	76, // 78: tine.control.v1.ControlService.ListRetention:output_type -> tine.control.v1.ListRetentionResponse
+	77, // 79: tine.control.v1.ControlService.PlanRetention:output_type -> tine.control.v1.PlanRetentionResponse
+	78, // 80: tine.control.v1.ControlService.FindProbe:output_type -> tine.control.v1.FindProbeResponse
+	79, // 81: tine.control.v1.ControlService.ClaimStore:output_type -> tine.control.v1.ClaimStoreResponse
+	80, // 82: tine.control.v1.ControlService.ConfirmPack:output_type -> tine.control.v1.ConfirmPackResponse
+	81, // 83: tine.control.v1.ControlService.GetLeader:output_type -> tine.control.v1.GetLeaderResponse
+	82, // 84: tine.control.v1.ControlService.GetReadIndex:output_type -> tine.control.v1.GetReadIndexResponse
+	83, // 85: tine.control.v1.ControlService.GetClusterStatus:output_type -> tine.control.v1.GetClusterStatusResponse
+	84, // 86: tine.control.v1.ControlService.RemoveHost:output_type -> tine.control.v1.RemoveHostResponse
+	85, // 87: tine.control.v1.ControlService.AddServer:output_type -> tine.control.v1.AddServerResponse
+	86, // 88: tine.control.v1.ControlService.RemoveServer:output_type -> tine.control.v1.RemoveServerResponse
+	87, // 89: tine.control.v1.ControlService.Backup:output_type -> tine.control.v1.BackupResponse
+	45, // [45:90] is the sub-list for method output_type
+	0,  // [0:45] is the sub-list for method input_type
 	0,  // [0:0] is the sub-list for extension type_name
 	0,  // [0:0] is the sub-list for extension extendee
 	0,  // [0:0] is the sub-list for field type_name
@@ -212,7 +271,11 @@ func file_tine_control_v1_control_proto_init() {
 		return
 	}
 	file_tine_control_v1_cluster_proto_init()
+	file_tine_control_v1_event_proto_init()
+	file_tine_control_v1_gateway_proto_init()
 	file_tine_control_v1_lease_proto_init()
+	file_tine_control_v1_retention_proto_init()
+	file_tine_control_v1_scrub_proto_init()
 	file_tine_control_v1_staging_proto_init()
 	file_tine_control_v1_workspace_proto_init()
 	type x struct{}

@@ -439,6 +439,8 @@ type Claim struct {
 	IsAttemptUnknown bool `protobuf:"varint,5,opt,name=is_attempt_unknown,json=isAttemptUnknown,proto3" json:"is_attempt_unknown,omitempty"`
 	// The host's disk may still lack the mount. Any other claim has the effect of Activate.
 	IsProvisional bool `protobuf:"varint,6,opt,name=is_provisional,json=isProvisional,proto3" json:"is_provisional,omitempty"`
+	// With is_lost: the mount is unmounted, and its Release with keep_pins may not have arrived. The claim replaces that.
+	IsUnmounted   bool `protobuf:"varint,7,opt,name=is_unmounted,json=isUnmounted,proto3" json:"is_unmounted,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -511,6 +513,13 @@ func (x *Claim) GetIsAttemptUnknown() bool {
 func (x *Claim) GetIsProvisional() bool {
 	if x != nil {
 		return x.IsProvisional
+	}
+	return false
+}
+
+func (x *Claim) GetIsUnmounted() bool {
+	if x != nil {
+		return x.IsUnmounted
 	}
 	return false
 }
@@ -599,6 +608,11 @@ type ReconcileRequest struct {
 	KnowsAllMounts bool `protobuf:"varint,9,opt,name=knows_all_mounts,json=knowsAllMounts,proto3" json:"knows_all_mounts,omitempty"`
 	// Mounts that this process, or an earlier one on its disk, has removed with no confirmed Release.
 	EndedMountIds []string `protobuf:"bytes,10,rep,name=ended_mount_ids,json=endedMountIds,proto3" json:"ended_mount_ids,omitempty"`
+	// For each recent series of numbered mount ids, the last one whose record the caller's disk has had. A restored
+	// catalog releases the unclaimed mounts up to it.
+	LastMountIds []string `protobuf:"bytes,50,rep,name=last_mount_ids,json=lastMountIds,proto3" json:"last_mount_ids,omitempty"`
+	// The leader sets it from the protocol version of the call.
+	ReadsBundles  bool `protobuf:"varint,120,opt,name=reads_bundles,json=readsBundles,proto3" json:"reads_bundles,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -703,6 +717,20 @@ func (x *ReconcileRequest) GetEndedMountIds() []string {
 	return nil
 }
 
+func (x *ReconcileRequest) GetLastMountIds() []string {
+	if x != nil {
+		return x.LastMountIds
+	}
+	return nil
+}
+
+func (x *ReconcileRequest) GetReadsBundles() bool {
+	if x != nil {
+		return x.ReadsBundles
+	}
+	return false
+}
+
 type ClaimResult struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	MountId string                 `protobuf:"bytes,1,opt,name=mount_id,json=mountId,proto3" json:"mount_id,omitempty"`
@@ -721,8 +749,10 @@ type ClaimResult struct {
 	IsPublishedUnverified bool `protobuf:"varint,8,opt,name=is_published_unverified,json=isPublishedUnverified,proto3" json:"is_published_unverified,omitempty"`
 	// The nonce with which closed_attempt was published.
 	PublishedNonce uint64 `protobuf:"fixed64,9,opt,name=published_nonce,json=publishedNonce,proto3" json:"published_nonce,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// For a lost claim: the last epoch of its lease, or 0 if that is not recorded.
+	LostEpoch     uint64 `protobuf:"varint,60,opt,name=lost_epoch,json=lostEpoch,proto3" json:"lost_epoch,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ClaimResult) Reset() {
@@ -814,6 +844,13 @@ func (x *ClaimResult) GetIsPublishedUnverified() bool {
 func (x *ClaimResult) GetPublishedNonce() uint64 {
 	if x != nil {
 		return x.PublishedNonce
+	}
+	return 0
+}
+
+func (x *ClaimResult) GetLostEpoch() uint64 {
+	if x != nil {
+		return x.LostEpoch
 	}
 	return 0
 }
@@ -919,8 +956,10 @@ type ForkRequest struct {
 	Mount *MountIdentity `protobuf:"bytes,5,opt,name=mount,proto3" json:"mount,omitempty"`
 	// A hash of the arguments from which the host derived ref. LookupRequest returns it.
 	SourceFingerprint uint64 `protobuf:"fixed64,6,opt,name=source_fingerprint,json=sourceFingerprint,proto3" json:"source_fingerprint,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	// The caller copies ForkResponse.needed_packs before it mounts. Otherwise an incomplete checkpoint is not_stored.
+	CopiesStaged  bool `protobuf:"varint,7,opt,name=copies_staged,json=copiesStaged,proto3" json:"copies_staged,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ForkRequest) Reset() {
@@ -995,12 +1034,21 @@ func (x *ForkRequest) GetSourceFingerprint() uint64 {
 	return 0
 }
 
+func (x *ForkRequest) GetCopiesStaged() bool {
+	if x != nil {
+		return x.CopiesStaged
+	}
+	return false
+}
+
 type ForkResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// With replayed, this is the workspace as it is now: holder tells whether the caller's mount has the lease.
-	Workspace     *Workspace   `protobuf:"bytes,1,opt,name=workspace,proto3" json:"workspace,omitempty"`
-	Replayed      bool         `protobuf:"varint,2,opt,name=replayed,proto3" json:"replayed,omitempty"`
-	RewriteHint   *RewriteHint `protobuf:"bytes,3,opt,name=rewrite_hint,json=rewriteHint,proto3" json:"rewrite_hint,omitempty"`
+	Workspace   *Workspace   `protobuf:"bytes,1,opt,name=workspace,proto3" json:"workspace,omitempty"`
+	Replayed    bool         `protobuf:"varint,2,opt,name=replayed,proto3" json:"replayed,omitempty"`
+	RewriteHint *RewriteHint `protobuf:"bytes,3,opt,name=rewrite_hint,json=rewriteHint,proto3" json:"rewrite_hint,omitempty"`
+	// Present if the call takes a lease on an incomplete head.
+	NeededPacks   *NeededPacks `protobuf:"bytes,4,opt,name=needed_packs,json=neededPacks,proto3" json:"needed_packs,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1056,6 +1104,13 @@ func (x *ForkResponse) GetRewriteHint() *RewriteHint {
 	return nil
 }
 
+func (x *ForkResponse) GetNeededPacks() *NeededPacks {
+	if x != nil {
+		return x.NeededPacks
+	}
+	return nil
+}
+
 type AcquireRequest struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
 	RequestId string                 `protobuf:"bytes,1,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
@@ -1068,14 +1123,16 @@ type AcquireRequest struct {
 	CreateIfMissing bool `protobuf:"varint,6,opt,name=create_if_missing,json=createIfMissing,proto3" json:"create_if_missing,omitempty"`
 	// With create_if_missing, fails with already_exists if the name is taken.
 	MustCreate bool `protobuf:"varint,7,opt,name=must_create,json=mustCreate,proto3" json:"must_create,omitempty"`
-	// Used only if the workspace is created.
+	// Used only if the workspace is created, except that mount_settings, if present, replace the workspace's.
 	Options *WorkspaceOptions `protobuf:"bytes,8,opt,name=options,proto3" json:"options,omitempty"`
 	// If set, the call fails with not_found unless `name` still belongs to this workspace.
 	WorkspaceId uint64 `protobuf:"varint,20,opt,name=workspace_id,json=workspaceId,proto3" json:"workspace_id,omitempty"`
 	// If set, the call fails with already_exists if a run has claimed this request id, which is that of its fork.
 	UnstartedRunId string `protobuf:"bytes,21,opt,name=unstarted_run_id,json=unstartedRunId,proto3" json:"unstarted_run_id,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// As in ForkRequest.
+	CopiesStaged  bool `protobuf:"varint,22,opt,name=copies_staged,json=copiesStaged,proto3" json:"copies_staged,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *AcquireRequest) Reset() {
@@ -1178,6 +1235,13 @@ func (x *AcquireRequest) GetUnstartedRunId() string {
 	return ""
 }
 
+func (x *AcquireRequest) GetCopiesStaged() bool {
+	if x != nil {
+		return x.CopiesStaged
+	}
+	return false
+}
+
 type AcquireResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The head is pinned as the mount's base. With replayed, see ForkResponse.workspace.
@@ -1185,7 +1249,9 @@ type AcquireResponse struct {
 	Replayed    bool         `protobuf:"varint,2,opt,name=replayed,proto3" json:"replayed,omitempty"`
 	RewriteHint *RewriteHint `protobuf:"bytes,3,opt,name=rewrite_hint,json=rewriteHint,proto3" json:"rewrite_hint,omitempty"`
 	// The request took the lease from another mount, whether or not that lease had expired.
-	HasFenced     bool `protobuf:"varint,4,opt,name=has_fenced,json=hasFenced,proto3" json:"has_fenced,omitempty"`
+	HasFenced bool `protobuf:"varint,4,opt,name=has_fenced,json=hasFenced,proto3" json:"has_fenced,omitempty"`
+	// As in ForkResponse.
+	NeededPacks   *NeededPacks `protobuf:"bytes,5,opt,name=needed_packs,json=neededPacks,proto3" json:"needed_packs,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1248,6 +1314,13 @@ func (x *AcquireResponse) GetHasFenced() bool {
 	return false
 }
 
+func (x *AcquireResponse) GetNeededPacks() *NeededPacks {
+	if x != nil {
+		return x.NeededPacks
+	}
+	return nil
+}
+
 type PinRequest struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
 	RequestId string                 `protobuf:"bytes,1,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
@@ -1259,7 +1332,9 @@ type PinRequest struct {
 	// The pin is a read-only mount, whose start and end restart the age of the workspace.
 	IsMount bool `protobuf:"varint,5,opt,name=is_mount,json=isMount,proto3" json:"is_mount,omitempty"`
 	// It has an effect only on a checkpoint of the workspace whose lease the mount holds.
-	RestoreStep   RestoreStep `protobuf:"varint,6,opt,name=restore_step,json=restoreStep,proto3,enum=tine.control.v1.RestoreStep" json:"restore_step,omitempty"`
+	RestoreStep RestoreStep `protobuf:"varint,6,opt,name=restore_step,json=restoreStep,proto3,enum=tine.control.v1.RestoreStep" json:"restore_step,omitempty"`
+	// As in ForkRequest.
+	CopiesStaged  bool `protobuf:"varint,7,opt,name=copies_staged,json=copiesStaged,proto3" json:"copies_staged,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1336,10 +1411,19 @@ func (x *PinRequest) GetRestoreStep() RestoreStep {
 	return RestoreStep_RESTORE_STEP_UNSPECIFIED
 }
 
+func (x *PinRequest) GetCopiesStaged() bool {
+	if x != nil {
+		return x.CopiesStaged
+	}
+	return false
+}
+
 type PinResponse struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Checkpoint    *Checkpoint            `protobuf:"bytes,1,opt,name=checkpoint,proto3" json:"checkpoint,omitempty"`
-	Options       *WorkspaceOptions      `protobuf:"bytes,2,opt,name=options,proto3" json:"options,omitempty"`
+	state      protoimpl.MessageState `protogen:"open.v1"`
+	Checkpoint *Checkpoint            `protobuf:"bytes,1,opt,name=checkpoint,proto3" json:"checkpoint,omitempty"`
+	Options    *WorkspaceOptions      `protobuf:"bytes,2,opt,name=options,proto3" json:"options,omitempty"`
+	// Present with copies_staged, if the checkpoint is incomplete.
+	NeededPacks   *NeededPacks `protobuf:"bytes,3,opt,name=needed_packs,json=neededPacks,proto3" json:"needed_packs,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1388,6 +1472,13 @@ func (x *PinResponse) GetOptions() *WorkspaceOptions {
 	return nil
 }
 
+func (x *PinResponse) GetNeededPacks() *NeededPacks {
+	if x != nil {
+		return x.NeededPacks
+	}
+	return nil
+}
+
 type ReleaseRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Mount *MountIdentity         `protobuf:"bytes,1,opt,name=mount,proto3" json:"mount,omitempty"`
@@ -1398,8 +1489,14 @@ type ReleaseRequest struct {
 	DiscardedWorkspaceId uint64 `protobuf:"varint,21,opt,name=discarded_workspace_id,json=discardedWorkspaceId,proto3" json:"discarded_workspace_id,omitempty"`
 	// Deletes that workspace if the mount may do so and the workspace is not protected. The release succeeds regardless.
 	DeleteWorkspace bool `protobuf:"varint,22,opt,name=delete_workspace,json=deleteWorkspace,proto3" json:"delete_workspace,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// No caller has had the mount. If the call ends its lease, LookupRequest reports that.
+	IsAbandoned bool `protobuf:"varint,50,opt,name=is_abandoned,json=isAbandoned,proto3" json:"is_abandoned,omitempty"`
+	// The mount's caller has got an error. If the call ends its lease, the workspace's earlier mount settings return.
+	HasFailed bool `protobuf:"varint,51,opt,name=has_failed,json=hasFailed,proto3" json:"has_failed,omitempty"`
+	// If present, and the call ends the mount's lease, LookupRequest returns the head as the result of this unmount.
+	Unmount       *UnmountCall `protobuf:"bytes,40,opt,name=unmount,proto3" json:"unmount,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ReleaseRequest) Reset() {
@@ -1460,6 +1557,81 @@ func (x *ReleaseRequest) GetDeleteWorkspace() bool {
 	return false
 }
 
+func (x *ReleaseRequest) GetIsAbandoned() bool {
+	if x != nil {
+		return x.IsAbandoned
+	}
+	return false
+}
+
+func (x *ReleaseRequest) GetHasFailed() bool {
+	if x != nil {
+		return x.HasFailed
+	}
+	return false
+}
+
+func (x *ReleaseRequest) GetUnmount() *UnmountCall {
+	if x != nil {
+		return x.Unmount
+	}
+	return nil
+}
+
+// UnmountCall identifies a user's call that has committed an unmount.
+type UnmountCall struct {
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	RequestId string                 `protobuf:"bytes,1,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
+	// A hash of the call's arguments.
+	Fingerprint   uint64 `protobuf:"fixed64,2,opt,name=fingerprint,proto3" json:"fingerprint,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *UnmountCall) Reset() {
+	*x = UnmountCall{}
+	mi := &file_tine_control_v1_lease_proto_msgTypes[15]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *UnmountCall) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*UnmountCall) ProtoMessage() {}
+
+func (x *UnmountCall) ProtoReflect() protoreflect.Message {
+	mi := &file_tine_control_v1_lease_proto_msgTypes[15]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use UnmountCall.ProtoReflect.Descriptor instead.
+func (*UnmountCall) Descriptor() ([]byte, []int) {
+	return file_tine_control_v1_lease_proto_rawDescGZIP(), []int{15}
+}
+
+func (x *UnmountCall) GetRequestId() string {
+	if x != nil {
+		return x.RequestId
+	}
+	return ""
+}
+
+func (x *UnmountCall) GetFingerprint() uint64 {
+	if x != nil {
+		return x.Fingerprint
+	}
+	return 0
+}
+
 type ReleaseResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The workspace discarded_workspace_id does not exist after the call.
@@ -1470,7 +1642,7 @@ type ReleaseResponse struct {
 
 func (x *ReleaseResponse) Reset() {
 	*x = ReleaseResponse{}
-	mi := &file_tine_control_v1_lease_proto_msgTypes[15]
+	mi := &file_tine_control_v1_lease_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1482,7 +1654,7 @@ func (x *ReleaseResponse) String() string {
 func (*ReleaseResponse) ProtoMessage() {}
 
 func (x *ReleaseResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tine_control_v1_lease_proto_msgTypes[15]
+	mi := &file_tine_control_v1_lease_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1495,7 +1667,7 @@ func (x *ReleaseResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReleaseResponse.ProtoReflect.Descriptor instead.
 func (*ReleaseResponse) Descriptor() ([]byte, []int) {
-	return file_tine_control_v1_lease_proto_rawDescGZIP(), []int{15}
+	return file_tine_control_v1_lease_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *ReleaseResponse) GetIsWorkspaceDeleted() bool {
@@ -1515,7 +1687,7 @@ type ConfirmCheckpointRequest struct {
 
 func (x *ConfirmCheckpointRequest) Reset() {
 	*x = ConfirmCheckpointRequest{}
-	mi := &file_tine_control_v1_lease_proto_msgTypes[16]
+	mi := &file_tine_control_v1_lease_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1527,7 +1699,7 @@ func (x *ConfirmCheckpointRequest) String() string {
 func (*ConfirmCheckpointRequest) ProtoMessage() {}
 
 func (x *ConfirmCheckpointRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tine_control_v1_lease_proto_msgTypes[16]
+	mi := &file_tine_control_v1_lease_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1540,7 +1712,7 @@ func (x *ConfirmCheckpointRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ConfirmCheckpointRequest.ProtoReflect.Descriptor instead.
 func (*ConfirmCheckpointRequest) Descriptor() ([]byte, []int) {
-	return file_tine_control_v1_lease_proto_rawDescGZIP(), []int{16}
+	return file_tine_control_v1_lease_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *ConfirmCheckpointRequest) GetId() *CheckpointID {
@@ -1560,7 +1732,7 @@ type ConfirmCheckpointResponse struct {
 
 func (x *ConfirmCheckpointResponse) Reset() {
 	*x = ConfirmCheckpointResponse{}
-	mi := &file_tine_control_v1_lease_proto_msgTypes[17]
+	mi := &file_tine_control_v1_lease_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1572,7 +1744,7 @@ func (x *ConfirmCheckpointResponse) String() string {
 func (*ConfirmCheckpointResponse) ProtoMessage() {}
 
 func (x *ConfirmCheckpointResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tine_control_v1_lease_proto_msgTypes[17]
+	mi := &file_tine_control_v1_lease_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1585,7 +1757,7 @@ func (x *ConfirmCheckpointResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ConfirmCheckpointResponse.ProtoReflect.Descriptor instead.
 func (*ConfirmCheckpointResponse) Descriptor() ([]byte, []int) {
-	return file_tine_control_v1_lease_proto_rawDescGZIP(), []int{17}
+	return file_tine_control_v1_lease_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *ConfirmCheckpointResponse) GetIsIntact() bool {
@@ -1604,7 +1776,7 @@ type ActivateRequest struct {
 
 func (x *ActivateRequest) Reset() {
 	*x = ActivateRequest{}
-	mi := &file_tine_control_v1_lease_proto_msgTypes[18]
+	mi := &file_tine_control_v1_lease_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1616,7 +1788,7 @@ func (x *ActivateRequest) String() string {
 func (*ActivateRequest) ProtoMessage() {}
 
 func (x *ActivateRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tine_control_v1_lease_proto_msgTypes[18]
+	mi := &file_tine_control_v1_lease_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1629,7 +1801,7 @@ func (x *ActivateRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ActivateRequest.ProtoReflect.Descriptor instead.
 func (*ActivateRequest) Descriptor() ([]byte, []int) {
-	return file_tine_control_v1_lease_proto_rawDescGZIP(), []int{18}
+	return file_tine_control_v1_lease_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *ActivateRequest) GetMount() *MountIdentity {
@@ -1647,7 +1819,7 @@ type ActivateResponse struct {
 
 func (x *ActivateResponse) Reset() {
 	*x = ActivateResponse{}
-	mi := &file_tine_control_v1_lease_proto_msgTypes[19]
+	mi := &file_tine_control_v1_lease_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1659,7 +1831,7 @@ func (x *ActivateResponse) String() string {
 func (*ActivateResponse) ProtoMessage() {}
 
 func (x *ActivateResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tine_control_v1_lease_proto_msgTypes[19]
+	mi := &file_tine_control_v1_lease_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1672,7 +1844,7 @@ func (x *ActivateResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ActivateResponse.ProtoReflect.Descriptor instead.
 func (*ActivateResponse) Descriptor() ([]byte, []int) {
-	return file_tine_control_v1_lease_proto_rawDescGZIP(), []int{19}
+	return file_tine_control_v1_lease_proto_rawDescGZIP(), []int{20}
 }
 
 type RetainHeadRequest struct {
@@ -1687,14 +1859,16 @@ type RetainHeadRequest struct {
 	// Such a call may follow, so the oldest of 17 exemptions stays until the next Publish.
 	MayRollBack bool `protobuf:"varint,5,opt,name=may_roll_back,json=mayRollBack,proto3" json:"may_roll_back,omitempty"`
 	// A late try of the call then has no effect. Hosts of release 0.2.0 send none.
-	RequestId     string `protobuf:"bytes,6,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
+	RequestId string `protobuf:"bytes,6,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
+	// That of the element which restore_time adds.
+	IsUnordered   bool `protobuf:"varint,7,opt,name=is_unordered,json=isUnordered,proto3" json:"is_unordered,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *RetainHeadRequest) Reset() {
 	*x = RetainHeadRequest{}
-	mi := &file_tine_control_v1_lease_proto_msgTypes[20]
+	mi := &file_tine_control_v1_lease_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1706,7 +1880,7 @@ func (x *RetainHeadRequest) String() string {
 func (*RetainHeadRequest) ProtoMessage() {}
 
 func (x *RetainHeadRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tine_control_v1_lease_proto_msgTypes[20]
+	mi := &file_tine_control_v1_lease_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1719,7 +1893,7 @@ func (x *RetainHeadRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RetainHeadRequest.ProtoReflect.Descriptor instead.
 func (*RetainHeadRequest) Descriptor() ([]byte, []int) {
-	return file_tine_control_v1_lease_proto_rawDescGZIP(), []int{20}
+	return file_tine_control_v1_lease_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *RetainHeadRequest) GetMount() *MountIdentity {
@@ -1764,6 +1938,13 @@ func (x *RetainHeadRequest) GetRequestId() string {
 	return ""
 }
 
+func (x *RetainHeadRequest) GetIsUnordered() bool {
+	if x != nil {
+		return x.IsUnordered
+	}
+	return false
+}
+
 type RetainHeadResponse struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	unknownFields protoimpl.UnknownFields
@@ -1772,7 +1953,7 @@ type RetainHeadResponse struct {
 
 func (x *RetainHeadResponse) Reset() {
 	*x = RetainHeadResponse{}
-	mi := &file_tine_control_v1_lease_proto_msgTypes[21]
+	mi := &file_tine_control_v1_lease_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1784,7 +1965,7 @@ func (x *RetainHeadResponse) String() string {
 func (*RetainHeadResponse) ProtoMessage() {}
 
 func (x *RetainHeadResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tine_control_v1_lease_proto_msgTypes[21]
+	mi := &file_tine_control_v1_lease_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1797,7 +1978,7 @@ func (x *RetainHeadResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RetainHeadResponse.ProtoReflect.Descriptor instead.
 func (*RetainHeadResponse) Descriptor() ([]byte, []int) {
-	return file_tine_control_v1_lease_proto_rawDescGZIP(), []int{21}
+	return file_tine_control_v1_lease_proto_rawDescGZIP(), []int{22}
 }
 
 type PublishRequest struct {
@@ -1824,24 +2005,22 @@ type PublishRequest struct {
 	Fingerprint uint64 `protobuf:"fixed64,20,opt,name=fingerprint,proto3" json:"fingerprint,omitempty"`
 	// Differs between two copies of a process that use one attempt number. 0 if the mount has no layer.
 	Nonce uint64 `protobuf:"fixed64,22,opt,name=nonce,proto3" json:"nonce,omitempty"`
-	// Those of packs that the host has not seen in the cluster's store, and keeps a copy of. The leader may look for them
-	// first, and rejects the call if one is missing. It does not log this field.
-	UnconfirmedPacks []*PackID `protobuf:"bytes,23,rep,name=unconfirmed_packs,json=unconfirmedPacks,proto3" json:"unconfirmed_packs,omitempty"`
 	// Only for a lease with PURPOSE_MOUNT. The call fails with stale_receipt unless enough of the receipts are current.
 	Staging *Staging `protobuf:"bytes,24,opt,name=staging,proto3" json:"staging,omitempty"`
+	// With staging: up to 7 further staged packs.
+	FurtherStaging []*Staging `protobuf:"bytes,26,rep,name=further_staging,json=furtherStaging,proto3" json:"further_staging,omitempty"`
 	// The checkpoint ends a restore to this target, as RESTORE_STEP_END does.
 	RestoreTarget *CheckpointID `protobuf:"bytes,31,opt,name=restore_target,json=restoreTarget,proto3" json:"restore_target,omitempty"`
-	// With staging, the call fails with busy if the workspace is forked often. The leader does not log this field.
-	KeepsForkable bool `protobuf:"varint,25,opt,name=keeps_forkable,json=keepsForkable,proto3" json:"keeps_forkable,omitempty"`
 	// The host has stored its files again because the store lost data, so other checkpoints with this digest are suspect.
-	IsRepair      bool `protobuf:"varint,32,opt,name=is_repair,json=isRepair,proto3" json:"is_repair,omitempty"`
+	IsRepair      bool              `protobuf:"varint,32,opt,name=is_repair,json=isRepair,proto3" json:"is_repair,omitempty"`
+	Labels        map[string]string `protobuf:"bytes,90,rep,name=labels,proto3" json:"labels,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *PublishRequest) Reset() {
 	*x = PublishRequest{}
-	mi := &file_tine_control_v1_lease_proto_msgTypes[22]
+	mi := &file_tine_control_v1_lease_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1853,7 +2032,7 @@ func (x *PublishRequest) String() string {
 func (*PublishRequest) ProtoMessage() {}
 
 func (x *PublishRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tine_control_v1_lease_proto_msgTypes[22]
+	mi := &file_tine_control_v1_lease_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1866,7 +2045,7 @@ func (x *PublishRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PublishRequest.ProtoReflect.Descriptor instead.
 func (*PublishRequest) Descriptor() ([]byte, []int) {
-	return file_tine_control_v1_lease_proto_rawDescGZIP(), []int{22}
+	return file_tine_control_v1_lease_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *PublishRequest) GetRequestId() string {
@@ -1981,16 +2160,16 @@ func (x *PublishRequest) GetNonce() uint64 {
 	return 0
 }
 
-func (x *PublishRequest) GetUnconfirmedPacks() []*PackID {
+func (x *PublishRequest) GetStaging() *Staging {
 	if x != nil {
-		return x.UnconfirmedPacks
+		return x.Staging
 	}
 	return nil
 }
 
-func (x *PublishRequest) GetStaging() *Staging {
+func (x *PublishRequest) GetFurtherStaging() []*Staging {
 	if x != nil {
-		return x.Staging
+		return x.FurtherStaging
 	}
 	return nil
 }
@@ -2002,18 +2181,18 @@ func (x *PublishRequest) GetRestoreTarget() *CheckpointID {
 	return nil
 }
 
-func (x *PublishRequest) GetKeepsForkable() bool {
-	if x != nil {
-		return x.KeepsForkable
-	}
-	return false
-}
-
 func (x *PublishRequest) GetIsRepair() bool {
 	if x != nil {
 		return x.IsRepair
 	}
 	return false
+}
+
+func (x *PublishRequest) GetLabels() map[string]string {
+	if x != nil {
+		return x.Labels
+	}
+	return nil
 }
 
 type PublishResponse struct {
@@ -2027,8 +2206,6 @@ type PublishResponse struct {
 	// The workspace's current options.
 	Options     *WorkspaceOptions `protobuf:"bytes,6,opt,name=options,proto3" json:"options,omitempty"`
 	RewriteHint *RewriteHint      `protobuf:"bytes,7,opt,name=rewrite_hint,json=rewriteHint,proto3" json:"rewrite_hint,omitempty"`
-	// None of the request's unconfirmed_packs is missing.
-	ArePacksConfirmed bool `protobuf:"varint,8,opt,name=are_packs_confirmed,json=arePacksConfirmed,proto3" json:"are_packs_confirmed,omitempty"`
 	// A call has recently waited for a checkpoint of the workspace to be stored.
 	HasWaiter     bool `protobuf:"varint,9,opt,name=has_waiter,json=hasWaiter,proto3" json:"has_waiter,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -2037,7 +2214,7 @@ type PublishResponse struct {
 
 func (x *PublishResponse) Reset() {
 	*x = PublishResponse{}
-	mi := &file_tine_control_v1_lease_proto_msgTypes[23]
+	mi := &file_tine_control_v1_lease_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2049,7 +2226,7 @@ func (x *PublishResponse) String() string {
 func (*PublishResponse) ProtoMessage() {}
 
 func (x *PublishResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tine_control_v1_lease_proto_msgTypes[23]
+	mi := &file_tine_control_v1_lease_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2062,7 +2239,7 @@ func (x *PublishResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PublishResponse.ProtoReflect.Descriptor instead.
 func (*PublishResponse) Descriptor() ([]byte, []int) {
-	return file_tine_control_v1_lease_proto_rawDescGZIP(), []int{23}
+	return file_tine_control_v1_lease_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *PublishResponse) GetCheckpoint() *Checkpoint {
@@ -2114,13 +2291,6 @@ func (x *PublishResponse) GetRewriteHint() *RewriteHint {
 	return nil
 }
 
-func (x *PublishResponse) GetArePacksConfirmed() bool {
-	if x != nil {
-		return x.ArePacksConfirmed
-	}
-	return false
-}
-
 func (x *PublishResponse) GetHasWaiter() bool {
 	if x != nil {
 		return x.HasWaiter
@@ -2132,6 +2302,7 @@ type ConfirmLeaseRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Mount *MountIdentity         `protobuf:"bytes,1,opt,name=mount,proto3" json:"mount,omitempty"`
 	// If a Publish with this id has committed, its result is returned whatever the state of the lease.
+	// Otherwise the head is the result of this id, and a head that is an autosave gets is_confirmed_autosave.
 	RequestId string `protobuf:"bytes,2,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
 	// The mount's workspace, for when the catalog no longer has a row for the mount.
 	WorkspaceId   uint64 `protobuf:"varint,3,opt,name=workspace_id,json=workspaceId,proto3" json:"workspace_id,omitempty"`
@@ -2141,7 +2312,7 @@ type ConfirmLeaseRequest struct {
 
 func (x *ConfirmLeaseRequest) Reset() {
 	*x = ConfirmLeaseRequest{}
-	mi := &file_tine_control_v1_lease_proto_msgTypes[24]
+	mi := &file_tine_control_v1_lease_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2153,7 +2324,7 @@ func (x *ConfirmLeaseRequest) String() string {
 func (*ConfirmLeaseRequest) ProtoMessage() {}
 
 func (x *ConfirmLeaseRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tine_control_v1_lease_proto_msgTypes[24]
+	mi := &file_tine_control_v1_lease_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2166,7 +2337,7 @@ func (x *ConfirmLeaseRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ConfirmLeaseRequest.ProtoReflect.Descriptor instead.
 func (*ConfirmLeaseRequest) Descriptor() ([]byte, []int) {
-	return file_tine_control_v1_lease_proto_rawDescGZIP(), []int{24}
+	return file_tine_control_v1_lease_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *ConfirmLeaseRequest) GetMount() *MountIdentity {
@@ -2197,6 +2368,8 @@ type ConfirmLeaseResponse struct {
 	Replayed      bool              `protobuf:"varint,2,opt,name=replayed,proto3" json:"replayed,omitempty"`
 	UploadedBytes uint64            `protobuf:"varint,3,opt,name=uploaded_bytes,json=uploadedBytes,proto3" json:"uploaded_bytes,omitempty"`
 	Options       *WorkspaceOptions `protobuf:"bytes,4,opt,name=options,proto3" json:"options,omitempty"`
+	// The store has lost data of the head, which a publication with is_repair can store again.
+	NeedsRepair bool `protobuf:"varint,30,opt,name=needs_repair,json=needsRepair,proto3" json:"needs_repair,omitempty"`
 	// With replayed, that of the PublishRequest.
 	Fingerprint   uint64 `protobuf:"fixed64,20,opt,name=fingerprint,proto3" json:"fingerprint,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -2205,7 +2378,7 @@ type ConfirmLeaseResponse struct {
 
 func (x *ConfirmLeaseResponse) Reset() {
 	*x = ConfirmLeaseResponse{}
-	mi := &file_tine_control_v1_lease_proto_msgTypes[25]
+	mi := &file_tine_control_v1_lease_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2217,7 +2390,7 @@ func (x *ConfirmLeaseResponse) String() string {
 func (*ConfirmLeaseResponse) ProtoMessage() {}
 
 func (x *ConfirmLeaseResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tine_control_v1_lease_proto_msgTypes[25]
+	mi := &file_tine_control_v1_lease_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2230,7 +2403,7 @@ func (x *ConfirmLeaseResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ConfirmLeaseResponse.ProtoReflect.Descriptor instead.
 func (*ConfirmLeaseResponse) Descriptor() ([]byte, []int) {
-	return file_tine_control_v1_lease_proto_rawDescGZIP(), []int{25}
+	return file_tine_control_v1_lease_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *ConfirmLeaseResponse) GetCheckpoint() *Checkpoint {
@@ -2261,6 +2434,13 @@ func (x *ConfirmLeaseResponse) GetOptions() *WorkspaceOptions {
 	return nil
 }
 
+func (x *ConfirmLeaseResponse) GetNeedsRepair() bool {
+	if x != nil {
+		return x.NeedsRepair
+	}
+	return false
+}
+
 func (x *ConfirmLeaseResponse) GetFingerprint() uint64 {
 	if x != nil {
 		return x.Fingerprint
@@ -2269,15 +2449,17 @@ func (x *ConfirmLeaseResponse) GetFingerprint() uint64 {
 }
 
 type LookupRequestRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	RequestId     string                 `protobuf:"bytes,1,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	RequestId string                 `protobuf:"bytes,1,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
+	// Prefers the result of ReleaseRequest.unmount, of the kind "unmount", to a checkpoint that the unmount has saved.
+	PrefersUnmount bool `protobuf:"varint,2,opt,name=prefers_unmount,json=prefersUnmount,proto3" json:"prefers_unmount,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *LookupRequestRequest) Reset() {
 	*x = LookupRequestRequest{}
-	mi := &file_tine_control_v1_lease_proto_msgTypes[26]
+	mi := &file_tine_control_v1_lease_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2289,7 +2471,7 @@ func (x *LookupRequestRequest) String() string {
 func (*LookupRequestRequest) ProtoMessage() {}
 
 func (x *LookupRequestRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tine_control_v1_lease_proto_msgTypes[26]
+	mi := &file_tine_control_v1_lease_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2302,7 +2484,7 @@ func (x *LookupRequestRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LookupRequestRequest.ProtoReflect.Descriptor instead.
 func (*LookupRequestRequest) Descriptor() ([]byte, []int) {
-	return file_tine_control_v1_lease_proto_rawDescGZIP(), []int{26}
+	return file_tine_control_v1_lease_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *LookupRequestRequest) GetRequestId() string {
@@ -2310,6 +2492,13 @@ func (x *LookupRequestRequest) GetRequestId() string {
 		return x.RequestId
 	}
 	return ""
+}
+
+func (x *LookupRequestRequest) GetPrefersUnmount() bool {
+	if x != nil {
+		return x.PrefersUnmount
+	}
+	return false
 }
 
 // LookupRequestResponse describes a committed call. For any other id the call fails with not_found, which does not
@@ -2329,15 +2518,17 @@ type LookupRequestResponse struct {
 	Fingerprint uint64 `protobuf:"fixed64,20,opt,name=fingerprint,proto3" json:"fingerprint,omitempty"`
 	// For a fork, that of the ForkRequest.
 	SourceFingerprint uint64 `protobuf:"fixed64,21,opt,name=source_fingerprint,json=sourceFingerprint,proto3" json:"source_fingerprint,omitempty"`
-	// A Reconcile has released mount_id while it was provisional, so no caller has had that mount.
+	// mount_id was released as abandoned or provisional, so no caller has had that mount.
 	IsMountAbandoned bool `protobuf:"varint,22,opt,name=is_mount_abandoned,json=isMountAbandoned,proto3" json:"is_mount_abandoned,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// With is_mount_abandoned, the last epoch of that mount.
+	AbandonedEpoch uint64 `protobuf:"varint,50,opt,name=abandoned_epoch,json=abandonedEpoch,proto3" json:"abandoned_epoch,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *LookupRequestResponse) Reset() {
 	*x = LookupRequestResponse{}
-	mi := &file_tine_control_v1_lease_proto_msgTypes[27]
+	mi := &file_tine_control_v1_lease_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2349,7 +2540,7 @@ func (x *LookupRequestResponse) String() string {
 func (*LookupRequestResponse) ProtoMessage() {}
 
 func (x *LookupRequestResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tine_control_v1_lease_proto_msgTypes[27]
+	mi := &file_tine_control_v1_lease_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2362,7 +2553,7 @@ func (x *LookupRequestResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LookupRequestResponse.ProtoReflect.Descriptor instead.
 func (*LookupRequestResponse) Descriptor() ([]byte, []int) {
-	return file_tine_control_v1_lease_proto_rawDescGZIP(), []int{27}
+	return file_tine_control_v1_lease_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *LookupRequestResponse) GetKind() string {
@@ -2435,6 +2626,13 @@ func (x *LookupRequestResponse) GetIsMountAbandoned() bool {
 	return false
 }
 
+func (x *LookupRequestResponse) GetAbandonedEpoch() uint64 {
+	if x != nil {
+		return x.AbandonedEpoch
+	}
+	return 0
+}
+
 var File_tine_control_v1_lease_proto protoreflect.FileDescriptor
 
 const file_tine_control_v1_lease_proto_rawDesc = "" +
@@ -2468,18 +2666,19 @@ const file_tine_control_v1_lease_proto_rawDesc = "" +
 	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"W\n" +
 	"\rSessionHolder\x12!\n" +
 	"\fpeer_address\x18\x01 \x01(\tR\vpeerAddress\x12#\n" +
-	"\rrenewal_count\x18\x02 \x01(\x04R\frenewalCount\"\xfd\x01\n" +
+	"\rrenewal_count\x18\x02 \x01(\x04R\frenewalCount\"\xa0\x02\n" +
 	"\x05Claim\x12\x19\n" +
 	"\bmount_id\x18\x01 \x01(\tR\amountId\x12%\n" +
 	"\x0esynced_attempt\x18\x02 \x01(\x04R\rsyncedAttempt\x12\x17\n" +
 	"\ais_lost\x18\x03 \x01(\bR\x06isLost\x12D\n" +
 	"\vcheckpoints\x18\x04 \x03(\v2\".tine.control.v1.ClaimedCheckpointR\vcheckpoints\x12,\n" +
 	"\x12is_attempt_unknown\x18\x05 \x01(\bR\x10isAttemptUnknown\x12%\n" +
-	"\x0eis_provisional\x18\x06 \x01(\bR\risProvisional\"w\n" +
+	"\x0eis_provisional\x18\x06 \x01(\bR\risProvisional\x12!\n" +
+	"\fis_unmounted\x18\a \x01(\bR\visUnmounted\"w\n" +
 	"\x11ClaimedCheckpoint\x12-\n" +
 	"\x02id\x18\x01 \x01(\v2\x1d.tine.control.v1.CheckpointIDR\x02id\x12\x16\n" +
 	"\x06digest\x18\x02 \x01(\fR\x06digest\x12\x1b\n" +
-	"\troot_hash\x18\x03 \x01(\x06R\brootHash\"\x80\x03\n" +
+	"\troot_hash\x18\x03 \x01(\x06R\brootHash\"\xcb\x03\n" +
 	"\x10ReconcileRequest\x12\x1d\n" +
 	"\n" +
 	"request_id\x18\x01 \x01(\tR\trequestId\x12\x17\n" +
@@ -2493,7 +2692,9 @@ const file_tine_control_v1_lease_proto_rawDesc = "" +
 	"\vis_pin_only\x18\b \x01(\bR\tisPinOnly\x12(\n" +
 	"\x10knows_all_mounts\x18\t \x01(\bR\x0eknowsAllMounts\x12&\n" +
 	"\x0fended_mount_ids\x18\n" +
-	" \x03(\tR\rendedMountIds\"\xa1\x03\n" +
+	" \x03(\tR\rendedMountIds\x12$\n" +
+	"\x0elast_mount_ids\x182 \x03(\tR\flastMountIds\x12#\n" +
+	"\rreads_bundles\x18x \x01(\bR\freadsBundles\"\xc0\x03\n" +
 	"\vClaimResult\x12\x19\n" +
 	"\bmount_id\x18\x01 \x01(\tR\amountId\x121\n" +
 	"\x05state\x18\x02 \x01(\x0e2\x1b.tine.control.v1.ClaimStateR\x05state\x128\n" +
@@ -2503,7 +2704,9 @@ const file_tine_control_v1_lease_proto_rawDesc = "" +
 	"\x04base\x18\x06 \x01(\v2\x1b.tine.control.v1.CheckpointR\x04base\x12\x16\n" +
 	"\x06reason\x18\a \x01(\tR\x06reason\x126\n" +
 	"\x17is_published_unverified\x18\b \x01(\bR\x15isPublishedUnverified\x12'\n" +
-	"\x0fpublished_nonce\x18\t \x01(\x06R\x0epublishedNonce\"\x87\x02\n" +
+	"\x0fpublished_nonce\x18\t \x01(\x06R\x0epublishedNonce\x12\x1d\n" +
+	"\n" +
+	"lost_epoch\x18< \x01(\x04R\tlostEpoch\"\x87\x02\n" +
 	"\x11ReconcileResponse\x12\x18\n" +
 	"\asession\x18\x01 \x01(\x04R\asession\x126\n" +
 	"\aresults\x18\x02 \x03(\v2\x1c.tine.control.v1.ClaimResultR\aresults\x12+\n" +
@@ -2511,7 +2714,7 @@ const file_tine_control_v1_lease_proto_rawDesc = "" +
 	"\fattempt_base\x18\x04 \x01(\x04R\vattemptBase\x12\x1f\n" +
 	"\vflush_bases\x18\x05 \x03(\x04R\n" +
 	"flushBases\x12/\n" +
-	"\x13supports_activation\x18\x06 \x01(\bR\x12supportsActivation\"\xf4\x01\n" +
+	"\x13supports_activation\x18\x06 \x01(\bR\x12supportsActivation\"\x99\x02\n" +
 	"\vForkRequest\x12\x1d\n" +
 	"\n" +
 	"request_id\x18\x01 \x01(\tR\trequestId\x12\x10\n" +
@@ -2519,11 +2722,13 @@ const file_tine_control_v1_lease_proto_rawDesc = "" +
 	"\x04name\x18\x03 \x01(\tR\x04name\x12;\n" +
 	"\aoptions\x18\x04 \x01(\v2!.tine.control.v1.WorkspaceOptionsR\aoptions\x124\n" +
 	"\x05mount\x18\x05 \x01(\v2\x1e.tine.control.v1.MountIdentityR\x05mount\x12-\n" +
-	"\x12source_fingerprint\x18\x06 \x01(\x06R\x11sourceFingerprint\"\xa5\x01\n" +
+	"\x12source_fingerprint\x18\x06 \x01(\x06R\x11sourceFingerprint\x12#\n" +
+	"\rcopies_staged\x18\a \x01(\bR\fcopiesStaged\"\xe6\x01\n" +
 	"\fForkResponse\x128\n" +
 	"\tworkspace\x18\x01 \x01(\v2\x1a.tine.control.v1.WorkspaceR\tworkspace\x12\x1a\n" +
 	"\breplayed\x18\x02 \x01(\bR\breplayed\x12?\n" +
-	"\frewrite_hint\x18\x03 \x01(\v2\x1c.tine.control.v1.RewriteHintR\vrewriteHint\"\x9a\x03\n" +
+	"\frewrite_hint\x18\x03 \x01(\v2\x1c.tine.control.v1.RewriteHintR\vrewriteHint\x12?\n" +
+	"\fneeded_packs\x18\x04 \x01(\v2\x1c.tine.control.v1.NeededPacksR\vneededPacks\"\xbf\x03\n" +
 	"\x0eAcquireRequest\x12\x1d\n" +
 	"\n" +
 	"request_id\x18\x01 \x01(\tR\trequestId\x124\n" +
@@ -2536,13 +2741,15 @@ const file_tine_control_v1_lease_proto_rawDesc = "" +
 	"mustCreate\x12;\n" +
 	"\aoptions\x18\b \x01(\v2!.tine.control.v1.WorkspaceOptionsR\aoptions\x12!\n" +
 	"\fworkspace_id\x18\x14 \x01(\x04R\vworkspaceId\x12(\n" +
-	"\x10unstarted_run_id\x18\x15 \x01(\tR\x0eunstartedRunId\"\xc7\x01\n" +
+	"\x10unstarted_run_id\x18\x15 \x01(\tR\x0eunstartedRunId\x12#\n" +
+	"\rcopies_staged\x18\x16 \x01(\bR\fcopiesStaged\"\x88\x02\n" +
 	"\x0fAcquireResponse\x128\n" +
 	"\tworkspace\x18\x01 \x01(\v2\x1a.tine.control.v1.WorkspaceR\tworkspace\x12\x1a\n" +
 	"\breplayed\x18\x02 \x01(\bR\breplayed\x12?\n" +
 	"\frewrite_hint\x18\x03 \x01(\v2\x1c.tine.control.v1.RewriteHintR\vrewriteHint\x12\x1d\n" +
 	"\n" +
-	"has_fenced\x18\x04 \x01(\bR\thasFenced\"\xf4\x01\n" +
+	"has_fenced\x18\x04 \x01(\bR\thasFenced\x12?\n" +
+	"\fneeded_packs\x18\x05 \x01(\v2\x1c.tine.control.v1.NeededPacksR\vneededPacks\"\x99\x02\n" +
 	"\n" +
 	"PinRequest\x12\x1d\n" +
 	"\n" +
@@ -2551,17 +2758,27 @@ const file_tine_control_v1_lease_proto_rawDesc = "" +
 	"\x03ref\x18\x03 \x01(\tR\x03ref\x12#\n" +
 	"\rallows_staged\x18\x04 \x01(\bR\fallowsStaged\x12\x19\n" +
 	"\bis_mount\x18\x05 \x01(\bR\aisMount\x12?\n" +
-	"\frestore_step\x18\x06 \x01(\x0e2\x1c.tine.control.v1.RestoreStepR\vrestoreStep\"\x87\x01\n" +
+	"\frestore_step\x18\x06 \x01(\x0e2\x1c.tine.control.v1.RestoreStepR\vrestoreStep\x12#\n" +
+	"\rcopies_staged\x18\a \x01(\bR\fcopiesStaged\"\xc8\x01\n" +
 	"\vPinResponse\x12;\n" +
 	"\n" +
 	"checkpoint\x18\x01 \x01(\v2\x1b.tine.control.v1.CheckpointR\n" +
 	"checkpoint\x12;\n" +
-	"\aoptions\x18\x02 \x01(\v2!.tine.control.v1.WorkspaceOptionsR\aoptions\"\xc4\x01\n" +
+	"\aoptions\x18\x02 \x01(\v2!.tine.control.v1.WorkspaceOptionsR\aoptions\x12?\n" +
+	"\fneeded_packs\x18\x03 \x01(\v2\x1c.tine.control.v1.NeededPacksR\vneededPacks\"\xbe\x02\n" +
 	"\x0eReleaseRequest\x124\n" +
 	"\x05mount\x18\x01 \x01(\v2\x1e.tine.control.v1.MountIdentityR\x05mount\x12\x1b\n" +
 	"\tkeep_pins\x18\x14 \x01(\bR\bkeepPins\x124\n" +
 	"\x16discarded_workspace_id\x18\x15 \x01(\x04R\x14discardedWorkspaceId\x12)\n" +
-	"\x10delete_workspace\x18\x16 \x01(\bR\x0fdeleteWorkspace\"C\n" +
+	"\x10delete_workspace\x18\x16 \x01(\bR\x0fdeleteWorkspace\x12!\n" +
+	"\fis_abandoned\x182 \x01(\bR\visAbandoned\x12\x1d\n" +
+	"\n" +
+	"has_failed\x183 \x01(\bR\thasFailed\x126\n" +
+	"\aunmount\x18( \x01(\v2\x1c.tine.control.v1.UnmountCallR\aunmount\"N\n" +
+	"\vUnmountCall\x12\x1d\n" +
+	"\n" +
+	"request_id\x18\x01 \x01(\tR\trequestId\x12 \n" +
+	"\vfingerprint\x18\x02 \x01(\x06R\vfingerprint\"C\n" +
 	"\x0fReleaseResponse\x120\n" +
 	"\x14is_workspace_deleted\x18\x01 \x01(\bR\x12isWorkspaceDeleted\"I\n" +
 	"\x18ConfirmCheckpointRequest\x12-\n" +
@@ -2570,7 +2787,7 @@ const file_tine_control_v1_lease_proto_rawDesc = "" +
 	"\tis_intact\x18\x01 \x01(\bR\bisIntact\"G\n" +
 	"\x0fActivateRequest\x124\n" +
 	"\x05mount\x18\x01 \x01(\v2\x1e.tine.control.v1.MountIdentityR\x05mount\"\x12\n" +
-	"\x10ActivateResponse\"\x8d\x02\n" +
+	"\x10ActivateResponse\"\xb0\x02\n" +
 	"\x11RetainHeadRequest\x124\n" +
 	"\x05mount\x18\x01 \x01(\v2\x1e.tine.control.v1.MountIdentityR\x05mount\x12\x1a\n" +
 	"\bsequence\x18\x02 \x01(\x04R\bsequence\x12=\n" +
@@ -2578,8 +2795,9 @@ const file_tine_control_v1_lease_proto_rawDesc = "" +
 	"\x0eis_rolled_back\x18\x04 \x01(\bR\fisRolledBack\x12\"\n" +
 	"\rmay_roll_back\x18\x05 \x01(\bR\vmayRollBack\x12\x1d\n" +
 	"\n" +
-	"request_id\x18\x06 \x01(\tR\trequestId\"\x14\n" +
-	"\x12RetainHeadResponse\"\xb0\x06\n" +
+	"request_id\x18\x06 \x01(\tR\trequestId\x12!\n" +
+	"\fis_unordered\x18\a \x01(\bR\visUnordered\"\x14\n" +
+	"\x12RetainHeadResponse\"\x92\a\n" +
 	"\x0ePublishRequest\x12\x1d\n" +
 	"\n" +
 	"request_id\x18\x01 \x01(\tR\trequestId\x124\n" +
@@ -2600,12 +2818,15 @@ const file_tine_control_v1_lease_proto_rawDesc = "" +
 	"mount_path\x18\x15 \x01(\tR\tmountPath\x12'\n" +
 	"\x0fcheckout_commit\x18\x1e \x01(\tR\x0echeckoutCommit\x12 \n" +
 	"\vfingerprint\x18\x14 \x01(\x06R\vfingerprint\x12\x14\n" +
-	"\x05nonce\x18\x16 \x01(\x06R\x05nonce\x12D\n" +
-	"\x11unconfirmed_packs\x18\x17 \x03(\v2\x17.tine.control.v1.PackIDR\x10unconfirmedPacks\x122\n" +
-	"\astaging\x18\x18 \x01(\v2\x18.tine.control.v1.StagingR\astaging\x12D\n" +
-	"\x0erestore_target\x18\x1f \x01(\v2\x1d.tine.control.v1.CheckpointIDR\rrestoreTarget\x12%\n" +
-	"\x0ekeeps_forkable\x18\x19 \x01(\bR\rkeepsForkable\x12\x1b\n" +
-	"\tis_repair\x18  \x01(\bR\bisRepair\"\x93\x03\n" +
+	"\x05nonce\x18\x16 \x01(\x06R\x05nonce\x122\n" +
+	"\astaging\x18\x18 \x01(\v2\x18.tine.control.v1.StagingR\astaging\x12A\n" +
+	"\x0ffurther_staging\x18\x1a \x03(\v2\x18.tine.control.v1.StagingR\x0efurtherStaging\x12D\n" +
+	"\x0erestore_target\x18\x1f \x01(\v2\x1d.tine.control.v1.CheckpointIDR\rrestoreTarget\x12\x1b\n" +
+	"\tis_repair\x18  \x01(\bR\bisRepair\x12C\n" +
+	"\x06labels\x18Z \x03(\v2+.tine.control.v1.PublishRequest.LabelsEntryR\x06labels\x1a9\n" +
+	"\vLabelsEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01J\x04\b\x17\x10\x18J\x04\b\x19\x10\x1a\"\xe9\x02\n" +
 	"\x0fPublishResponse\x12;\n" +
 	"\n" +
 	"checkpoint\x18\x01 \x01(\v2\x1b.tine.control.v1.CheckpointR\n" +
@@ -2615,26 +2836,27 @@ const file_tine_control_v1_lease_proto_rawDesc = "" +
 	"\aattempt\x18\x04 \x01(\x04R\aattempt\x12%\n" +
 	"\x0euploaded_bytes\x18\x05 \x01(\x04R\ruploadedBytes\x12;\n" +
 	"\aoptions\x18\x06 \x01(\v2!.tine.control.v1.WorkspaceOptionsR\aoptions\x12?\n" +
-	"\frewrite_hint\x18\a \x01(\v2\x1c.tine.control.v1.RewriteHintR\vrewriteHint\x12.\n" +
-	"\x13are_packs_confirmed\x18\b \x01(\bR\x11arePacksConfirmed\x12\x1d\n" +
+	"\frewrite_hint\x18\a \x01(\v2\x1c.tine.control.v1.RewriteHintR\vrewriteHint\x12\x1d\n" +
 	"\n" +
-	"has_waiter\x18\t \x01(\bR\thasWaiter\"\x8d\x01\n" +
+	"has_waiter\x18\t \x01(\bR\thasWaiterJ\x04\b\b\x10\t\"\x8d\x01\n" +
 	"\x13ConfirmLeaseRequest\x124\n" +
 	"\x05mount\x18\x01 \x01(\v2\x1e.tine.control.v1.MountIdentityR\x05mount\x12\x1d\n" +
 	"\n" +
 	"request_id\x18\x02 \x01(\tR\trequestId\x12!\n" +
-	"\fworkspace_id\x18\x03 \x01(\x04R\vworkspaceId\"\xf5\x01\n" +
+	"\fworkspace_id\x18\x03 \x01(\x04R\vworkspaceId\"\x98\x02\n" +
 	"\x14ConfirmLeaseResponse\x12;\n" +
 	"\n" +
 	"checkpoint\x18\x01 \x01(\v2\x1b.tine.control.v1.CheckpointR\n" +
 	"checkpoint\x12\x1a\n" +
 	"\breplayed\x18\x02 \x01(\bR\breplayed\x12%\n" +
 	"\x0euploaded_bytes\x18\x03 \x01(\x04R\ruploadedBytes\x12;\n" +
-	"\aoptions\x18\x04 \x01(\v2!.tine.control.v1.WorkspaceOptionsR\aoptions\x12 \n" +
-	"\vfingerprint\x18\x14 \x01(\x06R\vfingerprint\"5\n" +
+	"\aoptions\x18\x04 \x01(\v2!.tine.control.v1.WorkspaceOptionsR\aoptions\x12!\n" +
+	"\fneeds_repair\x18\x1e \x01(\bR\vneedsRepair\x12 \n" +
+	"\vfingerprint\x18\x14 \x01(\x06R\vfingerprint\"^\n" +
 	"\x14LookupRequestRequest\x12\x1d\n" +
 	"\n" +
-	"request_id\x18\x01 \x01(\tR\trequestId\"\x84\x03\n" +
+	"request_id\x18\x01 \x01(\tR\trequestId\x12'\n" +
+	"\x0fprefers_unmount\x18\x02 \x01(\bR\x0eprefersUnmount\"\xad\x03\n" +
 	"\x15LookupRequestResponse\x12\x12\n" +
 	"\x04kind\x18\x01 \x01(\tR\x04kind\x12!\n" +
 	"\fworkspace_id\x18\x02 \x01(\x04R\vworkspaceId\x12\x1c\n" +
@@ -2647,7 +2869,8 @@ const file_tine_control_v1_lease_proto_rawDesc = "" +
 	"\x0euploaded_bytes\x18\a \x01(\x04R\ruploadedBytes\x12 \n" +
 	"\vfingerprint\x18\x14 \x01(\x06R\vfingerprint\x12-\n" +
 	"\x12source_fingerprint\x18\x15 \x01(\x06R\x11sourceFingerprint\x12,\n" +
-	"\x12is_mount_abandoned\x18\x16 \x01(\bR\x10isMountAbandoned*\x86\x01\n" +
+	"\x12is_mount_abandoned\x18\x16 \x01(\bR\x10isMountAbandoned\x12'\n" +
+	"\x0fabandoned_epoch\x182 \x01(\x04R\x0eabandonedEpoch*\x86\x01\n" +
 	"\n" +
 	"ClaimState\x12\x1b\n" +
 	"\x17CLAIM_STATE_UNSPECIFIED\x10\x00\x12\x14\n" +
@@ -2673,7 +2896,7 @@ func file_tine_control_v1_lease_proto_rawDescGZIP() []byte {
 }
 
 var file_tine_control_v1_lease_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_tine_control_v1_lease_proto_msgTypes = make([]protoimpl.MessageInfo, 29)
+var file_tine_control_v1_lease_proto_msgTypes = make([]protoimpl.MessageInfo, 31)
 var file_tine_control_v1_lease_proto_goTypes = []any{
 	(ClaimState)(0),                   // 0: tine.control.v1.ClaimState
 	(RestoreStep)(0),                  // 1: tine.control.v1.RestoreStep
@@ -2692,84 +2915,91 @@ var file_tine_control_v1_lease_proto_goTypes = []any{
 	(*PinRequest)(nil),                // 14: tine.control.v1.PinRequest
 	(*PinResponse)(nil),               // 15: tine.control.v1.PinResponse
 	(*ReleaseRequest)(nil),            // 16: tine.control.v1.ReleaseRequest
-	(*ReleaseResponse)(nil),           // 17: tine.control.v1.ReleaseResponse
-	(*ConfirmCheckpointRequest)(nil),  // 18: tine.control.v1.ConfirmCheckpointRequest
-	(*ConfirmCheckpointResponse)(nil), // 19: tine.control.v1.ConfirmCheckpointResponse
-	(*ActivateRequest)(nil),           // 20: tine.control.v1.ActivateRequest
-	(*ActivateResponse)(nil),          // 21: tine.control.v1.ActivateResponse
-	(*RetainHeadRequest)(nil),         // 22: tine.control.v1.RetainHeadRequest
-	(*RetainHeadResponse)(nil),        // 23: tine.control.v1.RetainHeadResponse
-	(*PublishRequest)(nil),            // 24: tine.control.v1.PublishRequest
-	(*PublishResponse)(nil),           // 25: tine.control.v1.PublishResponse
-	(*ConfirmLeaseRequest)(nil),       // 26: tine.control.v1.ConfirmLeaseRequest
-	(*ConfirmLeaseResponse)(nil),      // 27: tine.control.v1.ConfirmLeaseResponse
-	(*LookupRequestRequest)(nil),      // 28: tine.control.v1.LookupRequestRequest
-	(*LookupRequestResponse)(nil),     // 29: tine.control.v1.LookupRequestResponse
-	nil,                               // 30: tine.control.v1.RenewResponse.LostReasonsEntry
-	(*Peer)(nil),                      // 31: tine.control.v1.Peer
-	(*StagingServers)(nil),            // 32: tine.control.v1.StagingServers
-	(*Pack)(nil),                      // 33: tine.control.v1.Pack
-	(*CheckpointID)(nil),              // 34: tine.control.v1.CheckpointID
-	(*Workspace)(nil),                 // 35: tine.control.v1.Workspace
-	(*Checkpoint)(nil),                // 36: tine.control.v1.Checkpoint
-	(*WorkspaceOptions)(nil),          // 37: tine.control.v1.WorkspaceOptions
-	(*MountIdentity)(nil),             // 38: tine.control.v1.MountIdentity
-	(*RewriteHint)(nil),               // 39: tine.control.v1.RewriteHint
-	(Purpose)(0),                      // 40: tine.control.v1.Purpose
-	(*timestamppb.Timestamp)(nil),     // 41: google.protobuf.Timestamp
-	(*PackID)(nil),                    // 42: tine.control.v1.PackID
-	(*Staging)(nil),                   // 43: tine.control.v1.Staging
+	(*UnmountCall)(nil),               // 17: tine.control.v1.UnmountCall
+	(*ReleaseResponse)(nil),           // 18: tine.control.v1.ReleaseResponse
+	(*ConfirmCheckpointRequest)(nil),  // 19: tine.control.v1.ConfirmCheckpointRequest
+	(*ConfirmCheckpointResponse)(nil), // 20: tine.control.v1.ConfirmCheckpointResponse
+	(*ActivateRequest)(nil),           // 21: tine.control.v1.ActivateRequest
+	(*ActivateResponse)(nil),          // 22: tine.control.v1.ActivateResponse
+	(*RetainHeadRequest)(nil),         // 23: tine.control.v1.RetainHeadRequest
+	(*RetainHeadResponse)(nil),        // 24: tine.control.v1.RetainHeadResponse
+	(*PublishRequest)(nil),            // 25: tine.control.v1.PublishRequest
+	(*PublishResponse)(nil),           // 26: tine.control.v1.PublishResponse
+	(*ConfirmLeaseRequest)(nil),       // 27: tine.control.v1.ConfirmLeaseRequest
+	(*ConfirmLeaseResponse)(nil),      // 28: tine.control.v1.ConfirmLeaseResponse
+	(*LookupRequestRequest)(nil),      // 29: tine.control.v1.LookupRequestRequest
+	(*LookupRequestResponse)(nil),     // 30: tine.control.v1.LookupRequestResponse
+	nil,                               // 31: tine.control.v1.RenewResponse.LostReasonsEntry
+	nil,                               // 32: tine.control.v1.PublishRequest.LabelsEntry
+	(*Peer)(nil),                      // 33: tine.control.v1.Peer
+	(*StagingServers)(nil),            // 34: tine.control.v1.StagingServers
+	(*Pack)(nil),                      // 35: tine.control.v1.Pack
+	(*CheckpointID)(nil),              // 36: tine.control.v1.CheckpointID
+	(*Workspace)(nil),                 // 37: tine.control.v1.Workspace
+	(*Checkpoint)(nil),                // 38: tine.control.v1.Checkpoint
+	(*WorkspaceOptions)(nil),          // 39: tine.control.v1.WorkspaceOptions
+	(*MountIdentity)(nil),             // 40: tine.control.v1.MountIdentity
+	(*RewriteHint)(nil),               // 41: tine.control.v1.RewriteHint
+	(*NeededPacks)(nil),               // 42: tine.control.v1.NeededPacks
+	(Purpose)(0),                      // 43: tine.control.v1.Purpose
+	(*timestamppb.Timestamp)(nil),     // 44: google.protobuf.Timestamp
+	(*Staging)(nil),                   // 45: tine.control.v1.Staging
 }
 var file_tine_control_v1_lease_proto_depIdxs = []int32{
-	30, // 0: tine.control.v1.RenewResponse.lost_reasons:type_name -> tine.control.v1.RenewResponse.LostReasonsEntry
-	31, // 1: tine.control.v1.RenewResponse.peers:type_name -> tine.control.v1.Peer
+	31, // 0: tine.control.v1.RenewResponse.lost_reasons:type_name -> tine.control.v1.RenewResponse.LostReasonsEntry
+	33, // 1: tine.control.v1.RenewResponse.peers:type_name -> tine.control.v1.Peer
 	4,  // 2: tine.control.v1.RenewResponse.other_instance:type_name -> tine.control.v1.SessionHolder
-	32, // 3: tine.control.v1.RenewResponse.staging_servers:type_name -> tine.control.v1.StagingServers
-	33, // 4: tine.control.v1.RenewResponse.missing_packs:type_name -> tine.control.v1.Pack
+	34, // 3: tine.control.v1.RenewResponse.staging_servers:type_name -> tine.control.v1.StagingServers
+	35, // 4: tine.control.v1.RenewResponse.missing_packs:type_name -> tine.control.v1.Pack
 	6,  // 5: tine.control.v1.Claim.checkpoints:type_name -> tine.control.v1.ClaimedCheckpoint
-	34, // 6: tine.control.v1.ClaimedCheckpoint.id:type_name -> tine.control.v1.CheckpointID
+	36, // 6: tine.control.v1.ClaimedCheckpoint.id:type_name -> tine.control.v1.CheckpointID
 	5,  // 7: tine.control.v1.ReconcileRequest.claims:type_name -> tine.control.v1.Claim
 	0,  // 8: tine.control.v1.ClaimResult.state:type_name -> tine.control.v1.ClaimState
-	35, // 9: tine.control.v1.ClaimResult.workspace:type_name -> tine.control.v1.Workspace
-	36, // 10: tine.control.v1.ClaimResult.published:type_name -> tine.control.v1.Checkpoint
-	36, // 11: tine.control.v1.ClaimResult.base:type_name -> tine.control.v1.Checkpoint
+	37, // 9: tine.control.v1.ClaimResult.workspace:type_name -> tine.control.v1.Workspace
+	38, // 10: tine.control.v1.ClaimResult.published:type_name -> tine.control.v1.Checkpoint
+	38, // 11: tine.control.v1.ClaimResult.base:type_name -> tine.control.v1.Checkpoint
 	8,  // 12: tine.control.v1.ReconcileResponse.results:type_name -> tine.control.v1.ClaimResult
-	37, // 13: tine.control.v1.ForkRequest.options:type_name -> tine.control.v1.WorkspaceOptions
-	38, // 14: tine.control.v1.ForkRequest.mount:type_name -> tine.control.v1.MountIdentity
-	35, // 15: tine.control.v1.ForkResponse.workspace:type_name -> tine.control.v1.Workspace
-	39, // 16: tine.control.v1.ForkResponse.rewrite_hint:type_name -> tine.control.v1.RewriteHint
-	38, // 17: tine.control.v1.AcquireRequest.mount:type_name -> tine.control.v1.MountIdentity
-	40, // 18: tine.control.v1.AcquireRequest.purpose:type_name -> tine.control.v1.Purpose
-	37, // 19: tine.control.v1.AcquireRequest.options:type_name -> tine.control.v1.WorkspaceOptions
-	35, // 20: tine.control.v1.AcquireResponse.workspace:type_name -> tine.control.v1.Workspace
-	39, // 21: tine.control.v1.AcquireResponse.rewrite_hint:type_name -> tine.control.v1.RewriteHint
-	38, // 22: tine.control.v1.PinRequest.mount:type_name -> tine.control.v1.MountIdentity
-	1,  // 23: tine.control.v1.PinRequest.restore_step:type_name -> tine.control.v1.RestoreStep
-	36, // 24: tine.control.v1.PinResponse.checkpoint:type_name -> tine.control.v1.Checkpoint
-	37, // 25: tine.control.v1.PinResponse.options:type_name -> tine.control.v1.WorkspaceOptions
-	38, // 26: tine.control.v1.ReleaseRequest.mount:type_name -> tine.control.v1.MountIdentity
-	34, // 27: tine.control.v1.ConfirmCheckpointRequest.id:type_name -> tine.control.v1.CheckpointID
-	38, // 28: tine.control.v1.ActivateRequest.mount:type_name -> tine.control.v1.MountIdentity
-	38, // 29: tine.control.v1.RetainHeadRequest.mount:type_name -> tine.control.v1.MountIdentity
-	41, // 30: tine.control.v1.RetainHeadRequest.restore_time:type_name -> google.protobuf.Timestamp
-	38, // 31: tine.control.v1.PublishRequest.mount:type_name -> tine.control.v1.MountIdentity
-	33, // 32: tine.control.v1.PublishRequest.packs:type_name -> tine.control.v1.Pack
-	34, // 33: tine.control.v1.PublishRequest.sources:type_name -> tine.control.v1.CheckpointID
-	42, // 34: tine.control.v1.PublishRequest.unconfirmed_packs:type_name -> tine.control.v1.PackID
-	43, // 35: tine.control.v1.PublishRequest.staging:type_name -> tine.control.v1.Staging
-	34, // 36: tine.control.v1.PublishRequest.restore_target:type_name -> tine.control.v1.CheckpointID
-	36, // 37: tine.control.v1.PublishResponse.checkpoint:type_name -> tine.control.v1.Checkpoint
-	37, // 38: tine.control.v1.PublishResponse.options:type_name -> tine.control.v1.WorkspaceOptions
-	39, // 39: tine.control.v1.PublishResponse.rewrite_hint:type_name -> tine.control.v1.RewriteHint
-	38, // 40: tine.control.v1.ConfirmLeaseRequest.mount:type_name -> tine.control.v1.MountIdentity
-	36, // 41: tine.control.v1.ConfirmLeaseResponse.checkpoint:type_name -> tine.control.v1.Checkpoint
-	37, // 42: tine.control.v1.ConfirmLeaseResponse.options:type_name -> tine.control.v1.WorkspaceOptions
-	36, // 43: tine.control.v1.LookupRequestResponse.checkpoint:type_name -> tine.control.v1.Checkpoint
-	44, // [44:44] is the sub-list for method output_type
-	44, // [44:44] is the sub-list for method input_type
-	44, // [44:44] is the sub-list for extension type_name
-	44, // [44:44] is the sub-list for extension extendee
-	0,  // [0:44] is the sub-list for field type_name
+	39, // 13: tine.control.v1.ForkRequest.options:type_name -> tine.control.v1.WorkspaceOptions
+	40, // 14: tine.control.v1.ForkRequest.mount:type_name -> tine.control.v1.MountIdentity
+	37, // 15: tine.control.v1.ForkResponse.workspace:type_name -> tine.control.v1.Workspace
+	41, // 16: tine.control.v1.ForkResponse.rewrite_hint:type_name -> tine.control.v1.RewriteHint
+	42, // 17: tine.control.v1.ForkResponse.needed_packs:type_name -> tine.control.v1.NeededPacks
+	40, // 18: tine.control.v1.AcquireRequest.mount:type_name -> tine.control.v1.MountIdentity
+	43, // 19: tine.control.v1.AcquireRequest.purpose:type_name -> tine.control.v1.Purpose
+	39, // 20: tine.control.v1.AcquireRequest.options:type_name -> tine.control.v1.WorkspaceOptions
+	37, // 21: tine.control.v1.AcquireResponse.workspace:type_name -> tine.control.v1.Workspace
+	41, // 22: tine.control.v1.AcquireResponse.rewrite_hint:type_name -> tine.control.v1.RewriteHint
+	42, // 23: tine.control.v1.AcquireResponse.needed_packs:type_name -> tine.control.v1.NeededPacks
+	40, // 24: tine.control.v1.PinRequest.mount:type_name -> tine.control.v1.MountIdentity
+	1,  // 25: tine.control.v1.PinRequest.restore_step:type_name -> tine.control.v1.RestoreStep
+	38, // 26: tine.control.v1.PinResponse.checkpoint:type_name -> tine.control.v1.Checkpoint
+	39, // 27: tine.control.v1.PinResponse.options:type_name -> tine.control.v1.WorkspaceOptions
+	42, // 28: tine.control.v1.PinResponse.needed_packs:type_name -> tine.control.v1.NeededPacks
+	40, // 29: tine.control.v1.ReleaseRequest.mount:type_name -> tine.control.v1.MountIdentity
+	17, // 30: tine.control.v1.ReleaseRequest.unmount:type_name -> tine.control.v1.UnmountCall
+	36, // 31: tine.control.v1.ConfirmCheckpointRequest.id:type_name -> tine.control.v1.CheckpointID
+	40, // 32: tine.control.v1.ActivateRequest.mount:type_name -> tine.control.v1.MountIdentity
+	40, // 33: tine.control.v1.RetainHeadRequest.mount:type_name -> tine.control.v1.MountIdentity
+	44, // 34: tine.control.v1.RetainHeadRequest.restore_time:type_name -> google.protobuf.Timestamp
+	40, // 35: tine.control.v1.PublishRequest.mount:type_name -> tine.control.v1.MountIdentity
+	35, // 36: tine.control.v1.PublishRequest.packs:type_name -> tine.control.v1.Pack
+	36, // 37: tine.control.v1.PublishRequest.sources:type_name -> tine.control.v1.CheckpointID
+	45, // 38: tine.control.v1.PublishRequest.staging:type_name -> tine.control.v1.Staging
+	45, // 39: tine.control.v1.PublishRequest.further_staging:type_name -> tine.control.v1.Staging
+	36, // 40: tine.control.v1.PublishRequest.restore_target:type_name -> tine.control.v1.CheckpointID
+	32, // 41: tine.control.v1.PublishRequest.labels:type_name -> tine.control.v1.PublishRequest.LabelsEntry
+	38, // 42: tine.control.v1.PublishResponse.checkpoint:type_name -> tine.control.v1.Checkpoint
+	39, // 43: tine.control.v1.PublishResponse.options:type_name -> tine.control.v1.WorkspaceOptions
+	41, // 44: tine.control.v1.PublishResponse.rewrite_hint:type_name -> tine.control.v1.RewriteHint
+	40, // 45: tine.control.v1.ConfirmLeaseRequest.mount:type_name -> tine.control.v1.MountIdentity
+	38, // 46: tine.control.v1.ConfirmLeaseResponse.checkpoint:type_name -> tine.control.v1.Checkpoint
+	39, // 47: tine.control.v1.ConfirmLeaseResponse.options:type_name -> tine.control.v1.WorkspaceOptions
+	38, // 48: tine.control.v1.LookupRequestResponse.checkpoint:type_name -> tine.control.v1.Checkpoint
+	49, // [49:49] is the sub-list for method output_type
+	49, // [49:49] is the sub-list for method input_type
+	49, // [49:49] is the sub-list for extension type_name
+	49, // [49:49] is the sub-list for extension extendee
+	0,  // [0:49] is the sub-list for field type_name
 }
 
 func init() { file_tine_control_v1_lease_proto_init() }
@@ -2785,7 +3015,7 @@ func file_tine_control_v1_lease_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_tine_control_v1_lease_proto_rawDesc), len(file_tine_control_v1_lease_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   29,
+			NumMessages:   31,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -21,6 +21,234 @@ const (
 	_ = protoimpl.EnforceVersion(protoimpl.MaxVersion - 20)
 )
 
+// BundleID names a series of numbered store objects, each of which holds many packs.
+type BundleID struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Slot          uint32                 `protobuf:"varint,1,opt,name=slot,proto3" json:"slot,omitempty"`
+	Lane          uint32                 `protobuf:"varint,2,opt,name=lane,proto3" json:"lane,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *BundleID) Reset() {
+	*x = BundleID{}
+	mi := &file_tine_control_v1_staging_proto_msgTypes[0]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *BundleID) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*BundleID) ProtoMessage() {}
+
+func (x *BundleID) ProtoReflect() protoreflect.Message {
+	mi := &file_tine_control_v1_staging_proto_msgTypes[0]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use BundleID.ProtoReflect.Descriptor instead.
+func (*BundleID) Descriptor() ([]byte, []int) {
+	return file_tine_control_v1_staging_proto_rawDescGZIP(), []int{0}
+}
+
+func (x *BundleID) GetSlot() uint32 {
+	if x != nil {
+		return x.Slot
+	}
+	return 0
+}
+
+func (x *BundleID) GetLane() uint32 {
+	if x != nil {
+		return x.Lane
+	}
+	return 0
+}
+
+type WriteBundleRequest struct {
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Bundle *BundleID              `protobuf:"bytes,1,opt,name=bundle,proto3" json:"bundle,omitempty"`
+	Number uint64                 `protobuf:"varint,2,opt,name=number,proto3" json:"number,omitempty"`
+	// The object omits those of which no server has a copy.
+	Packs []*Pack `protobuf:"bytes,3,rep,name=packs,proto3" json:"packs,omitempty"`
+	// If it is not 0, it replaces the other fields: the server only proves that it can write an object of this size.
+	ProbeBytes    uint32 `protobuf:"varint,4,opt,name=probe_bytes,json=probeBytes,proto3" json:"probe_bytes,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *WriteBundleRequest) Reset() {
+	*x = WriteBundleRequest{}
+	mi := &file_tine_control_v1_staging_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *WriteBundleRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*WriteBundleRequest) ProtoMessage() {}
+
+func (x *WriteBundleRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_tine_control_v1_staging_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use WriteBundleRequest.ProtoReflect.Descriptor instead.
+func (*WriteBundleRequest) Descriptor() ([]byte, []int) {
+	return file_tine_control_v1_staging_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *WriteBundleRequest) GetBundle() *BundleID {
+	if x != nil {
+		return x.Bundle
+	}
+	return nil
+}
+
+func (x *WriteBundleRequest) GetNumber() uint64 {
+	if x != nil {
+		return x.Number
+	}
+	return 0
+}
+
+func (x *WriteBundleRequest) GetPacks() []*Pack {
+	if x != nil {
+		return x.Packs
+	}
+	return nil
+}
+
+func (x *WriteBundleRequest) GetProbeBytes() uint32 {
+	if x != nil {
+		return x.ProbeBytes
+	}
+	return 0
+}
+
+// BundleContent describes one object of a bundle.
+type BundleContent struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Size          uint64                 `protobuf:"varint,1,opt,name=size,proto3" json:"size,omitempty"`
+	Members       []*BundleMember        `protobuf:"bytes,2,rep,name=members,proto3" json:"members,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *BundleContent) Reset() {
+	*x = BundleContent{}
+	mi := &file_tine_control_v1_staging_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *BundleContent) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*BundleContent) ProtoMessage() {}
+
+func (x *BundleContent) ProtoReflect() protoreflect.Message {
+	mi := &file_tine_control_v1_staging_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use BundleContent.ProtoReflect.Descriptor instead.
+func (*BundleContent) Descriptor() ([]byte, []int) {
+	return file_tine_control_v1_staging_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *BundleContent) GetSize() uint64 {
+	if x != nil {
+		return x.Size
+	}
+	return 0
+}
+
+func (x *BundleContent) GetMembers() []*BundleMember {
+	if x != nil {
+		return x.Members
+	}
+	return nil
+}
+
+type BundleMember struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Id            *PackID                `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
+	Offset        uint32                 `protobuf:"varint,2,opt,name=offset,proto3" json:"offset,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *BundleMember) Reset() {
+	*x = BundleMember{}
+	mi := &file_tine_control_v1_staging_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *BundleMember) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*BundleMember) ProtoMessage() {}
+
+func (x *BundleMember) ProtoReflect() protoreflect.Message {
+	mi := &file_tine_control_v1_staging_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use BundleMember.ProtoReflect.Descriptor instead.
+func (*BundleMember) Descriptor() ([]byte, []int) {
+	return file_tine_control_v1_staging_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *BundleMember) GetId() *PackID {
+	if x != nil {
+		return x.Id
+	}
+	return nil
+}
+
+func (x *BundleMember) GetOffset() uint32 {
+	if x != nil {
+		return x.Offset
+	}
+	return 0
+}
+
 type CheckStoreRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Key           string                 `protobuf:"bytes,1,opt,name=key,proto3" json:"key,omitempty"`
@@ -30,7 +258,7 @@ type CheckStoreRequest struct {
 
 func (x *CheckStoreRequest) Reset() {
 	*x = CheckStoreRequest{}
-	mi := &file_tine_control_v1_staging_proto_msgTypes[0]
+	mi := &file_tine_control_v1_staging_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -42,7 +270,7 @@ func (x *CheckStoreRequest) String() string {
 func (*CheckStoreRequest) ProtoMessage() {}
 
 func (x *CheckStoreRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tine_control_v1_staging_proto_msgTypes[0]
+	mi := &file_tine_control_v1_staging_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -55,7 +283,7 @@ func (x *CheckStoreRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CheckStoreRequest.ProtoReflect.Descriptor instead.
 func (*CheckStoreRequest) Descriptor() ([]byte, []int) {
-	return file_tine_control_v1_staging_proto_rawDescGZIP(), []int{0}
+	return file_tine_control_v1_staging_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *CheckStoreRequest) GetKey() string {
@@ -73,7 +301,7 @@ type CheckStoreResponse struct {
 
 func (x *CheckStoreResponse) Reset() {
 	*x = CheckStoreResponse{}
-	mi := &file_tine_control_v1_staging_proto_msgTypes[1]
+	mi := &file_tine_control_v1_staging_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -85,7 +313,7 @@ func (x *CheckStoreResponse) String() string {
 func (*CheckStoreResponse) ProtoMessage() {}
 
 func (x *CheckStoreResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tine_control_v1_staging_proto_msgTypes[1]
+	mi := &file_tine_control_v1_staging_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -98,21 +326,24 @@ func (x *CheckStoreResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CheckStoreResponse.ProtoReflect.Descriptor instead.
 func (*CheckStoreResponse) Descriptor() ([]byte, []int) {
-	return file_tine_control_v1_staging_proto_rawDescGZIP(), []int{1}
+	return file_tine_control_v1_staging_proto_rawDescGZIP(), []int{5}
 }
 
 type ReserveRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Size  uint64                 `protobuf:"varint,1,opt,name=size,proto3" json:"size,omitempty"`
 	// An urgent request may queue. Any other is rejected while the server is busy.
-	IsUrgent      bool `protobuf:"varint,2,opt,name=is_urgent,json=isUrgent,proto3" json:"is_urgent,omitempty"`
+	IsUrgent bool `protobuf:"varint,2,opt,name=is_urgent,json=isUrgent,proto3" json:"is_urgent,omitempty"`
+	// As in PutRequest.
+	PackSize      uint64 `protobuf:"varint,3,opt,name=pack_size,json=packSize,proto3" json:"pack_size,omitempty"`
+	Offset        uint64 `protobuf:"varint,4,opt,name=offset,proto3" json:"offset,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ReserveRequest) Reset() {
 	*x = ReserveRequest{}
-	mi := &file_tine_control_v1_staging_proto_msgTypes[2]
+	mi := &file_tine_control_v1_staging_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -124,7 +355,7 @@ func (x *ReserveRequest) String() string {
 func (*ReserveRequest) ProtoMessage() {}
 
 func (x *ReserveRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tine_control_v1_staging_proto_msgTypes[2]
+	mi := &file_tine_control_v1_staging_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -137,7 +368,7 @@ func (x *ReserveRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReserveRequest.ProtoReflect.Descriptor instead.
 func (*ReserveRequest) Descriptor() ([]byte, []int) {
-	return file_tine_control_v1_staging_proto_rawDescGZIP(), []int{2}
+	return file_tine_control_v1_staging_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *ReserveRequest) GetSize() uint64 {
@@ -154,6 +385,20 @@ func (x *ReserveRequest) GetIsUrgent() bool {
 	return false
 }
 
+func (x *ReserveRequest) GetPackSize() uint64 {
+	if x != nil {
+		return x.PackSize
+	}
+	return 0
+}
+
+func (x *ReserveRequest) GetOffset() uint64 {
+	if x != nil {
+		return x.Offset
+	}
+	return 0
+}
+
 type ReserveResponse struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	GrantId uint64                 `protobuf:"varint,1,opt,name=grant_id,json=grantId,proto3" json:"grant_id,omitempty"`
@@ -165,7 +410,7 @@ type ReserveResponse struct {
 
 func (x *ReserveResponse) Reset() {
 	*x = ReserveResponse{}
-	mi := &file_tine_control_v1_staging_proto_msgTypes[3]
+	mi := &file_tine_control_v1_staging_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -177,7 +422,7 @@ func (x *ReserveResponse) String() string {
 func (*ReserveResponse) ProtoMessage() {}
 
 func (x *ReserveResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tine_control_v1_staging_proto_msgTypes[3]
+	mi := &file_tine_control_v1_staging_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -190,7 +435,7 @@ func (x *ReserveResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReserveResponse.ProtoReflect.Descriptor instead.
 func (*ReserveResponse) Descriptor() ([]byte, []int) {
-	return file_tine_control_v1_staging_proto_rawDescGZIP(), []int{3}
+	return file_tine_control_v1_staging_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *ReserveResponse) GetGrantId() uint64 {
@@ -212,17 +457,21 @@ type PutRequest struct {
 	// 0 for a pack that fits the caller's share of the bytes that need no grant.
 	GrantId uint64  `protobuf:"varint,1,opt,name=grant_id,json=grantId,proto3" json:"grant_id,omitempty"`
 	Id      *PackID `protobuf:"bytes,2,opt,name=id,proto3" json:"id,omitempty"`
-	Crc32C  uint32  `protobuf:"fixed32,3,opt,name=crc32c,proto3" json:"crc32c,omitempty"`
-	Data    []byte  `protobuf:"bytes,4,opt,name=data,proto3" json:"data,omitempty"`
+	// That of data.
+	Crc32C uint32 `protobuf:"fixed32,3,opt,name=crc32c,proto3" json:"crc32c,omitempty"`
+	Data   []byte `protobuf:"bytes,4,opt,name=data,proto3" json:"data,omitempty"`
 	// As in ReserveRequest.
-	IsUrgent      bool `protobuf:"varint,5,opt,name=is_urgent,json=isUrgent,proto3" json:"is_urgent,omitempty"`
+	IsUrgent bool `protobuf:"varint,5,opt,name=is_urgent,json=isUrgent,proto3" json:"is_urgent,omitempty"`
+	// The size of the whole pack, or 0 if that is the part's, and the part's position in it.
+	PackSize      uint64 `protobuf:"varint,6,opt,name=pack_size,json=packSize,proto3" json:"pack_size,omitempty"`
+	Offset        uint64 `protobuf:"varint,7,opt,name=offset,proto3" json:"offset,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *PutRequest) Reset() {
 	*x = PutRequest{}
-	mi := &file_tine_control_v1_staging_proto_msgTypes[4]
+	mi := &file_tine_control_v1_staging_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -234,7 +483,7 @@ func (x *PutRequest) String() string {
 func (*PutRequest) ProtoMessage() {}
 
 func (x *PutRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tine_control_v1_staging_proto_msgTypes[4]
+	mi := &file_tine_control_v1_staging_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -247,7 +496,7 @@ func (x *PutRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PutRequest.ProtoReflect.Descriptor instead.
 func (*PutRequest) Descriptor() ([]byte, []int) {
-	return file_tine_control_v1_staging_proto_rawDescGZIP(), []int{4}
+	return file_tine_control_v1_staging_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *PutRequest) GetGrantId() uint64 {
@@ -285,9 +534,24 @@ func (x *PutRequest) GetIsUrgent() bool {
 	return false
 }
 
+func (x *PutRequest) GetPackSize() uint64 {
+	if x != nil {
+		return x.PackSize
+	}
+	return 0
+}
+
+func (x *PutRequest) GetOffset() uint64 {
+	if x != nil {
+		return x.Offset
+	}
+	return 0
+}
+
 type PutResponse struct {
-	state   protoimpl.MessageState `protogen:"open.v1"`
-	Receipt *Receipt               `protobuf:"bytes,1,opt,name=receipt,proto3" json:"receipt,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Present once the server has every part.
+	Receipt *Receipt `protobuf:"bytes,1,opt,name=receipt,proto3" json:"receipt,omitempty"`
 	// As in ReserveResponse.
 	IsBusy        bool `protobuf:"varint,2,opt,name=is_busy,json=isBusy,proto3" json:"is_busy,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -296,7 +560,7 @@ type PutResponse struct {
 
 func (x *PutResponse) Reset() {
 	*x = PutResponse{}
-	mi := &file_tine_control_v1_staging_proto_msgTypes[5]
+	mi := &file_tine_control_v1_staging_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -308,7 +572,7 @@ func (x *PutResponse) String() string {
 func (*PutResponse) ProtoMessage() {}
 
 func (x *PutResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tine_control_v1_staging_proto_msgTypes[5]
+	mi := &file_tine_control_v1_staging_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -321,7 +585,7 @@ func (x *PutResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PutResponse.ProtoReflect.Descriptor instead.
 func (*PutResponse) Descriptor() ([]byte, []int) {
-	return file_tine_control_v1_staging_proto_rawDescGZIP(), []int{5}
+	return file_tine_control_v1_staging_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *PutResponse) GetReceipt() *Receipt {
@@ -339,15 +603,20 @@ func (x *PutResponse) GetIsBusy() bool {
 }
 
 type GetRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Id            *PackID                `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Id     *PackID                `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
+	Offset uint32                 `protobuf:"varint,2,opt,name=offset,proto3" json:"offset,omitempty"`
+	// If it is 0, the call returns the whole pack, or fails with unavailable if that is over 1 MiB.
+	Length uint32 `protobuf:"varint,3,opt,name=length,proto3" json:"length,omitempty"`
+	// The server may also return its copy of a pack that the store has. That says nothing of the pack's durability.
+	AcceptsStored bool `protobuf:"varint,4,opt,name=accepts_stored,json=acceptsStored,proto3" json:"accepts_stored,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *GetRequest) Reset() {
 	*x = GetRequest{}
-	mi := &file_tine_control_v1_staging_proto_msgTypes[6]
+	mi := &file_tine_control_v1_staging_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -359,7 +628,7 @@ func (x *GetRequest) String() string {
 func (*GetRequest) ProtoMessage() {}
 
 func (x *GetRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tine_control_v1_staging_proto_msgTypes[6]
+	mi := &file_tine_control_v1_staging_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -372,7 +641,7 @@ func (x *GetRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetRequest.ProtoReflect.Descriptor instead.
 func (*GetRequest) Descriptor() ([]byte, []int) {
-	return file_tine_control_v1_staging_proto_rawDescGZIP(), []int{6}
+	return file_tine_control_v1_staging_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *GetRequest) GetId() *PackID {
@@ -382,19 +651,42 @@ func (x *GetRequest) GetId() *PackID {
 	return nil
 }
 
+func (x *GetRequest) GetOffset() uint32 {
+	if x != nil {
+		return x.Offset
+	}
+	return 0
+}
+
+func (x *GetRequest) GetLength() uint32 {
+	if x != nil {
+		return x.Length
+	}
+	return 0
+}
+
+func (x *GetRequest) GetAcceptsStored() bool {
+	if x != nil {
+		return x.AcceptsStored
+	}
+	return false
+}
+
 type GetResponse struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Data          []byte                 `protobuf:"bytes,1,opt,name=data,proto3" json:"data,omitempty"`
-	IsMissing     bool                   `protobuf:"varint,2,opt,name=is_missing,json=isMissing,proto3" json:"is_missing,omitempty"`
-	Incarnation   uint64                 `protobuf:"varint,3,opt,name=incarnation,proto3" json:"incarnation,omitempty"`
-	Crc32C        uint32                 `protobuf:"fixed32,4,opt,name=crc32c,proto3" json:"crc32c,omitempty"`
+	state       protoimpl.MessageState `protogen:"open.v1"`
+	Data        []byte                 `protobuf:"bytes,1,opt,name=data,proto3" json:"data,omitempty"`
+	IsMissing   bool                   `protobuf:"varint,2,opt,name=is_missing,json=isMissing,proto3" json:"is_missing,omitempty"`
+	Incarnation uint64                 `protobuf:"varint,3,opt,name=incarnation,proto3" json:"incarnation,omitempty"`
+	// That of data.
+	Crc32C        uint32 `protobuf:"fixed32,4,opt,name=crc32c,proto3" json:"crc32c,omitempty"`
+	PackSize      uint32 `protobuf:"varint,5,opt,name=pack_size,json=packSize,proto3" json:"pack_size,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *GetResponse) Reset() {
 	*x = GetResponse{}
-	mi := &file_tine_control_v1_staging_proto_msgTypes[7]
+	mi := &file_tine_control_v1_staging_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -406,7 +698,7 @@ func (x *GetResponse) String() string {
 func (*GetResponse) ProtoMessage() {}
 
 func (x *GetResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tine_control_v1_staging_proto_msgTypes[7]
+	mi := &file_tine_control_v1_staging_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -419,7 +711,7 @@ func (x *GetResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetResponse.ProtoReflect.Descriptor instead.
 func (*GetResponse) Descriptor() ([]byte, []int) {
-	return file_tine_control_v1_staging_proto_rawDescGZIP(), []int{7}
+	return file_tine_control_v1_staging_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *GetResponse) GetData() []byte {
@@ -450,6 +742,13 @@ func (x *GetResponse) GetCrc32C() uint32 {
 	return 0
 }
 
+func (x *GetResponse) GetPackSize() uint32 {
+	if x != nil {
+		return x.PackSize
+	}
+	return 0
+}
+
 type GetStateRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	unknownFields protoimpl.UnknownFields
@@ -458,7 +757,7 @@ type GetStateRequest struct {
 
 func (x *GetStateRequest) Reset() {
 	*x = GetStateRequest{}
-	mi := &file_tine_control_v1_staging_proto_msgTypes[8]
+	mi := &file_tine_control_v1_staging_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -470,7 +769,7 @@ func (x *GetStateRequest) String() string {
 func (*GetStateRequest) ProtoMessage() {}
 
 func (x *GetStateRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tine_control_v1_staging_proto_msgTypes[8]
+	mi := &file_tine_control_v1_staging_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -483,7 +782,7 @@ func (x *GetStateRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetStateRequest.ProtoReflect.Descriptor instead.
 func (*GetStateRequest) Descriptor() ([]byte, []int) {
-	return file_tine_control_v1_staging_proto_rawDescGZIP(), []int{8}
+	return file_tine_control_v1_staging_proto_rawDescGZIP(), []int{12}
 }
 
 type GetStateResponse struct {
@@ -504,7 +803,7 @@ type GetStateResponse struct {
 
 func (x *GetStateResponse) Reset() {
 	*x = GetStateResponse{}
-	mi := &file_tine_control_v1_staging_proto_msgTypes[9]
+	mi := &file_tine_control_v1_staging_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -516,7 +815,7 @@ func (x *GetStateResponse) String() string {
 func (*GetStateResponse) ProtoMessage() {}
 
 func (x *GetStateResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tine_control_v1_staging_proto_msgTypes[9]
+	mi := &file_tine_control_v1_staging_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -529,7 +828,7 @@ func (x *GetStateResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetStateResponse.ProtoReflect.Descriptor instead.
 func (*GetStateResponse) Descriptor() ([]byte, []int) {
-	return file_tine_control_v1_staging_proto_rawDescGZIP(), []int{9}
+	return file_tine_control_v1_staging_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *GetStateResponse) GetIncarnation() uint64 {
@@ -586,7 +885,7 @@ type Receipt struct {
 
 func (x *Receipt) Reset() {
 	*x = Receipt{}
-	mi := &file_tine_control_v1_staging_proto_msgTypes[10]
+	mi := &file_tine_control_v1_staging_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -598,7 +897,7 @@ func (x *Receipt) String() string {
 func (*Receipt) ProtoMessage() {}
 
 func (x *Receipt) ProtoReflect() protoreflect.Message {
-	mi := &file_tine_control_v1_staging_proto_msgTypes[10]
+	mi := &file_tine_control_v1_staging_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -611,7 +910,7 @@ func (x *Receipt) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Receipt.ProtoReflect.Descriptor instead.
 func (*Receipt) Descriptor() ([]byte, []int) {
-	return file_tine_control_v1_staging_proto_rawDescGZIP(), []int{10}
+	return file_tine_control_v1_staging_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Receipt) GetServerName() string {
@@ -642,7 +941,7 @@ type Staging struct {
 
 func (x *Staging) Reset() {
 	*x = Staging{}
-	mi := &file_tine_control_v1_staging_proto_msgTypes[11]
+	mi := &file_tine_control_v1_staging_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -654,7 +953,7 @@ func (x *Staging) String() string {
 func (*Staging) ProtoMessage() {}
 
 func (x *Staging) ProtoReflect() protoreflect.Message {
-	mi := &file_tine_control_v1_staging_proto_msgTypes[11]
+	mi := &file_tine_control_v1_staging_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -667,7 +966,7 @@ func (x *Staging) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Staging.ProtoReflect.Descriptor instead.
 func (*Staging) Descriptor() ([]byte, []int) {
-	return file_tine_control_v1_staging_proto_rawDescGZIP(), []int{11}
+	return file_tine_control_v1_staging_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Staging) GetId() *PackID {
@@ -697,13 +996,15 @@ type StagingServers struct {
 	Servers []*StagingServer       `protobuf:"bytes,1,rep,name=servers,proto3" json:"servers,omitempty"`
 	// The number of receipts that a publication needs. It is at most the number of servers.
 	RequiredCount uint32 `protobuf:"varint,2,opt,name=required_count,json=requiredCount,proto3" json:"required_count,omitempty"`
+	// Absent while the servers write no bundles.
+	BundlePlan    *BundlePlan `protobuf:"bytes,10,opt,name=bundle_plan,json=bundlePlan,proto3" json:"bundle_plan,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *StagingServers) Reset() {
 	*x = StagingServers{}
-	mi := &file_tine_control_v1_staging_proto_msgTypes[12]
+	mi := &file_tine_control_v1_staging_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -715,7 +1016,7 @@ func (x *StagingServers) String() string {
 func (*StagingServers) ProtoMessage() {}
 
 func (x *StagingServers) ProtoReflect() protoreflect.Message {
-	mi := &file_tine_control_v1_staging_proto_msgTypes[12]
+	mi := &file_tine_control_v1_staging_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -728,7 +1029,7 @@ func (x *StagingServers) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StagingServers.ProtoReflect.Descriptor instead.
 func (*StagingServers) Descriptor() ([]byte, []int) {
-	return file_tine_control_v1_staging_proto_rawDescGZIP(), []int{12}
+	return file_tine_control_v1_staging_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *StagingServers) GetServers() []*StagingServer {
@@ -745,6 +1046,85 @@ func (x *StagingServers) GetRequiredCount() uint32 {
 	return 0
 }
 
+func (x *StagingServers) GetBundlePlan() *BundlePlan {
+	if x != nil {
+		return x.BundlePlan
+	}
+	return nil
+}
+
+// BundlePlan is what a host needs to choose the bundle of a new pack. A stale one costs only requests.
+type BundlePlan struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The leader's clock, in Unix nanoseconds.
+	Time      int64  `protobuf:"varint,1,opt,name=time,proto3" json:"time,omitempty"`
+	LaneCount uint32 `protobuf:"varint,2,opt,name=lane_count,json=laneCount,proto3" json:"lane_count,omitempty"`
+	// The store fails or delays the servers' writes.
+	IsStoreLate bool `protobuf:"varint,3,opt,name=is_store_late,json=isStoreLate,proto3" json:"is_store_late,omitempty"`
+	// The store has recently taken a bundle, so full or busy servers will soon have room.
+	IsFlushing    bool `protobuf:"varint,4,opt,name=is_flushing,json=isFlushing,proto3" json:"is_flushing,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *BundlePlan) Reset() {
+	*x = BundlePlan{}
+	mi := &file_tine_control_v1_staging_proto_msgTypes[17]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *BundlePlan) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*BundlePlan) ProtoMessage() {}
+
+func (x *BundlePlan) ProtoReflect() protoreflect.Message {
+	mi := &file_tine_control_v1_staging_proto_msgTypes[17]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use BundlePlan.ProtoReflect.Descriptor instead.
+func (*BundlePlan) Descriptor() ([]byte, []int) {
+	return file_tine_control_v1_staging_proto_rawDescGZIP(), []int{17}
+}
+
+func (x *BundlePlan) GetTime() int64 {
+	if x != nil {
+		return x.Time
+	}
+	return 0
+}
+
+func (x *BundlePlan) GetLaneCount() uint32 {
+	if x != nil {
+		return x.LaneCount
+	}
+	return 0
+}
+
+func (x *BundlePlan) GetIsStoreLate() bool {
+	if x != nil {
+		return x.IsStoreLate
+	}
+	return false
+}
+
+func (x *BundlePlan) GetIsFlushing() bool {
+	if x != nil {
+		return x.IsFlushing
+	}
+	return false
+}
+
 type StagingServer struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Name          string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
@@ -756,7 +1136,7 @@ type StagingServer struct {
 
 func (x *StagingServer) Reset() {
 	*x = StagingServer{}
-	mi := &file_tine_control_v1_staging_proto_msgTypes[13]
+	mi := &file_tine_control_v1_staging_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -768,7 +1148,7 @@ func (x *StagingServer) String() string {
 func (*StagingServer) ProtoMessage() {}
 
 func (x *StagingServer) ProtoReflect() protoreflect.Message {
-	mi := &file_tine_control_v1_staging_proto_msgTypes[13]
+	mi := &file_tine_control_v1_staging_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -781,7 +1161,7 @@ func (x *StagingServer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StagingServer.ProtoReflect.Descriptor instead.
 func (*StagingServer) Descriptor() ([]byte, []int) {
-	return file_tine_control_v1_staging_proto_rawDescGZIP(), []int{13}
+	return file_tine_control_v1_staging_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *StagingServer) GetName() string {
@@ -814,7 +1194,7 @@ type RegisterStagingRequest struct {
 
 func (x *RegisterStagingRequest) Reset() {
 	*x = RegisterStagingRequest{}
-	mi := &file_tine_control_v1_staging_proto_msgTypes[14]
+	mi := &file_tine_control_v1_staging_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -826,7 +1206,7 @@ func (x *RegisterStagingRequest) String() string {
 func (*RegisterStagingRequest) ProtoMessage() {}
 
 func (x *RegisterStagingRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tine_control_v1_staging_proto_msgTypes[14]
+	mi := &file_tine_control_v1_staging_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -839,7 +1219,7 @@ func (x *RegisterStagingRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RegisterStagingRequest.ProtoReflect.Descriptor instead.
 func (*RegisterStagingRequest) Descriptor() ([]byte, []int) {
-	return file_tine_control_v1_staging_proto_rawDescGZIP(), []int{14}
+	return file_tine_control_v1_staging_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *RegisterStagingRequest) GetCapacityBytes() uint64 {
@@ -858,7 +1238,7 @@ type RegisterStagingResponse struct {
 
 func (x *RegisterStagingResponse) Reset() {
 	*x = RegisterStagingResponse{}
-	mi := &file_tine_control_v1_staging_proto_msgTypes[15]
+	mi := &file_tine_control_v1_staging_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -870,7 +1250,7 @@ func (x *RegisterStagingResponse) String() string {
 func (*RegisterStagingResponse) ProtoMessage() {}
 
 func (x *RegisterStagingResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tine_control_v1_staging_proto_msgTypes[15]
+	mi := &file_tine_control_v1_staging_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -883,7 +1263,7 @@ func (x *RegisterStagingResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RegisterStagingResponse.ProtoReflect.Descriptor instead.
 func (*RegisterStagingResponse) Descriptor() ([]byte, []int) {
-	return file_tine_control_v1_staging_proto_rawDescGZIP(), []int{15}
+	return file_tine_control_v1_staging_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *RegisterStagingResponse) GetIncarnation() uint64 {
@@ -896,16 +1276,14 @@ func (x *RegisterStagingResponse) GetIncarnation() uint64 {
 type RecordStoredRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Staged packs whose PUT by the caller, under the unnumbered key, was acknowledged. At most 256.
-	Packs []*PackID `protobuf:"bytes,1,rep,name=packs,proto3" json:"packs,omitempty"`
-	// As in PublishRequest. If the call is rejected, the packs stay staged until the leader has flushed them.
-	UnconfirmedPacks []*PackID `protobuf:"bytes,2,rep,name=unconfirmed_packs,json=unconfirmedPacks,proto3" json:"unconfirmed_packs,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	Packs         []*PackID `protobuf:"bytes,1,rep,name=packs,proto3" json:"packs,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *RecordStoredRequest) Reset() {
 	*x = RecordStoredRequest{}
-	mi := &file_tine_control_v1_staging_proto_msgTypes[16]
+	mi := &file_tine_control_v1_staging_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -917,7 +1295,7 @@ func (x *RecordStoredRequest) String() string {
 func (*RecordStoredRequest) ProtoMessage() {}
 
 func (x *RecordStoredRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tine_control_v1_staging_proto_msgTypes[16]
+	mi := &file_tine_control_v1_staging_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -930,7 +1308,7 @@ func (x *RecordStoredRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecordStoredRequest.ProtoReflect.Descriptor instead.
 func (*RecordStoredRequest) Descriptor() ([]byte, []int) {
-	return file_tine_control_v1_staging_proto_rawDescGZIP(), []int{16}
+	return file_tine_control_v1_staging_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *RecordStoredRequest) GetPacks() []*PackID {
@@ -940,24 +1318,15 @@ func (x *RecordStoredRequest) GetPacks() []*PackID {
 	return nil
 }
 
-func (x *RecordStoredRequest) GetUnconfirmedPacks() []*PackID {
-	if x != nil {
-		return x.UnconfirmedPacks
-	}
-	return nil
-}
-
 type RecordStoredResponse struct {
-	state protoimpl.MessageState `protogen:"open.v1"`
-	// As in PublishResponse.
-	ArePacksConfirmed bool `protobuf:"varint,1,opt,name=are_packs_confirmed,json=arePacksConfirmed,proto3" json:"are_packs_confirmed,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *RecordStoredResponse) Reset() {
 	*x = RecordStoredResponse{}
-	mi := &file_tine_control_v1_staging_proto_msgTypes[17]
+	mi := &file_tine_control_v1_staging_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -969,7 +1338,7 @@ func (x *RecordStoredResponse) String() string {
 func (*RecordStoredResponse) ProtoMessage() {}
 
 func (x *RecordStoredResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tine_control_v1_staging_proto_msgTypes[17]
+	mi := &file_tine_control_v1_staging_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -982,14 +1351,197 @@ func (x *RecordStoredResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecordStoredResponse.ProtoReflect.Descriptor instead.
 func (*RecordStoredResponse) Descriptor() ([]byte, []int) {
-	return file_tine_control_v1_staging_proto_rawDescGZIP(), []int{17}
+	return file_tine_control_v1_staging_proto_rawDescGZIP(), []int{22}
 }
 
-func (x *RecordStoredResponse) GetArePacksConfirmed() bool {
+// NeededPacks lists what a host copies from the servers before it builds on an incomplete checkpoint.
+type NeededPacks struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Every staged pack that the checkpoint may need, with its checksum.
+	Staged []*Pack `protobuf:"bytes,1,rep,name=staged,proto3" json:"staged,omitempty"`
+	// There are too many to list, so the host must wait for the store.
+	IsOverLimit bool `protobuf:"varint,2,opt,name=is_over_limit,json=isOverLimit,proto3" json:"is_over_limit,omitempty"`
+	// While the store is late: the newest stored packs of the same workspaces, which the servers may still have.
+	Recent        []*Pack `protobuf:"bytes,3,rep,name=recent,proto3" json:"recent,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *NeededPacks) Reset() {
+	*x = NeededPacks{}
+	mi := &file_tine_control_v1_staging_proto_msgTypes[23]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *NeededPacks) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*NeededPacks) ProtoMessage() {}
+
+func (x *NeededPacks) ProtoReflect() protoreflect.Message {
+	mi := &file_tine_control_v1_staging_proto_msgTypes[23]
 	if x != nil {
-		return x.ArePacksConfirmed
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use NeededPacks.ProtoReflect.Descriptor instead.
+func (*NeededPacks) Descriptor() ([]byte, []int) {
+	return file_tine_control_v1_staging_proto_rawDescGZIP(), []int{23}
+}
+
+func (x *NeededPacks) GetStaged() []*Pack {
+	if x != nil {
+		return x.Staged
+	}
+	return nil
+}
+
+func (x *NeededPacks) GetIsOverLimit() bool {
+	if x != nil {
+		return x.IsOverLimit
 	}
 	return false
+}
+
+func (x *NeededPacks) GetRecent() []*Pack {
+	if x != nil {
+		return x.Recent
+	}
+	return nil
+}
+
+type CheckCopiesRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Staged packs of which the calling host has a copy. At most 4,096.
+	Packs []*PackID `protobuf:"bytes,1,rep,name=packs,proto3" json:"packs,omitempty"`
+	// A checkpoint that a recovered mount reads, as the catalog returned it. It may have been trimmed since.
+	Checkpoint    *Checkpoint `protobuf:"bytes,2,opt,name=checkpoint,proto3" json:"checkpoint,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *CheckCopiesRequest) Reset() {
+	*x = CheckCopiesRequest{}
+	mi := &file_tine_control_v1_staging_proto_msgTypes[24]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *CheckCopiesRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*CheckCopiesRequest) ProtoMessage() {}
+
+func (x *CheckCopiesRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_tine_control_v1_staging_proto_msgTypes[24]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use CheckCopiesRequest.ProtoReflect.Descriptor instead.
+func (*CheckCopiesRequest) Descriptor() ([]byte, []int) {
+	return file_tine_control_v1_staging_proto_rawDescGZIP(), []int{24}
+}
+
+func (x *CheckCopiesRequest) GetPacks() []*PackID {
+	if x != nil {
+		return x.Packs
+	}
+	return nil
+}
+
+func (x *CheckCopiesRequest) GetCheckpoint() *Checkpoint {
+	if x != nil {
+		return x.Checkpoint
+	}
+	return nil
+}
+
+// CheckCopiesResponse has disjoint subsets of the request's packs. The other packs are still staged.
+type CheckCopiesResponse struct {
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Stored []*PackID              `protobuf:"bytes,1,rep,name=stored,proto3" json:"stored,omitempty"`
+	// These are garbage, or a restore of the catalog has forgotten them.
+	Unregistered []*PackID `protobuf:"bytes,2,rep,name=unregistered,proto3" json:"unregistered,omitempty"`
+	// The servers lack these after a recovery, so the host should stage them again.
+	Missing []*Pack `protobuf:"bytes,3,rep,name=missing,proto3" json:"missing,omitempty"`
+	// Present if the request's checkpoint is marked as incomplete.
+	NeededPacks   *NeededPacks `protobuf:"bytes,4,opt,name=needed_packs,json=neededPacks,proto3" json:"needed_packs,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *CheckCopiesResponse) Reset() {
+	*x = CheckCopiesResponse{}
+	mi := &file_tine_control_v1_staging_proto_msgTypes[25]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *CheckCopiesResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*CheckCopiesResponse) ProtoMessage() {}
+
+func (x *CheckCopiesResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_tine_control_v1_staging_proto_msgTypes[25]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use CheckCopiesResponse.ProtoReflect.Descriptor instead.
+func (*CheckCopiesResponse) Descriptor() ([]byte, []int) {
+	return file_tine_control_v1_staging_proto_rawDescGZIP(), []int{25}
+}
+
+func (x *CheckCopiesResponse) GetStored() []*PackID {
+	if x != nil {
+		return x.Stored
+	}
+	return nil
+}
+
+func (x *CheckCopiesResponse) GetUnregistered() []*PackID {
+	if x != nil {
+		return x.Unregistered
+	}
+	return nil
+}
+
+func (x *CheckCopiesResponse) GetMissing() []*Pack {
+	if x != nil {
+		return x.Missing
+	}
+	return nil
+}
+
+func (x *CheckCopiesResponse) GetNeededPacks() *NeededPacks {
+	if x != nil {
+		return x.NeededPacks
+	}
+	return nil
 }
 
 type WaitForStoredRequest struct {
@@ -1001,7 +1553,7 @@ type WaitForStoredRequest struct {
 
 func (x *WaitForStoredRequest) Reset() {
 	*x = WaitForStoredRequest{}
-	mi := &file_tine_control_v1_staging_proto_msgTypes[18]
+	mi := &file_tine_control_v1_staging_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1013,7 +1565,7 @@ func (x *WaitForStoredRequest) String() string {
 func (*WaitForStoredRequest) ProtoMessage() {}
 
 func (x *WaitForStoredRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tine_control_v1_staging_proto_msgTypes[18]
+	mi := &file_tine_control_v1_staging_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1026,7 +1578,7 @@ func (x *WaitForStoredRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WaitForStoredRequest.ProtoReflect.Descriptor instead.
 func (*WaitForStoredRequest) Descriptor() ([]byte, []int) {
-	return file_tine_control_v1_staging_proto_rawDescGZIP(), []int{18}
+	return file_tine_control_v1_staging_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *WaitForStoredRequest) GetRef() string {
@@ -1052,7 +1604,7 @@ type WaitForStoredResponse struct {
 
 func (x *WaitForStoredResponse) Reset() {
 	*x = WaitForStoredResponse{}
-	mi := &file_tine_control_v1_staging_proto_msgTypes[19]
+	mi := &file_tine_control_v1_staging_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1064,7 +1616,7 @@ func (x *WaitForStoredResponse) String() string {
 func (*WaitForStoredResponse) ProtoMessage() {}
 
 func (x *WaitForStoredResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tine_control_v1_staging_proto_msgTypes[19]
+	mi := &file_tine_control_v1_staging_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1077,7 +1629,7 @@ func (x *WaitForStoredResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WaitForStoredResponse.ProtoReflect.Descriptor instead.
 func (*WaitForStoredResponse) Descriptor() ([]byte, []int) {
-	return file_tine_control_v1_staging_proto_rawDescGZIP(), []int{19}
+	return file_tine_control_v1_staging_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *WaitForStoredResponse) GetIsStored() bool {
@@ -1128,7 +1680,7 @@ type StagingStatus struct {
 
 func (x *StagingStatus) Reset() {
 	*x = StagingStatus{}
-	mi := &file_tine_control_v1_staging_proto_msgTypes[20]
+	mi := &file_tine_control_v1_staging_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1140,7 +1692,7 @@ func (x *StagingStatus) String() string {
 func (*StagingStatus) ProtoMessage() {}
 
 func (x *StagingStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_tine_control_v1_staging_proto_msgTypes[20]
+	mi := &file_tine_control_v1_staging_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1153,7 +1705,7 @@ func (x *StagingStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StagingStatus.ProtoReflect.Descriptor instead.
 func (*StagingStatus) Descriptor() ([]byte, []int) {
-	return file_tine_control_v1_staging_proto_rawDescGZIP(), []int{20}
+	return file_tine_control_v1_staging_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *StagingStatus) GetPackCount() uint64 {
@@ -1209,35 +1761,58 @@ var File_tine_control_v1_staging_proto protoreflect.FileDescriptor
 
 const file_tine_control_v1_staging_proto_rawDesc = "" +
 	"\n" +
-	"\x1dtine/control/v1/staging.proto\x12\x0ftine.control.v1\x1a\x1btine/control/v1/types.proto\"%\n" +
+	"\x1dtine/control/v1/staging.proto\x12\x0ftine.control.v1\x1a\x1btine/control/v1/types.proto\"2\n" +
+	"\bBundleID\x12\x12\n" +
+	"\x04slot\x18\x01 \x01(\rR\x04slot\x12\x12\n" +
+	"\x04lane\x18\x02 \x01(\rR\x04lane\"\xad\x01\n" +
+	"\x12WriteBundleRequest\x121\n" +
+	"\x06bundle\x18\x01 \x01(\v2\x19.tine.control.v1.BundleIDR\x06bundle\x12\x16\n" +
+	"\x06number\x18\x02 \x01(\x04R\x06number\x12+\n" +
+	"\x05packs\x18\x03 \x03(\v2\x15.tine.control.v1.PackR\x05packs\x12\x1f\n" +
+	"\vprobe_bytes\x18\x04 \x01(\rR\n" +
+	"probeBytes\"\\\n" +
+	"\rBundleContent\x12\x12\n" +
+	"\x04size\x18\x01 \x01(\x04R\x04size\x127\n" +
+	"\amembers\x18\x02 \x03(\v2\x1d.tine.control.v1.BundleMemberR\amembers\"O\n" +
+	"\fBundleMember\x12'\n" +
+	"\x02id\x18\x01 \x01(\v2\x17.tine.control.v1.PackIDR\x02id\x12\x16\n" +
+	"\x06offset\x18\x02 \x01(\rR\x06offset\"%\n" +
 	"\x11CheckStoreRequest\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\"\x14\n" +
-	"\x12CheckStoreResponse\"A\n" +
+	"\x12CheckStoreResponse\"v\n" +
 	"\x0eReserveRequest\x12\x12\n" +
 	"\x04size\x18\x01 \x01(\x04R\x04size\x12\x1b\n" +
-	"\tis_urgent\x18\x02 \x01(\bR\bisUrgent\"E\n" +
+	"\tis_urgent\x18\x02 \x01(\bR\bisUrgent\x12\x1b\n" +
+	"\tpack_size\x18\x03 \x01(\x04R\bpackSize\x12\x16\n" +
+	"\x06offset\x18\x04 \x01(\x04R\x06offset\"E\n" +
 	"\x0fReserveResponse\x12\x19\n" +
 	"\bgrant_id\x18\x01 \x01(\x04R\agrantId\x12\x17\n" +
-	"\ais_busy\x18\x02 \x01(\bR\x06isBusy\"\x99\x01\n" +
+	"\ais_busy\x18\x02 \x01(\bR\x06isBusy\"\xce\x01\n" +
 	"\n" +
 	"PutRequest\x12\x19\n" +
 	"\bgrant_id\x18\x01 \x01(\x04R\agrantId\x12'\n" +
 	"\x02id\x18\x02 \x01(\v2\x17.tine.control.v1.PackIDR\x02id\x12\x16\n" +
 	"\x06crc32c\x18\x03 \x01(\aR\x06crc32c\x12\x12\n" +
 	"\x04data\x18\x04 \x01(\fR\x04data\x12\x1b\n" +
-	"\tis_urgent\x18\x05 \x01(\bR\bisUrgent\"Z\n" +
+	"\tis_urgent\x18\x05 \x01(\bR\bisUrgent\x12\x1b\n" +
+	"\tpack_size\x18\x06 \x01(\x04R\bpackSize\x12\x16\n" +
+	"\x06offset\x18\a \x01(\x04R\x06offset\"Z\n" +
 	"\vPutResponse\x122\n" +
 	"\areceipt\x18\x01 \x01(\v2\x18.tine.control.v1.ReceiptR\areceipt\x12\x17\n" +
-	"\ais_busy\x18\x02 \x01(\bR\x06isBusy\"5\n" +
+	"\ais_busy\x18\x02 \x01(\bR\x06isBusy\"\x8c\x01\n" +
 	"\n" +
 	"GetRequest\x12'\n" +
-	"\x02id\x18\x01 \x01(\v2\x17.tine.control.v1.PackIDR\x02id\"z\n" +
+	"\x02id\x18\x01 \x01(\v2\x17.tine.control.v1.PackIDR\x02id\x12\x16\n" +
+	"\x06offset\x18\x02 \x01(\rR\x06offset\x12\x16\n" +
+	"\x06length\x18\x03 \x01(\rR\x06length\x12%\n" +
+	"\x0eaccepts_stored\x18\x04 \x01(\bR\racceptsStored\"\x97\x01\n" +
 	"\vGetResponse\x12\x12\n" +
 	"\x04data\x18\x01 \x01(\fR\x04data\x12\x1d\n" +
 	"\n" +
 	"is_missing\x18\x02 \x01(\bR\tisMissing\x12 \n" +
 	"\vincarnation\x18\x03 \x01(\x04R\vincarnation\x12\x16\n" +
-	"\x06crc32c\x18\x04 \x01(\aR\x06crc32c\"\x11\n" +
+	"\x06crc32c\x18\x04 \x01(\aR\x06crc32c\x12\x1b\n" +
+	"\tpack_size\x18\x05 \x01(\rR\bpackSize\"\x11\n" +
 	"\x0fGetStateRequest\"\xe7\x01\n" +
 	"\x10GetStateResponse\x12 \n" +
 	"\vincarnation\x18\x01 \x01(\x04R\vincarnation\x12%\n" +
@@ -1255,10 +1830,21 @@ const file_tine_control_v1_staging_proto_rawDesc = "" +
 	"\aStaging\x12'\n" +
 	"\x02id\x18\x01 \x01(\v2\x17.tine.control.v1.PackIDR\x02id\x12\x16\n" +
 	"\x06crc32c\x18\x02 \x01(\aR\x06crc32c\x124\n" +
-	"\breceipts\x18\x03 \x03(\v2\x18.tine.control.v1.ReceiptR\breceipts\"q\n" +
+	"\breceipts\x18\x03 \x03(\v2\x18.tine.control.v1.ReceiptR\breceipts\"\xaf\x01\n" +
 	"\x0eStagingServers\x128\n" +
 	"\aservers\x18\x01 \x03(\v2\x1e.tine.control.v1.StagingServerR\aservers\x12%\n" +
-	"\x0erequired_count\x18\x02 \x01(\rR\rrequiredCount\"Z\n" +
+	"\x0erequired_count\x18\x02 \x01(\rR\rrequiredCount\x12<\n" +
+	"\vbundle_plan\x18\n" +
+	" \x01(\v2\x1b.tine.control.v1.BundlePlanR\n" +
+	"bundlePlan\"\x84\x01\n" +
+	"\n" +
+	"BundlePlan\x12\x12\n" +
+	"\x04time\x18\x01 \x01(\x03R\x04time\x12\x1d\n" +
+	"\n" +
+	"lane_count\x18\x02 \x01(\rR\tlaneCount\x12\"\n" +
+	"\ris_store_late\x18\x03 \x01(\bR\visStoreLate\x12\x1f\n" +
+	"\vis_flushing\x18\x04 \x01(\bR\n" +
+	"isFlushing\"Z\n" +
 	"\rStagingServer\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x18\n" +
 	"\aaddress\x18\x02 \x01(\tR\aaddress\x12\x1b\n" +
@@ -1266,12 +1852,24 @@ const file_tine_control_v1_staging_proto_rawDesc = "" +
 	"\x16RegisterStagingRequest\x12%\n" +
 	"\x0ecapacity_bytes\x18\x01 \x01(\x04R\rcapacityBytes\";\n" +
 	"\x17RegisterStagingResponse\x12 \n" +
-	"\vincarnation\x18\x01 \x01(\x04R\vincarnation\"\x8a\x01\n" +
+	"\vincarnation\x18\x01 \x01(\x04R\vincarnation\"J\n" +
 	"\x13RecordStoredRequest\x12-\n" +
-	"\x05packs\x18\x01 \x03(\v2\x17.tine.control.v1.PackIDR\x05packs\x12D\n" +
-	"\x11unconfirmed_packs\x18\x02 \x03(\v2\x17.tine.control.v1.PackIDR\x10unconfirmedPacks\"F\n" +
-	"\x14RecordStoredResponse\x12.\n" +
-	"\x13are_packs_confirmed\x18\x01 \x01(\bR\x11arePacksConfirmed\"(\n" +
+	"\x05packs\x18\x01 \x03(\v2\x17.tine.control.v1.PackIDR\x05packsJ\x04\b\x02\x10\x03\"\x1c\n" +
+	"\x14RecordStoredResponseJ\x04\b\x01\x10\x02\"\x8f\x01\n" +
+	"\vNeededPacks\x12-\n" +
+	"\x06staged\x18\x01 \x03(\v2\x15.tine.control.v1.PackR\x06staged\x12\"\n" +
+	"\ris_over_limit\x18\x02 \x01(\bR\visOverLimit\x12-\n" +
+	"\x06recent\x18\x03 \x03(\v2\x15.tine.control.v1.PackR\x06recent\"\x80\x01\n" +
+	"\x12CheckCopiesRequest\x12-\n" +
+	"\x05packs\x18\x01 \x03(\v2\x17.tine.control.v1.PackIDR\x05packs\x12;\n" +
+	"\n" +
+	"checkpoint\x18\x02 \x01(\v2\x1b.tine.control.v1.CheckpointR\n" +
+	"checkpoint\"\xf5\x01\n" +
+	"\x13CheckCopiesResponse\x12/\n" +
+	"\x06stored\x18\x01 \x03(\v2\x17.tine.control.v1.PackIDR\x06stored\x12;\n" +
+	"\funregistered\x18\x02 \x03(\v2\x17.tine.control.v1.PackIDR\funregistered\x12/\n" +
+	"\amissing\x18\x03 \x03(\v2\x15.tine.control.v1.PackR\amissing\x12?\n" +
+	"\fneeded_packs\x18\x04 \x01(\v2\x1c.tine.control.v1.NeededPacksR\vneededPacks\"(\n" +
 	"\x14WaitForStoredRequest\x12\x10\n" +
 	"\x03ref\x18\x01 \x01(\tR\x03ref\"\xa8\x01\n" +
 	"\x15WaitForStoredResponse\x12\x1b\n" +
@@ -1290,14 +1888,15 @@ const file_tine_control_v1_staging_proto_rawDesc = "" +
 	"\n" +
 	"stuck_refs\x18\x06 \x03(\tR\tstuckRefs\x12(\n" +
 	"\x10rolled_back_refs\x18\a \x03(\tR\x0erolledBackRefsB\x0f\n" +
-	"\r_seconds_left2\x8a\x03\n" +
+	"\r_seconds_left2\xde\x03\n" +
 	"\x0eStagingService\x12L\n" +
 	"\aReserve\x12\x1f.tine.control.v1.ReserveRequest\x1a .tine.control.v1.ReserveResponse\x12@\n" +
 	"\x03Put\x12\x1b.tine.control.v1.PutRequest\x1a\x1c.tine.control.v1.PutResponse\x12@\n" +
 	"\x03Get\x12\x1b.tine.control.v1.GetRequest\x1a\x1c.tine.control.v1.GetResponse\x12O\n" +
 	"\bGetState\x12 .tine.control.v1.GetStateRequest\x1a!.tine.control.v1.GetStateResponse\x12U\n" +
 	"\n" +
-	"CheckStore\x12\".tine.control.v1.CheckStoreRequest\x1a#.tine.control.v1.CheckStoreResponseB5Z3github.com/nuvola-labs/tine/api/controlv1;controlv1b\x06proto3"
+	"CheckStore\x12\".tine.control.v1.CheckStoreRequest\x1a#.tine.control.v1.CheckStoreResponse\x12R\n" +
+	"\vWriteBundle\x12#.tine.control.v1.WriteBundleRequest\x1a\x1e.tine.control.v1.BundleContentB5Z3github.com/nuvola-labs/tine/api/controlv1;controlv1b\x06proto3"
 
 var (
 	file_tine_control_v1_staging_proto_rawDescOnce sync.Once
@@ -1311,55 +1910,79 @@ func file_tine_control_v1_staging_proto_rawDescGZIP() []byte {
 	return file_tine_control_v1_staging_proto_rawDescData
 }
 
-var file_tine_control_v1_staging_proto_msgTypes = make([]protoimpl.MessageInfo, 21)
+var file_tine_control_v1_staging_proto_msgTypes = make([]protoimpl.MessageInfo, 29)
 var file_tine_control_v1_staging_proto_goTypes = []any{
-	(*CheckStoreRequest)(nil),       // 0: tine.control.v1.CheckStoreRequest
-	(*CheckStoreResponse)(nil),      // 1: tine.control.v1.CheckStoreResponse
-	(*ReserveRequest)(nil),          // 2: tine.control.v1.ReserveRequest
-	(*ReserveResponse)(nil),         // 3: tine.control.v1.ReserveResponse
-	(*PutRequest)(nil),              // 4: tine.control.v1.PutRequest
-	(*PutResponse)(nil),             // 5: tine.control.v1.PutResponse
-	(*GetRequest)(nil),              // 6: tine.control.v1.GetRequest
-	(*GetResponse)(nil),             // 7: tine.control.v1.GetResponse
-	(*GetStateRequest)(nil),         // 8: tine.control.v1.GetStateRequest
-	(*GetStateResponse)(nil),        // 9: tine.control.v1.GetStateResponse
-	(*Receipt)(nil),                 // 10: tine.control.v1.Receipt
-	(*Staging)(nil),                 // 11: tine.control.v1.Staging
-	(*StagingServers)(nil),          // 12: tine.control.v1.StagingServers
-	(*StagingServer)(nil),           // 13: tine.control.v1.StagingServer
-	(*RegisterStagingRequest)(nil),  // 14: tine.control.v1.RegisterStagingRequest
-	(*RegisterStagingResponse)(nil), // 15: tine.control.v1.RegisterStagingResponse
-	(*RecordStoredRequest)(nil),     // 16: tine.control.v1.RecordStoredRequest
-	(*RecordStoredResponse)(nil),    // 17: tine.control.v1.RecordStoredResponse
-	(*WaitForStoredRequest)(nil),    // 18: tine.control.v1.WaitForStoredRequest
-	(*WaitForStoredResponse)(nil),   // 19: tine.control.v1.WaitForStoredResponse
-	(*StagingStatus)(nil),           // 20: tine.control.v1.StagingStatus
-	(*PackID)(nil),                  // 21: tine.control.v1.PackID
+	(*BundleID)(nil),                // 0: tine.control.v1.BundleID
+	(*WriteBundleRequest)(nil),      // 1: tine.control.v1.WriteBundleRequest
+	(*BundleContent)(nil),           // 2: tine.control.v1.BundleContent
+	(*BundleMember)(nil),            // 3: tine.control.v1.BundleMember
+	(*CheckStoreRequest)(nil),       // 4: tine.control.v1.CheckStoreRequest
+	(*CheckStoreResponse)(nil),      // 5: tine.control.v1.CheckStoreResponse
+	(*ReserveRequest)(nil),          // 6: tine.control.v1.ReserveRequest
+	(*ReserveResponse)(nil),         // 7: tine.control.v1.ReserveResponse
+	(*PutRequest)(nil),              // 8: tine.control.v1.PutRequest
+	(*PutResponse)(nil),             // 9: tine.control.v1.PutResponse
+	(*GetRequest)(nil),              // 10: tine.control.v1.GetRequest
+	(*GetResponse)(nil),             // 11: tine.control.v1.GetResponse
+	(*GetStateRequest)(nil),         // 12: tine.control.v1.GetStateRequest
+	(*GetStateResponse)(nil),        // 13: tine.control.v1.GetStateResponse
+	(*Receipt)(nil),                 // 14: tine.control.v1.Receipt
+	(*Staging)(nil),                 // 15: tine.control.v1.Staging
+	(*StagingServers)(nil),          // 16: tine.control.v1.StagingServers
+	(*BundlePlan)(nil),              // 17: tine.control.v1.BundlePlan
+	(*StagingServer)(nil),           // 18: tine.control.v1.StagingServer
+	(*RegisterStagingRequest)(nil),  // 19: tine.control.v1.RegisterStagingRequest
+	(*RegisterStagingResponse)(nil), // 20: tine.control.v1.RegisterStagingResponse
+	(*RecordStoredRequest)(nil),     // 21: tine.control.v1.RecordStoredRequest
+	(*RecordStoredResponse)(nil),    // 22: tine.control.v1.RecordStoredResponse
+	(*NeededPacks)(nil),             // 23: tine.control.v1.NeededPacks
+	(*CheckCopiesRequest)(nil),      // 24: tine.control.v1.CheckCopiesRequest
+	(*CheckCopiesResponse)(nil),     // 25: tine.control.v1.CheckCopiesResponse
+	(*WaitForStoredRequest)(nil),    // 26: tine.control.v1.WaitForStoredRequest
+	(*WaitForStoredResponse)(nil),   // 27: tine.control.v1.WaitForStoredResponse
+	(*StagingStatus)(nil),           // 28: tine.control.v1.StagingStatus
+	(*Pack)(nil),                    // 29: tine.control.v1.Pack
+	(*PackID)(nil),                  // 30: tine.control.v1.PackID
+	(*Checkpoint)(nil),              // 31: tine.control.v1.Checkpoint
 }
 var file_tine_control_v1_staging_proto_depIdxs = []int32{
-	21, // 0: tine.control.v1.PutRequest.id:type_name -> tine.control.v1.PackID
-	10, // 1: tine.control.v1.PutResponse.receipt:type_name -> tine.control.v1.Receipt
-	21, // 2: tine.control.v1.GetRequest.id:type_name -> tine.control.v1.PackID
-	21, // 3: tine.control.v1.Staging.id:type_name -> tine.control.v1.PackID
-	10, // 4: tine.control.v1.Staging.receipts:type_name -> tine.control.v1.Receipt
-	13, // 5: tine.control.v1.StagingServers.servers:type_name -> tine.control.v1.StagingServer
-	21, // 6: tine.control.v1.RecordStoredRequest.packs:type_name -> tine.control.v1.PackID
-	21, // 7: tine.control.v1.RecordStoredRequest.unconfirmed_packs:type_name -> tine.control.v1.PackID
-	2,  // 8: tine.control.v1.StagingService.Reserve:input_type -> tine.control.v1.ReserveRequest
-	4,  // 9: tine.control.v1.StagingService.Put:input_type -> tine.control.v1.PutRequest
-	6,  // 10: tine.control.v1.StagingService.Get:input_type -> tine.control.v1.GetRequest
-	8,  // 11: tine.control.v1.StagingService.GetState:input_type -> tine.control.v1.GetStateRequest
-	0,  // 12: tine.control.v1.StagingService.CheckStore:input_type -> tine.control.v1.CheckStoreRequest
-	3,  // 13: tine.control.v1.StagingService.Reserve:output_type -> tine.control.v1.ReserveResponse
-	5,  // 14: tine.control.v1.StagingService.Put:output_type -> tine.control.v1.PutResponse
-	7,  // 15: tine.control.v1.StagingService.Get:output_type -> tine.control.v1.GetResponse
-	9,  // 16: tine.control.v1.StagingService.GetState:output_type -> tine.control.v1.GetStateResponse
-	1,  // 17: tine.control.v1.StagingService.CheckStore:output_type -> tine.control.v1.CheckStoreResponse
-	13, // [13:18] is the sub-list for method output_type
-	8,  // [8:13] is the sub-list for method input_type
-	8,  // [8:8] is the sub-list for extension type_name
-	8,  // [8:8] is the sub-list for extension extendee
-	0,  // [0:8] is the sub-list for field type_name
+	0,  // 0: tine.control.v1.WriteBundleRequest.bundle:type_name -> tine.control.v1.BundleID
+	29, // 1: tine.control.v1.WriteBundleRequest.packs:type_name -> tine.control.v1.Pack
+	3,  // 2: tine.control.v1.BundleContent.members:type_name -> tine.control.v1.BundleMember
+	30, // 3: tine.control.v1.BundleMember.id:type_name -> tine.control.v1.PackID
+	30, // 4: tine.control.v1.PutRequest.id:type_name -> tine.control.v1.PackID
+	14, // 5: tine.control.v1.PutResponse.receipt:type_name -> tine.control.v1.Receipt
+	30, // 6: tine.control.v1.GetRequest.id:type_name -> tine.control.v1.PackID
+	30, // 7: tine.control.v1.Staging.id:type_name -> tine.control.v1.PackID
+	14, // 8: tine.control.v1.Staging.receipts:type_name -> tine.control.v1.Receipt
+	18, // 9: tine.control.v1.StagingServers.servers:type_name -> tine.control.v1.StagingServer
+	17, // 10: tine.control.v1.StagingServers.bundle_plan:type_name -> tine.control.v1.BundlePlan
+	30, // 11: tine.control.v1.RecordStoredRequest.packs:type_name -> tine.control.v1.PackID
+	29, // 12: tine.control.v1.NeededPacks.staged:type_name -> tine.control.v1.Pack
+	29, // 13: tine.control.v1.NeededPacks.recent:type_name -> tine.control.v1.Pack
+	30, // 14: tine.control.v1.CheckCopiesRequest.packs:type_name -> tine.control.v1.PackID
+	31, // 15: tine.control.v1.CheckCopiesRequest.checkpoint:type_name -> tine.control.v1.Checkpoint
+	30, // 16: tine.control.v1.CheckCopiesResponse.stored:type_name -> tine.control.v1.PackID
+	30, // 17: tine.control.v1.CheckCopiesResponse.unregistered:type_name -> tine.control.v1.PackID
+	29, // 18: tine.control.v1.CheckCopiesResponse.missing:type_name -> tine.control.v1.Pack
+	23, // 19: tine.control.v1.CheckCopiesResponse.needed_packs:type_name -> tine.control.v1.NeededPacks
+	6,  // 20: tine.control.v1.StagingService.Reserve:input_type -> tine.control.v1.ReserveRequest
+	8,  // 21: tine.control.v1.StagingService.Put:input_type -> tine.control.v1.PutRequest
+	10, // 22: tine.control.v1.StagingService.Get:input_type -> tine.control.v1.GetRequest
+	12, // 23: tine.control.v1.StagingService.GetState:input_type -> tine.control.v1.GetStateRequest
+	4,  // 24: tine.control.v1.StagingService.CheckStore:input_type -> tine.control.v1.CheckStoreRequest
+	1,  // 25: tine.control.v1.StagingService.WriteBundle:input_type -> tine.control.v1.WriteBundleRequest
+	7,  // 26: tine.control.v1.StagingService.Reserve:output_type -> tine.control.v1.ReserveResponse
+	9,  // 27: tine.control.v1.StagingService.Put:output_type -> tine.control.v1.PutResponse
+	11, // 28: tine.control.v1.StagingService.Get:output_type -> tine.control.v1.GetResponse
+	13, // 29: tine.control.v1.StagingService.GetState:output_type -> tine.control.v1.GetStateResponse
+	5,  // 30: tine.control.v1.StagingService.CheckStore:output_type -> tine.control.v1.CheckStoreResponse
+	2,  // 31: tine.control.v1.StagingService.WriteBundle:output_type -> tine.control.v1.BundleContent
+	26, // [26:32] is the sub-list for method output_type
+	20, // [20:26] is the sub-list for method input_type
+	20, // [20:20] is the sub-list for extension type_name
+	20, // [20:20] is the sub-list for extension extendee
+	0,  // [0:20] is the sub-list for field type_name
 }
 
 func init() { file_tine_control_v1_staging_proto_init() }
@@ -1368,14 +1991,14 @@ func file_tine_control_v1_staging_proto_init() {
 		return
 	}
 	file_tine_control_v1_types_proto_init()
-	file_tine_control_v1_staging_proto_msgTypes[20].OneofWrappers = []any{}
+	file_tine_control_v1_staging_proto_msgTypes[28].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_tine_control_v1_staging_proto_rawDesc), len(file_tine_control_v1_staging_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   21,
+			NumMessages:   29,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

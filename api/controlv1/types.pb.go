@@ -152,7 +152,7 @@ type Checkpoint struct {
 	GitCommit string `protobuf:"bytes,9,opt,name=git_commit,json=gitCommit,proto3" json:"git_commit,omitempty"`
 	// NAME@SEQUENCE, on a fork's checkpoint 0.
 	ForkedFrom string `protobuf:"bytes,10,opt,name=forked_from,json=forkedFrom,proto3" json:"forked_from,omitempty"`
-	// The audit after a restore of the catalog found a pack of the checkpoint missing.
+	// The scrub, or the audit after a restore of the catalog, found that the store has lost data of the checkpoint.
 	Corrupt bool `protobuf:"varint,11,opt,name=corrupt,proto3" json:"corrupt,omitempty"`
 	// The sequence of the checkpoint before this one, where a restore of the catalog made the sequences jump.
 	PreviousSequence *uint64 `protobuf:"varint,12,opt,name=previous_sequence,json=previousSequence,proto3,oneof" json:"previous_sequence,omitempty"`
@@ -161,12 +161,18 @@ type Checkpoint struct {
 	// The commit that the files were advanced to, while HEAD is there. Unlike git_commit, it does not say that the files
 	// are exactly an import's. At most one of the two is set. A fork's checkpoint 0 inherits it.
 	CheckoutCommit string `protobuf:"bytes,16,opt,name=checkout_commit,json=checkoutCommit,proto3" json:"checkout_commit,omitempty"`
-	// This checkpoint or an earlier one of its workspace has a pack that is not known to be in the store.
+	// The checkpoint may need a pack that is not known to be in the store.
 	Incomplete bool `protobuf:"varint,17,opt,name=incomplete,proto3" json:"incomplete,omitempty"`
+	// The other workspaces that own such packs.
+	StagedSourceIds []uint64 `protobuf:"varint,19,rep,packed,name=staged_source_ids,json=stagedSourceIds,proto3" json:"staged_source_ids,omitempty"`
 	// As in the PublishRequest. A fork does not inherit it.
-	IsRepair      bool `protobuf:"varint,18,opt,name=is_repair,json=isRepair,proto3" json:"is_repair,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	IsRepair bool `protobuf:"varint,18,opt,name=is_repair,json=isRepair,proto3" json:"is_repair,omitempty"`
+	// As in the PublishRequest. A fork does not inherit them.
+	Labels map[string]string `protobuf:"bytes,90,rep,name=labels,proto3" json:"labels,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
+	// ConfirmLease has returned this autosave as the result of a request id, so no policy thins it.
+	IsConfirmedAutosave bool `protobuf:"varint,91,opt,name=is_confirmed_autosave,json=isConfirmedAutosave,proto3" json:"is_confirmed_autosave,omitempty"`
+	unknownFields       protoimpl.UnknownFields
+	sizeCache           protoimpl.SizeCache
 }
 
 func (x *Checkpoint) Reset() {
@@ -304,9 +310,30 @@ func (x *Checkpoint) GetIncomplete() bool {
 	return false
 }
 
+func (x *Checkpoint) GetStagedSourceIds() []uint64 {
+	if x != nil {
+		return x.StagedSourceIds
+	}
+	return nil
+}
+
 func (x *Checkpoint) GetIsRepair() bool {
 	if x != nil {
 		return x.IsRepair
+	}
+	return false
+}
+
+func (x *Checkpoint) GetLabels() map[string]string {
+	if x != nil {
+		return x.Labels
+	}
+	return nil
+}
+
+func (x *Checkpoint) GetIsConfirmedAutosave() bool {
+	if x != nil {
+		return x.IsConfirmedAutosave
 	}
 	return false
 }
@@ -322,8 +349,10 @@ type WorkspaceOptions struct {
 	// Rejects deletion, expiry and writable mounts.
 	Protect         bool     `protobuf:"varint,4,opt,name=protect,proto3" json:"protect,omitempty"`
 	ExcludePatterns []string `protobuf:"bytes,5,rep,name=exclude_patterns,json=excludePatterns,proto3" json:"exclude_patterns,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// A fork does not inherit these.
+	MountSettings *MountSettings `protobuf:"bytes,20,opt,name=mount_settings,json=mountSettings,proto3" json:"mount_settings,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *WorkspaceOptions) Reset() {
@@ -391,6 +420,169 @@ func (x *WorkspaceOptions) GetExcludePatterns() []string {
 	return nil
 }
 
+func (x *WorkspaceOptions) GetMountSettings() *MountSettings {
+	if x != nil {
+		return x.MountSettings
+	}
+	return nil
+}
+
+// MountSettings are the options of a workspace's last writable mount, which the next one takes as its defaults.
+type MountSettings struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Absent unless a caller has named an owner.
+	Owner     *MountOwner          `protobuf:"bytes,1,opt,name=owner,proto3" json:"owner,omitempty"`
+	Autosave  *durationpb.Duration `protobuf:"bytes,2,opt,name=autosave,proto3" json:"autosave,omitempty"`
+	MaxBytes  uint64               `protobuf:"varint,3,opt,name=max_bytes,json=maxBytes,proto3" json:"max_bytes,omitempty"`
+	NoStaging bool                 `protobuf:"varint,4,opt,name=no_staging,json=noStaging,proto3" json:"no_staging,omitempty"`
+	// These options are paths on one host, so the next mount only warns if it lacks them.
+	HasControlSocket bool     `protobuf:"varint,5,opt,name=has_control_socket,json=hasControlSocket,proto3" json:"has_control_socket,omitempty"`
+	HasJobPath       bool     `protobuf:"varint,6,opt,name=has_job_path,json=hasJobPath,proto3" json:"has_job_path,omitempty"`
+	CopyUp           []string `protobuf:"bytes,7,rep,name=copy_up,json=copyUp,proto3" json:"copy_up,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
+}
+
+func (x *MountSettings) Reset() {
+	*x = MountSettings{}
+	mi := &file_tine_control_v1_types_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *MountSettings) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*MountSettings) ProtoMessage() {}
+
+func (x *MountSettings) ProtoReflect() protoreflect.Message {
+	mi := &file_tine_control_v1_types_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use MountSettings.ProtoReflect.Descriptor instead.
+func (*MountSettings) Descriptor() ([]byte, []int) {
+	return file_tine_control_v1_types_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *MountSettings) GetOwner() *MountOwner {
+	if x != nil {
+		return x.Owner
+	}
+	return nil
+}
+
+func (x *MountSettings) GetAutosave() *durationpb.Duration {
+	if x != nil {
+		return x.Autosave
+	}
+	return nil
+}
+
+func (x *MountSettings) GetMaxBytes() uint64 {
+	if x != nil {
+		return x.MaxBytes
+	}
+	return 0
+}
+
+func (x *MountSettings) GetNoStaging() bool {
+	if x != nil {
+		return x.NoStaging
+	}
+	return false
+}
+
+func (x *MountSettings) GetHasControlSocket() bool {
+	if x != nil {
+		return x.HasControlSocket
+	}
+	return false
+}
+
+func (x *MountSettings) GetHasJobPath() bool {
+	if x != nil {
+		return x.HasJobPath
+	}
+	return false
+}
+
+func (x *MountSettings) GetCopyUp() []string {
+	if x != nil {
+		return x.CopyUp
+	}
+	return nil
+}
+
+type MountOwner struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Uid   uint32                 `protobuf:"varint,1,opt,name=uid,proto3" json:"uid,omitempty"`
+	Gid   uint32                 `protobuf:"varint,2,opt,name=gid,proto3" json:"gid,omitempty"`
+	// The caller who named the owner was root.
+	IsSetByRoot   bool `protobuf:"varint,3,opt,name=is_set_by_root,json=isSetByRoot,proto3" json:"is_set_by_root,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *MountOwner) Reset() {
+	*x = MountOwner{}
+	mi := &file_tine_control_v1_types_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *MountOwner) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*MountOwner) ProtoMessage() {}
+
+func (x *MountOwner) ProtoReflect() protoreflect.Message {
+	mi := &file_tine_control_v1_types_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use MountOwner.ProtoReflect.Descriptor instead.
+func (*MountOwner) Descriptor() ([]byte, []int) {
+	return file_tine_control_v1_types_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *MountOwner) GetUid() uint32 {
+	if x != nil {
+		return x.Uid
+	}
+	return 0
+}
+
+func (x *MountOwner) GetGid() uint32 {
+	if x != nil {
+		return x.Gid
+	}
+	return 0
+}
+
+func (x *MountOwner) GetIsSetByRoot() bool {
+	if x != nil {
+		return x.IsSetByRoot
+	}
+	return false
+}
+
 type Workspace struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Id    uint64                 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
@@ -415,7 +607,7 @@ type Workspace struct {
 
 func (x *Workspace) Reset() {
 	*x = Workspace{}
-	mi := &file_tine_control_v1_types_proto_msgTypes[3]
+	mi := &file_tine_control_v1_types_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -427,7 +619,7 @@ func (x *Workspace) String() string {
 func (*Workspace) ProtoMessage() {}
 
 func (x *Workspace) ProtoReflect() protoreflect.Message {
-	mi := &file_tine_control_v1_types_proto_msgTypes[3]
+	mi := &file_tine_control_v1_types_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -440,7 +632,7 @@ func (x *Workspace) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Workspace.ProtoReflect.Descriptor instead.
 func (*Workspace) Descriptor() ([]byte, []int) {
-	return file_tine_control_v1_types_proto_rawDescGZIP(), []int{3}
+	return file_tine_control_v1_types_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Workspace) GetId() uint64 {
@@ -526,14 +718,16 @@ type Restore struct {
 	// The checkpoint that it overwrote.
 	Sequence uint64 `protobuf:"varint,1,opt,name=sequence,proto3" json:"sequence,omitempty"`
 	// By the clock of the mount's host.
-	StartTime     *timestamppb.Timestamp `protobuf:"bytes,2,opt,name=start_time,json=startTime,proto3" json:"start_time,omitempty"`
+	StartTime *timestamppb.Timestamp `protobuf:"bytes,2,opt,name=start_time,json=startTime,proto3" json:"start_time,omitempty"`
+	// The restore gave no unchanged file a new mtime, so neither does its replay.
+	IsUnordered   bool `protobuf:"varint,3,opt,name=is_unordered,json=isUnordered,proto3" json:"is_unordered,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Restore) Reset() {
 	*x = Restore{}
-	mi := &file_tine_control_v1_types_proto_msgTypes[4]
+	mi := &file_tine_control_v1_types_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -545,7 +739,7 @@ func (x *Restore) String() string {
 func (*Restore) ProtoMessage() {}
 
 func (x *Restore) ProtoReflect() protoreflect.Message {
-	mi := &file_tine_control_v1_types_proto_msgTypes[4]
+	mi := &file_tine_control_v1_types_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -558,7 +752,7 @@ func (x *Restore) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Restore.ProtoReflect.Descriptor instead.
 func (*Restore) Descriptor() ([]byte, []int) {
-	return file_tine_control_v1_types_proto_rawDescGZIP(), []int{4}
+	return file_tine_control_v1_types_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Restore) GetSequence() uint64 {
@@ -575,6 +769,13 @@ func (x *Restore) GetStartTime() *timestamppb.Timestamp {
 	return nil
 }
 
+func (x *Restore) GetIsUnordered() bool {
+	if x != nil {
+		return x.IsUnordered
+	}
+	return false
+}
+
 type LeaseHolder struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	HostId        string                 `protobuf:"bytes,1,opt,name=host_id,json=hostId,proto3" json:"host_id,omitempty"`
@@ -587,7 +788,7 @@ type LeaseHolder struct {
 
 func (x *LeaseHolder) Reset() {
 	*x = LeaseHolder{}
-	mi := &file_tine_control_v1_types_proto_msgTypes[5]
+	mi := &file_tine_control_v1_types_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -599,7 +800,7 @@ func (x *LeaseHolder) String() string {
 func (*LeaseHolder) ProtoMessage() {}
 
 func (x *LeaseHolder) ProtoReflect() protoreflect.Message {
-	mi := &file_tine_control_v1_types_proto_msgTypes[5]
+	mi := &file_tine_control_v1_types_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -612,7 +813,7 @@ func (x *LeaseHolder) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LeaseHolder.ProtoReflect.Descriptor instead.
 func (*LeaseHolder) Descriptor() ([]byte, []int) {
-	return file_tine_control_v1_types_proto_rawDescGZIP(), []int{5}
+	return file_tine_control_v1_types_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *LeaseHolder) GetHostId() string {
@@ -660,7 +861,7 @@ type MountIdentity struct {
 
 func (x *MountIdentity) Reset() {
 	*x = MountIdentity{}
-	mi := &file_tine_control_v1_types_proto_msgTypes[6]
+	mi := &file_tine_control_v1_types_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -672,7 +873,7 @@ func (x *MountIdentity) String() string {
 func (*MountIdentity) ProtoMessage() {}
 
 func (x *MountIdentity) ProtoReflect() protoreflect.Message {
-	mi := &file_tine_control_v1_types_proto_msgTypes[6]
+	mi := &file_tine_control_v1_types_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -685,7 +886,7 @@ func (x *MountIdentity) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MountIdentity.ProtoReflect.Descriptor instead.
 func (*MountIdentity) Descriptor() ([]byte, []int) {
-	return file_tine_control_v1_types_proto_rawDescGZIP(), []int{6}
+	return file_tine_control_v1_types_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *MountIdentity) GetHostId() string {
@@ -728,7 +929,7 @@ type PackID struct {
 
 func (x *PackID) Reset() {
 	*x = PackID{}
-	mi := &file_tine_control_v1_types_proto_msgTypes[7]
+	mi := &file_tine_control_v1_types_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -740,7 +941,7 @@ func (x *PackID) String() string {
 func (*PackID) ProtoMessage() {}
 
 func (x *PackID) ProtoReflect() protoreflect.Message {
-	mi := &file_tine_control_v1_types_proto_msgTypes[7]
+	mi := &file_tine_control_v1_types_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -753,7 +954,7 @@ func (x *PackID) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PackID.ProtoReflect.Descriptor instead.
 func (*PackID) Descriptor() ([]byte, []int) {
-	return file_tine_control_v1_types_proto_rawDescGZIP(), []int{7}
+	return file_tine_control_v1_types_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *PackID) GetWorkspaceId() uint64 {
@@ -785,16 +986,18 @@ func (x *PackID) GetNonce() uint64 {
 }
 
 type Pack struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Id            *PackID                `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
-	Size          uint64                 `protobuf:"varint,2,opt,name=size,proto3" json:"size,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Id    *PackID                `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
+	Size  uint64                 `protobuf:"varint,2,opt,name=size,proto3" json:"size,omitempty"`
+	// The checksum that the scrub expects. Hosts of release 0.3.0 and earlier send none.
+	Crc32C        *uint32 `protobuf:"fixed32,3,opt,name=crc32c,proto3,oneof" json:"crc32c,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Pack) Reset() {
 	*x = Pack{}
-	mi := &file_tine_control_v1_types_proto_msgTypes[8]
+	mi := &file_tine_control_v1_types_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -806,7 +1009,7 @@ func (x *Pack) String() string {
 func (*Pack) ProtoMessage() {}
 
 func (x *Pack) ProtoReflect() protoreflect.Message {
-	mi := &file_tine_control_v1_types_proto_msgTypes[8]
+	mi := &file_tine_control_v1_types_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -819,7 +1022,7 @@ func (x *Pack) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Pack.ProtoReflect.Descriptor instead.
 func (*Pack) Descriptor() ([]byte, []int) {
-	return file_tine_control_v1_types_proto_rawDescGZIP(), []int{8}
+	return file_tine_control_v1_types_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Pack) GetId() *PackID {
@@ -832,6 +1035,13 @@ func (x *Pack) GetId() *PackID {
 func (x *Pack) GetSize() uint64 {
 	if x != nil {
 		return x.Size
+	}
+	return 0
+}
+
+func (x *Pack) GetCrc32C() uint32 {
+	if x != nil && x.Crc32C != nil {
+		return *x.Crc32C
 	}
 	return 0
 }
@@ -849,7 +1059,7 @@ type RewriteHint struct {
 
 func (x *RewriteHint) Reset() {
 	*x = RewriteHint{}
-	mi := &file_tine_control_v1_types_proto_msgTypes[9]
+	mi := &file_tine_control_v1_types_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -861,7 +1071,7 @@ func (x *RewriteHint) String() string {
 func (*RewriteHint) ProtoMessage() {}
 
 func (x *RewriteHint) ProtoReflect() protoreflect.Message {
-	mi := &file_tine_control_v1_types_proto_msgTypes[9]
+	mi := &file_tine_control_v1_types_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -874,7 +1084,7 @@ func (x *RewriteHint) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RewriteHint.ProtoReflect.Descriptor instead.
 func (*RewriteHint) Descriptor() ([]byte, []int) {
-	return file_tine_control_v1_types_proto_rawDescGZIP(), []int{9}
+	return file_tine_control_v1_types_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *RewriteHint) GetPacks() []*PackID {
@@ -903,7 +1113,7 @@ type Peer struct {
 
 func (x *Peer) Reset() {
 	*x = Peer{}
-	mi := &file_tine_control_v1_types_proto_msgTypes[10]
+	mi := &file_tine_control_v1_types_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -915,7 +1125,7 @@ func (x *Peer) String() string {
 func (*Peer) ProtoMessage() {}
 
 func (x *Peer) ProtoReflect() protoreflect.Message {
-	mi := &file_tine_control_v1_types_proto_msgTypes[10]
+	mi := &file_tine_control_v1_types_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -928,7 +1138,7 @@ func (x *Peer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Peer.ProtoReflect.Descriptor instead.
 func (*Peer) Descriptor() ([]byte, []int) {
-	return file_tine_control_v1_types_proto_rawDescGZIP(), []int{10}
+	return file_tine_control_v1_types_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Peer) GetHostId() string {
@@ -960,7 +1170,7 @@ const file_tine_control_v1_types_proto_rawDesc = "" +
 	"\fCheckpointID\x12!\n" +
 	"\fworkspace_id\x18\x01 \x01(\x04R\vworkspaceId\x12\x1a\n" +
 	"\bsequence\x18\x02 \x01(\x04R\bsequence\x12\x14\n" +
-	"\x05epoch\x18\x03 \x01(\x04R\x05epoch\"\xa7\x04\n" +
+	"\x05epoch\x18\x03 \x01(\x04R\x05epoch\"\x83\x06\n" +
 	"\n" +
 	"Checkpoint\x12!\n" +
 	"\fworkspace_id\x18\x01 \x01(\x04R\vworkspaceId\x12\x1c\n" +
@@ -984,18 +1194,40 @@ const file_tine_control_v1_types_proto_rawDesc = "" +
 	"\x0fcheckout_commit\x18\x10 \x01(\tR\x0echeckoutCommit\x12\x1e\n" +
 	"\n" +
 	"incomplete\x18\x11 \x01(\bR\n" +
-	"incomplete\x12\x1b\n" +
-	"\tis_repair\x18\x12 \x01(\bR\bisRepairB\x14\n" +
-	"\x12_previous_sequence\"\xa3\x02\n" +
+	"incomplete\x12*\n" +
+	"\x11staged_source_ids\x18\x13 \x03(\x04R\x0fstagedSourceIds\x12\x1b\n" +
+	"\tis_repair\x18\x12 \x01(\bR\bisRepair\x12?\n" +
+	"\x06labels\x18Z \x03(\v2'.tine.control.v1.Checkpoint.LabelsEntryR\x06labels\x122\n" +
+	"\x15is_confirmed_autosave\x18[ \x01(\bR\x13isConfirmedAutosave\x1a9\n" +
+	"\vLabelsEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01B\x14\n" +
+	"\x12_previous_sequence\"\xea\x02\n" +
 	"\x10WorkspaceOptions\x12E\n" +
 	"\x06labels\x18\x01 \x03(\v2-.tine.control.v1.WorkspaceOptions.LabelsEntryR\x06labels\x12\x1b\n" +
 	"\tkeep_last\x18\x02 \x01(\x04R\bkeepLast\x12+\n" +
 	"\x03ttl\x18\x03 \x01(\v2\x19.google.protobuf.DurationR\x03ttl\x12\x18\n" +
 	"\aprotect\x18\x04 \x01(\bR\aprotect\x12)\n" +
-	"\x10exclude_patterns\x18\x05 \x03(\tR\x0fexcludePatterns\x1a9\n" +
+	"\x10exclude_patterns\x18\x05 \x03(\tR\x0fexcludePatterns\x12E\n" +
+	"\x0emount_settings\x18\x14 \x01(\v2\x1e.tine.control.v1.MountSettingsR\rmountSettings\x1a9\n" +
 	"\vLabelsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\xef\x03\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\x9e\x02\n" +
+	"\rMountSettings\x121\n" +
+	"\x05owner\x18\x01 \x01(\v2\x1b.tine.control.v1.MountOwnerR\x05owner\x125\n" +
+	"\bautosave\x18\x02 \x01(\v2\x19.google.protobuf.DurationR\bautosave\x12\x1b\n" +
+	"\tmax_bytes\x18\x03 \x01(\x04R\bmaxBytes\x12\x1d\n" +
+	"\n" +
+	"no_staging\x18\x04 \x01(\bR\tnoStaging\x12,\n" +
+	"\x12has_control_socket\x18\x05 \x01(\bR\x10hasControlSocket\x12 \n" +
+	"\fhas_job_path\x18\x06 \x01(\bR\n" +
+	"hasJobPath\x12\x17\n" +
+	"\acopy_up\x18\a \x03(\tR\x06copyUp\"U\n" +
+	"\n" +
+	"MountOwner\x12\x10\n" +
+	"\x03uid\x18\x01 \x01(\rR\x03uid\x12\x10\n" +
+	"\x03gid\x18\x02 \x01(\rR\x03gid\x12#\n" +
+	"\x0eis_set_by_root\x18\x03 \x01(\bR\visSetByRoot\"\xef\x03\n" +
 	"\tWorkspace\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x14\n" +
@@ -1012,11 +1244,12 @@ const file_tine_control_v1_types_proto_rawDesc = "" +
 	"\fstored_bytes\x18\n" +
 	" \x01(\x04H\x00R\vstoredBytes\x88\x01\x01\x124\n" +
 	"\brestores\x18\v \x03(\v2\x18.tine.control.v1.RestoreR\brestoresB\x0f\n" +
-	"\r_stored_bytes\"`\n" +
+	"\r_stored_bytes\"\x83\x01\n" +
 	"\aRestore\x12\x1a\n" +
 	"\bsequence\x18\x01 \x01(\x04R\bsequence\x129\n" +
 	"\n" +
-	"start_time\x18\x02 \x01(\v2\x1a.google.protobuf.TimestampR\tstartTime\"\x92\x01\n" +
+	"start_time\x18\x02 \x01(\v2\x1a.google.protobuf.TimestampR\tstartTime\x12!\n" +
+	"\fis_unordered\x18\x03 \x01(\bR\visUnordered\"\x92\x01\n" +
 	"\vLeaseHolder\x12\x17\n" +
 	"\ahost_id\x18\x01 \x01(\tR\x06hostId\x12\x1b\n" +
 	"\thost_name\x18\x02 \x01(\tR\bhostName\x12\x19\n" +
@@ -1031,10 +1264,12 @@ const file_tine_control_v1_types_proto_rawDesc = "" +
 	"\fworkspace_id\x18\x01 \x01(\x04R\vworkspaceId\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12\x18\n" +
 	"\aattempt\x18\x03 \x01(\x04R\aattempt\x12\x14\n" +
-	"\x05nonce\x18\x04 \x01(\x06R\x05nonce\"C\n" +
+	"\x05nonce\x18\x04 \x01(\x06R\x05nonce\"k\n" +
 	"\x04Pack\x12'\n" +
 	"\x02id\x18\x01 \x01(\v2\x17.tine.control.v1.PackIDR\x02id\x12\x12\n" +
-	"\x04size\x18\x02 \x01(\x04R\x04size\"e\n" +
+	"\x04size\x18\x02 \x01(\x04R\x04size\x12\x1b\n" +
+	"\x06crc32c\x18\x03 \x01(\aH\x00R\x06crc32c\x88\x01\x01B\t\n" +
+	"\a_crc32c\"e\n" +
 	"\vRewriteHint\x12-\n" +
 	"\x05packs\x18\x01 \x03(\v2\x17.tine.control.v1.PackIDR\x05packs\x12'\n" +
 	"\x0fdirectory_paths\x18\x02 \x03(\fR\x0edirectoryPaths\"X\n" +
@@ -1061,43 +1296,50 @@ func file_tine_control_v1_types_proto_rawDescGZIP() []byte {
 }
 
 var file_tine_control_v1_types_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_tine_control_v1_types_proto_msgTypes = make([]protoimpl.MessageInfo, 12)
+var file_tine_control_v1_types_proto_msgTypes = make([]protoimpl.MessageInfo, 15)
 var file_tine_control_v1_types_proto_goTypes = []any{
 	(Purpose)(0),                  // 0: tine.control.v1.Purpose
 	(*CheckpointID)(nil),          // 1: tine.control.v1.CheckpointID
 	(*Checkpoint)(nil),            // 2: tine.control.v1.Checkpoint
 	(*WorkspaceOptions)(nil),      // 3: tine.control.v1.WorkspaceOptions
-	(*Workspace)(nil),             // 4: tine.control.v1.Workspace
-	(*Restore)(nil),               // 5: tine.control.v1.Restore
-	(*LeaseHolder)(nil),           // 6: tine.control.v1.LeaseHolder
-	(*MountIdentity)(nil),         // 7: tine.control.v1.MountIdentity
-	(*PackID)(nil),                // 8: tine.control.v1.PackID
-	(*Pack)(nil),                  // 9: tine.control.v1.Pack
-	(*RewriteHint)(nil),           // 10: tine.control.v1.RewriteHint
-	(*Peer)(nil),                  // 11: tine.control.v1.Peer
-	nil,                           // 12: tine.control.v1.WorkspaceOptions.LabelsEntry
-	(*timestamppb.Timestamp)(nil), // 13: google.protobuf.Timestamp
-	(*durationpb.Duration)(nil),   // 14: google.protobuf.Duration
+	(*MountSettings)(nil),         // 4: tine.control.v1.MountSettings
+	(*MountOwner)(nil),            // 5: tine.control.v1.MountOwner
+	(*Workspace)(nil),             // 6: tine.control.v1.Workspace
+	(*Restore)(nil),               // 7: tine.control.v1.Restore
+	(*LeaseHolder)(nil),           // 8: tine.control.v1.LeaseHolder
+	(*MountIdentity)(nil),         // 9: tine.control.v1.MountIdentity
+	(*PackID)(nil),                // 10: tine.control.v1.PackID
+	(*Pack)(nil),                  // 11: tine.control.v1.Pack
+	(*RewriteHint)(nil),           // 12: tine.control.v1.RewriteHint
+	(*Peer)(nil),                  // 13: tine.control.v1.Peer
+	nil,                           // 14: tine.control.v1.Checkpoint.LabelsEntry
+	nil,                           // 15: tine.control.v1.WorkspaceOptions.LabelsEntry
+	(*timestamppb.Timestamp)(nil), // 16: google.protobuf.Timestamp
+	(*durationpb.Duration)(nil),   // 17: google.protobuf.Duration
 }
 var file_tine_control_v1_types_proto_depIdxs = []int32{
-	13, // 0: tine.control.v1.Checkpoint.created_at:type_name -> google.protobuf.Timestamp
-	12, // 1: tine.control.v1.WorkspaceOptions.labels:type_name -> tine.control.v1.WorkspaceOptions.LabelsEntry
-	14, // 2: tine.control.v1.WorkspaceOptions.ttl:type_name -> google.protobuf.Duration
-	2,  // 3: tine.control.v1.Workspace.head:type_name -> tine.control.v1.Checkpoint
-	3,  // 4: tine.control.v1.Workspace.options:type_name -> tine.control.v1.WorkspaceOptions
-	13, // 5: tine.control.v1.Workspace.created_at:type_name -> google.protobuf.Timestamp
-	13, // 6: tine.control.v1.Workspace.updated_at:type_name -> google.protobuf.Timestamp
-	6,  // 7: tine.control.v1.Workspace.holder:type_name -> tine.control.v1.LeaseHolder
-	5,  // 8: tine.control.v1.Workspace.restores:type_name -> tine.control.v1.Restore
-	13, // 9: tine.control.v1.Restore.start_time:type_name -> google.protobuf.Timestamp
-	0,  // 10: tine.control.v1.LeaseHolder.purpose:type_name -> tine.control.v1.Purpose
-	8,  // 11: tine.control.v1.Pack.id:type_name -> tine.control.v1.PackID
-	8,  // 12: tine.control.v1.RewriteHint.packs:type_name -> tine.control.v1.PackID
-	13, // [13:13] is the sub-list for method output_type
-	13, // [13:13] is the sub-list for method input_type
-	13, // [13:13] is the sub-list for extension type_name
-	13, // [13:13] is the sub-list for extension extendee
-	0,  // [0:13] is the sub-list for field type_name
+	16, // 0: tine.control.v1.Checkpoint.created_at:type_name -> google.protobuf.Timestamp
+	14, // 1: tine.control.v1.Checkpoint.labels:type_name -> tine.control.v1.Checkpoint.LabelsEntry
+	15, // 2: tine.control.v1.WorkspaceOptions.labels:type_name -> tine.control.v1.WorkspaceOptions.LabelsEntry
+	17, // 3: tine.control.v1.WorkspaceOptions.ttl:type_name -> google.protobuf.Duration
+	4,  // 4: tine.control.v1.WorkspaceOptions.mount_settings:type_name -> tine.control.v1.MountSettings
+	5,  // 5: tine.control.v1.MountSettings.owner:type_name -> tine.control.v1.MountOwner
+	17, // 6: tine.control.v1.MountSettings.autosave:type_name -> google.protobuf.Duration
+	2,  // 7: tine.control.v1.Workspace.head:type_name -> tine.control.v1.Checkpoint
+	3,  // 8: tine.control.v1.Workspace.options:type_name -> tine.control.v1.WorkspaceOptions
+	16, // 9: tine.control.v1.Workspace.created_at:type_name -> google.protobuf.Timestamp
+	16, // 10: tine.control.v1.Workspace.updated_at:type_name -> google.protobuf.Timestamp
+	8,  // 11: tine.control.v1.Workspace.holder:type_name -> tine.control.v1.LeaseHolder
+	7,  // 12: tine.control.v1.Workspace.restores:type_name -> tine.control.v1.Restore
+	16, // 13: tine.control.v1.Restore.start_time:type_name -> google.protobuf.Timestamp
+	0,  // 14: tine.control.v1.LeaseHolder.purpose:type_name -> tine.control.v1.Purpose
+	10, // 15: tine.control.v1.Pack.id:type_name -> tine.control.v1.PackID
+	10, // 16: tine.control.v1.RewriteHint.packs:type_name -> tine.control.v1.PackID
+	17, // [17:17] is the sub-list for method output_type
+	17, // [17:17] is the sub-list for method input_type
+	17, // [17:17] is the sub-list for extension type_name
+	17, // [17:17] is the sub-list for extension extendee
+	0,  // [0:17] is the sub-list for field type_name
 }
 
 func init() { file_tine_control_v1_types_proto_init() }
@@ -1106,14 +1348,15 @@ func file_tine_control_v1_types_proto_init() {
 		return
 	}
 	file_tine_control_v1_types_proto_msgTypes[1].OneofWrappers = []any{}
-	file_tine_control_v1_types_proto_msgTypes[3].OneofWrappers = []any{}
+	file_tine_control_v1_types_proto_msgTypes[5].OneofWrappers = []any{}
+	file_tine_control_v1_types_proto_msgTypes[10].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_tine_control_v1_types_proto_rawDesc), len(file_tine_control_v1_types_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   12,
+			NumMessages:   15,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -122,10 +122,12 @@ func (x *ResolveResponse) GetWorkspace() *Workspace {
 // In every paged call, page_size defaults to 100 and is at most 1,000. A page may be short or empty; the listing is
 // complete when next_page_token is empty.
 type ListCheckpointsRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Name          string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
-	PageSize      uint32                 `protobuf:"varint,2,opt,name=page_size,json=pageSize,proto3" json:"page_size,omitempty"`
-	PageToken     string                 `protobuf:"bytes,3,opt,name=page_token,json=pageToken,proto3" json:"page_token,omitempty"`
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	Name      string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	PageSize  uint32                 `protobuf:"varint,2,opt,name=page_size,json=pageSize,proto3" json:"page_size,omitempty"`
+	PageToken string                 `protobuf:"bytes,3,opt,name=page_token,json=pageToken,proto3" json:"page_token,omitempty"`
+	// As in WorkspaceFilter, for the checkpoints' own labels.
+	Selector      string `protobuf:"bytes,4,opt,name=selector,proto3" json:"selector,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -177,6 +179,13 @@ func (x *ListCheckpointsRequest) GetPageSize() uint32 {
 func (x *ListCheckpointsRequest) GetPageToken() string {
 	if x != nil {
 		return x.PageToken
+	}
+	return ""
+}
+
+func (x *ListCheckpointsRequest) GetSelector() string {
+	if x != nil {
+		return x.Selector
 	}
 	return ""
 }
@@ -612,7 +621,7 @@ func (*DeleteWorkspaceResponse) Descriptor() ([]byte, []int) {
 	return file_tine_control_v1_workspace_proto_rawDescGZIP(), []int{10}
 }
 
-// DeleteMatchingRequest deletes the matches among the next 1,000 names. All pages may share one request id.
+// DeleteMatchingRequest deletes up to 100 matches. All pages may share one request id.
 type DeleteMatchingRequest struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
 	RequestId string                 `protobuf:"bytes,1,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
@@ -918,12 +927,13 @@ const file_tine_control_v1_workspace_proto_rawDesc = "" +
 	"\n" +
 	"checkpoint\x18\x01 \x01(\v2\x1b.tine.control.v1.CheckpointR\n" +
 	"checkpoint\x128\n" +
-	"\tworkspace\x18\x02 \x01(\v2\x1a.tine.control.v1.WorkspaceR\tworkspace\"h\n" +
+	"\tworkspace\x18\x02 \x01(\v2\x1a.tine.control.v1.WorkspaceR\tworkspace\"\x84\x01\n" +
 	"\x16ListCheckpointsRequest\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1b\n" +
 	"\tpage_size\x18\x02 \x01(\rR\bpageSize\x12\x1d\n" +
 	"\n" +
-	"page_token\x18\x03 \x01(\tR\tpageToken\"\x80\x01\n" +
+	"page_token\x18\x03 \x01(\tR\tpageToken\x12\x1a\n" +
+	"\bselector\x18\x04 \x01(\tR\bselector\"\x80\x01\n" +
 	"\x17ListCheckpointsResponse\x12=\n" +
 	"\vcheckpoints\x18\x01 \x03(\v2\x1b.tine.control.v1.CheckpointR\vcheckpoints\x12&\n" +
 	"\x0fnext_page_token\x18\x02 \x01(\tR\rnextPageToken\"g\n" +

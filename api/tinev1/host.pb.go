@@ -1,4 +1,5 @@
-// The public API of a host daemon, served on its Unix socket as Connect, gRPC and JSON over HTTP.
+// The public API of a host daemon, served on its Unix socket as Connect, gRPC and JSON over HTTP. A gateway serves it
+// over TLS for the whole fleet, without the methods and fields that name a path of a host or administer one.
 //
 // A `ref` is NAME, NAME@SEQUENCE, NAME@git:COMMIT or sha256:HEX. A `mount` is a workspace name or an absolute path
 // inside a mount. Paths on the host are absolute. Repeating a call with its `request_id` returns the first outcome.
@@ -49,7 +50,9 @@ type Checkpoint struct {
 	MountPath *string `protobuf:"bytes,15,opt,name=mount_path,json=mountPath,proto3,oneof" json:"mount_path,omitempty"`
 	// Present if the checkpoint is durable on the servers, and not known to be wholly in the object store.
 	// A fork, mount or restore of it waits for that.
-	Staged        *bool `protobuf:"varint,16,opt,name=staged,proto3,oneof" json:"staged,omitempty"`
+	Staged *bool `protobuf:"varint,16,opt,name=staged,proto3,oneof" json:"staged,omitempty"`
+	// As in CreateCheckpointRequest. A fork does not inherit them.
+	Labels        map[string]string `protobuf:"bytes,17,rep,name=labels,proto3" json:"labels,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -161,6 +164,13 @@ func (x *Checkpoint) GetStaged() bool {
 	return false
 }
 
+func (x *Checkpoint) GetLabels() map[string]string {
+	if x != nil {
+		return x.Labels
+	}
+	return nil
+}
+
 type Mount struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The latest checkpoint that this mount started from or saved, with the epoch of the mount's lease.
@@ -173,7 +183,10 @@ type Mount struct {
 	// there in the job's container.
 	JobPath string `protobuf:"bytes,10,opt,name=job_path,json=jobPath,proto3" json:"job_path,omitempty"`
 	// Selects this mount in a later call. Unlike its name and its path, no other mount ever has it.
-	MountId       *string `protobuf:"bytes,11,opt,name=mount_id,json=mountId,proto3,oneof" json:"mount_id,omitempty"`
+	// Through a gateway it has the form HOST:ID.
+	MountId *string `protobuf:"bytes,11,opt,name=mount_id,json=mountId,proto3,oneof" json:"mount_id,omitempty"`
+	// The name of the host that has the mount. Only a gateway sets it.
+	Host          *string `protobuf:"bytes,12,opt,name=host,proto3,oneof" json:"host,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -239,6 +252,13 @@ func (x *Mount) GetJobPath() string {
 func (x *Mount) GetMountId() string {
 	if x != nil && x.MountId != nil {
 		return *x.MountId
+	}
+	return ""
+}
+
+func (x *Mount) GetHost() string {
+	if x != nil && x.Host != nil {
+		return *x.Host
 	}
 	return ""
 }
@@ -550,7 +570,10 @@ type MountOptions struct {
 	// At most 1,024 paths. Those that the snapshot lacks are ignored.
 	Prefetch []string `protobuf:"bytes,8,rep,name=prefetch,proto3" json:"prefetch,omitempty"`
 	// Makes every checkpoint of this mount wait for the object store, so that its head can be forked in a store outage.
-	NoStaging     bool `protobuf:"varint,9,opt,name=no_staging,json=noStaging,proto3" json:"no_staging,omitempty"`
+	NoStaging bool `protobuf:"varint,9,opt,name=no_staging,json=noStaging,proto3" json:"no_staging,omitempty"`
+	// Patterns in gitignore syntax. A matching file is copied to the layer before its first open, so that a read-only
+	// mapping of it shows later writes. With any pattern, every open in the mount waits for the daemon.
+	CopyUp        []string `protobuf:"bytes,20,rep,name=copy_up,json=copyUp,proto3" json:"copy_up,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -648,6 +671,13 @@ func (x *MountOptions) GetNoStaging() bool {
 	return false
 }
 
+func (x *MountOptions) GetCopyUp() []string {
+	if x != nil {
+		return x.CopyUp
+	}
+	return nil
+}
+
 type Change struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Bytes that are not UTF-8 appear as U+FFFD. The root is ".".
@@ -655,7 +685,9 @@ type Change struct {
 	// "added", "modified" or "deleted".
 	Kind string `protobuf:"bytes,2,opt,name=kind,proto3" json:"kind,omitempty"`
 	// The exact path, if it is not UTF-8.
-	PathBytes     []byte `protobuf:"bytes,3,opt,name=path_bytes,json=pathBytes,proto3,oneof" json:"path_bytes,omitempty"`
+	PathBytes []byte `protobuf:"bytes,3,opt,name=path_bytes,json=pathBytes,proto3,oneof" json:"path_bytes,omitempty"`
+	// Present with DiffRequest.stat, except for a directory and for anything in a .git.
+	Stat          *ChangeStat `protobuf:"bytes,4,opt,name=stat,proto3" json:"stat,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -711,6 +743,201 @@ func (x *Change) GetPathBytes() []byte {
 	return nil
 }
 
+func (x *Change) GetStat() *ChangeStat {
+	if x != nil {
+		return x.Stat
+	}
+	return nil
+}
+
+// The size of one file's change.
+type ChangeStat struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The lines that StreamPatch adds and deletes. Both are 0 for a binary file.
+	AddedLineCount   uint64 `protobuf:"varint,1,opt,name=added_line_count,json=addedLineCount,proto3" json:"added_line_count,omitempty"`
+	DeletedLineCount uint64 `protobuf:"varint,2,opt,name=deleted_line_count,json=deletedLineCount,proto3" json:"deleted_line_count,omitempty"`
+	// A version has a NUL byte, or is too large to compare by lines.
+	Binary bool `protobuf:"varint,3,opt,name=binary,proto3" json:"binary,omitempty"`
+	// In bytes. An absent file has 0.
+	OldSize       uint64 `protobuf:"varint,4,opt,name=old_size,json=oldSize,proto3" json:"old_size,omitempty"`
+	NewSize       uint64 `protobuf:"varint,5,opt,name=new_size,json=newSize,proto3" json:"new_size,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ChangeStat) Reset() {
+	*x = ChangeStat{}
+	mi := &file_tine_v1_host_proto_msgTypes[7]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ChangeStat) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ChangeStat) ProtoMessage() {}
+
+func (x *ChangeStat) ProtoReflect() protoreflect.Message {
+	mi := &file_tine_v1_host_proto_msgTypes[7]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ChangeStat.ProtoReflect.Descriptor instead.
+func (*ChangeStat) Descriptor() ([]byte, []int) {
+	return file_tine_v1_host_proto_rawDescGZIP(), []int{7}
+}
+
+func (x *ChangeStat) GetAddedLineCount() uint64 {
+	if x != nil {
+		return x.AddedLineCount
+	}
+	return 0
+}
+
+func (x *ChangeStat) GetDeletedLineCount() uint64 {
+	if x != nil {
+		return x.DeletedLineCount
+	}
+	return 0
+}
+
+func (x *ChangeStat) GetBinary() bool {
+	if x != nil {
+		return x.Binary
+	}
+	return false
+}
+
+func (x *ChangeStat) GetOldSize() uint64 {
+	if x != nil {
+		return x.OldSize
+	}
+	return 0
+}
+
+func (x *ChangeStat) GetNewSize() uint64 {
+	if x != nil {
+		return x.NewSize
+	}
+	return 0
+}
+
+// A name in a snapshot.
+type Entry struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Bytes that are not UTF-8 appear as U+FFFD. The root is ".".
+	Name string `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	// The exact name, if it is not UTF-8.
+	NameBytes []byte `protobuf:"bytes,2,opt,name=name_bytes,json=nameBytes,proto3,oneof" json:"name_bytes,omitempty"`
+	// "file", "directory" or "symlink".
+	Type string `protobuf:"bytes,3,opt,name=type,proto3" json:"type,omitempty"`
+	// The permission bits.
+	Mode uint32 `protobuf:"varint,4,opt,name=mode,proto3" json:"mode,omitempty"`
+	// The bytes of a file or of a symlink's target, or the entries of a directory.
+	Size uint64 `protobuf:"varint,5,opt,name=size,proto3" json:"size,omitempty"`
+	// Absent if the snapshot stores none, or one outside the years 1 to 9999.
+	ModifiedAt *timestamppb.Timestamp `protobuf:"bytes,6,opt,name=modified_at,json=modifiedAt,proto3" json:"modified_at,omitempty"`
+	// A symlink's target, in the two forms of the name.
+	Target        *string `protobuf:"bytes,7,opt,name=target,proto3,oneof" json:"target,omitempty"`
+	TargetBytes   []byte  `protobuf:"bytes,8,opt,name=target_bytes,json=targetBytes,proto3,oneof" json:"target_bytes,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Entry) Reset() {
+	*x = Entry{}
+	mi := &file_tine_v1_host_proto_msgTypes[8]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Entry) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Entry) ProtoMessage() {}
+
+func (x *Entry) ProtoReflect() protoreflect.Message {
+	mi := &file_tine_v1_host_proto_msgTypes[8]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Entry.ProtoReflect.Descriptor instead.
+func (*Entry) Descriptor() ([]byte, []int) {
+	return file_tine_v1_host_proto_rawDescGZIP(), []int{8}
+}
+
+func (x *Entry) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+func (x *Entry) GetNameBytes() []byte {
+	if x != nil {
+		return x.NameBytes
+	}
+	return nil
+}
+
+func (x *Entry) GetType() string {
+	if x != nil {
+		return x.Type
+	}
+	return ""
+}
+
+func (x *Entry) GetMode() uint32 {
+	if x != nil {
+		return x.Mode
+	}
+	return 0
+}
+
+func (x *Entry) GetSize() uint64 {
+	if x != nil {
+		return x.Size
+	}
+	return 0
+}
+
+func (x *Entry) GetModifiedAt() *timestamppb.Timestamp {
+	if x != nil {
+		return x.ModifiedAt
+	}
+	return nil
+}
+
+func (x *Entry) GetTarget() string {
+	if x != nil && x.Target != nil {
+		return *x.Target
+	}
+	return ""
+}
+
+func (x *Entry) GetTargetBytes() []byte {
+	if x != nil {
+		return x.TargetBytes
+	}
+	return nil
+}
+
 type ImportRequest struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
 	RequestId string                 `protobuf:"bytes,1,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
@@ -720,7 +947,7 @@ type ImportRequest struct {
 	Git  bool   `protobuf:"varint,4,opt,name=git,proto3" json:"git,omitempty"`
 	// The git revision. Defaults to HEAD.
 	Revision string `protobuf:"bytes,5,opt,name=revision,proto3" json:"revision,omitempty"`
-	// Accept a commit that does not descend from the head's.
+	// Read back all stored data that the import reuses, and accept a commit that does not descend from the head's.
 	Force bool `protobuf:"varint,6,opt,name=force,proto3" json:"force,omitempty"`
 	// A ref whose unchanged data the import shares.
 	Base    string `protobuf:"bytes,7,opt,name=base,proto3" json:"base,omitempty"`
@@ -728,8 +955,6 @@ type ImportRequest struct {
 	// Labels and retention are set after the checkpoint is saved.
 	// An exclude pattern that an existing workspace lacks is rejected.
 	WorkspaceOptions *WorkspaceOptions `protobuf:"bytes,9,opt,name=workspace_options,json=workspaceOptions,proto3" json:"workspace_options,omitempty"`
-	// Has no effect: every import leaves what it uploaded in the hosts' shared cache.
-	Warm bool `protobuf:"varint,10,opt,name=warm,proto3" json:"warm,omitempty"`
 	// With `git`, leave the head of `name` as it is, and only make NAME@git:COMMIT available to Fork and Advance.
 	// The commit is kept for `workspace_options.ttl`, by default 7 days. `force`, `base` and other options do not apply.
 	Detached      bool `protobuf:"varint,11,opt,name=detached,proto3" json:"detached,omitempty"`
@@ -739,7 +964,7 @@ type ImportRequest struct {
 
 func (x *ImportRequest) Reset() {
 	*x = ImportRequest{}
-	mi := &file_tine_v1_host_proto_msgTypes[7]
+	mi := &file_tine_v1_host_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -751,7 +976,7 @@ func (x *ImportRequest) String() string {
 func (*ImportRequest) ProtoMessage() {}
 
 func (x *ImportRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tine_v1_host_proto_msgTypes[7]
+	mi := &file_tine_v1_host_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -764,7 +989,7 @@ func (x *ImportRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ImportRequest.ProtoReflect.Descriptor instead.
 func (*ImportRequest) Descriptor() ([]byte, []int) {
-	return file_tine_v1_host_proto_rawDescGZIP(), []int{7}
+	return file_tine_v1_host_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *ImportRequest) GetRequestId() string {
@@ -830,13 +1055,6 @@ func (x *ImportRequest) GetWorkspaceOptions() *WorkspaceOptions {
 	return nil
 }
 
-func (x *ImportRequest) GetWarm() bool {
-	if x != nil {
-		return x.Warm
-	}
-	return false
-}
-
 func (x *ImportRequest) GetDetached() bool {
 	if x != nil {
 		return x.Detached
@@ -852,14 +1070,16 @@ type ImportResponse struct {
 	// An import runs none of them.
 	UnappliedFilters []string `protobuf:"bytes,3,rep,name=unapplied_filters,json=unappliedFilters,proto3" json:"unapplied_filters,omitempty"`
 	// Sentences for the user about what a call that succeeded could not preserve, such as owners.
-	Warnings      []string `protobuf:"bytes,60,rep,name=warnings,proto3" json:"warnings,omitempty"`
+	Warnings []string `protobuf:"bytes,60,rep,name=warnings,proto3" json:"warnings,omitempty"`
+	// The host that ran the call. Only a gateway sets it.
+	Host          *string `protobuf:"bytes,61,opt,name=host,proto3,oneof" json:"host,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ImportResponse) Reset() {
 	*x = ImportResponse{}
-	mi := &file_tine_v1_host_proto_msgTypes[8]
+	mi := &file_tine_v1_host_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -871,7 +1091,7 @@ func (x *ImportResponse) String() string {
 func (*ImportResponse) ProtoMessage() {}
 
 func (x *ImportResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tine_v1_host_proto_msgTypes[8]
+	mi := &file_tine_v1_host_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -884,7 +1104,7 @@ func (x *ImportResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ImportResponse.ProtoReflect.Descriptor instead.
 func (*ImportResponse) Descriptor() ([]byte, []int) {
-	return file_tine_v1_host_proto_rawDescGZIP(), []int{8}
+	return file_tine_v1_host_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *ImportResponse) GetCheckpoint() *Checkpoint {
@@ -915,6 +1135,169 @@ func (x *ImportResponse) GetWarnings() []string {
 	return nil
 }
 
+func (x *ImportResponse) GetHost() string {
+	if x != nil && x.Host != nil {
+		return *x.Host
+	}
+	return ""
+}
+
+// The first message of an Upload may have every field, and each later one only `data`.
+type UploadRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// These are as in ImportRequest.
+	RequestId string `protobuf:"bytes,1,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
+	Name      string `protobuf:"bytes,2,opt,name=name,proto3" json:"name,omitempty"`
+	Git       bool   `protobuf:"varint,4,opt,name=git,proto3" json:"git,omitempty"`
+	// With `git`, the full id of the commit.
+	Revision         string            `protobuf:"bytes,5,opt,name=revision,proto3" json:"revision,omitempty"`
+	Force            bool              `protobuf:"varint,6,opt,name=force,proto3" json:"force,omitempty"`
+	Base             string            `protobuf:"bytes,7,opt,name=base,proto3" json:"base,omitempty"`
+	Message          string            `protobuf:"bytes,8,opt,name=message,proto3" json:"message,omitempty"`
+	WorkspaceOptions *WorkspaceOptions `protobuf:"bytes,9,opt,name=workspace_options,json=workspaceOptions,proto3" json:"workspace_options,omitempty"`
+	Detached         bool              `protobuf:"varint,11,opt,name=detached,proto3" json:"detached,omitempty"`
+	// With `git`, the URL of the remote "origin" in the import and its forks.
+	OriginUrl string `protobuf:"bytes,12,opt,name=origin_url,json=originUrl,proto3" json:"origin_url,omitempty"`
+	// With `git`, the full name of the source's ref that its revision names, and the short name of its current branch.
+	// Either may be empty. They choose the import's branch.
+	RevisionRef string `protobuf:"bytes,13,opt,name=revision_ref,json=revisionRef,proto3" json:"revision_ref,omitempty"`
+	HeadBranch  string `protobuf:"bytes,14,opt,name=head_branch,json=headBranch,proto3" json:"head_branch,omitempty"`
+	// With `git`, the absolute path of the source. It replaces an `origin_url` that is empty, relative or malformed.
+	SourcePath string `protobuf:"bytes,15,opt,name=source_path,json=sourcePath,proto3" json:"source_path,omitempty"`
+	// The next 512 KiB at most of a tar archive or, with `git`, of a pack that has the commit and all that it reaches.
+	Data          []byte `protobuf:"bytes,20,opt,name=data,proto3" json:"data,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *UploadRequest) Reset() {
+	*x = UploadRequest{}
+	mi := &file_tine_v1_host_proto_msgTypes[11]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *UploadRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*UploadRequest) ProtoMessage() {}
+
+func (x *UploadRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_tine_v1_host_proto_msgTypes[11]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use UploadRequest.ProtoReflect.Descriptor instead.
+func (*UploadRequest) Descriptor() ([]byte, []int) {
+	return file_tine_v1_host_proto_rawDescGZIP(), []int{11}
+}
+
+func (x *UploadRequest) GetRequestId() string {
+	if x != nil {
+		return x.RequestId
+	}
+	return ""
+}
+
+func (x *UploadRequest) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+func (x *UploadRequest) GetGit() bool {
+	if x != nil {
+		return x.Git
+	}
+	return false
+}
+
+func (x *UploadRequest) GetRevision() string {
+	if x != nil {
+		return x.Revision
+	}
+	return ""
+}
+
+func (x *UploadRequest) GetForce() bool {
+	if x != nil {
+		return x.Force
+	}
+	return false
+}
+
+func (x *UploadRequest) GetBase() string {
+	if x != nil {
+		return x.Base
+	}
+	return ""
+}
+
+func (x *UploadRequest) GetMessage() string {
+	if x != nil {
+		return x.Message
+	}
+	return ""
+}
+
+func (x *UploadRequest) GetWorkspaceOptions() *WorkspaceOptions {
+	if x != nil {
+		return x.WorkspaceOptions
+	}
+	return nil
+}
+
+func (x *UploadRequest) GetDetached() bool {
+	if x != nil {
+		return x.Detached
+	}
+	return false
+}
+
+func (x *UploadRequest) GetOriginUrl() string {
+	if x != nil {
+		return x.OriginUrl
+	}
+	return ""
+}
+
+func (x *UploadRequest) GetRevisionRef() string {
+	if x != nil {
+		return x.RevisionRef
+	}
+	return ""
+}
+
+func (x *UploadRequest) GetHeadBranch() string {
+	if x != nil {
+		return x.HeadBranch
+	}
+	return ""
+}
+
+func (x *UploadRequest) GetSourcePath() string {
+	if x != nil {
+		return x.SourcePath
+	}
+	return ""
+}
+
+func (x *UploadRequest) GetData() []byte {
+	if x != nil {
+		return x.Data
+	}
+	return nil
+}
+
 type ForkRequest struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
 	RequestId string                 `protobuf:"bytes,1,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
@@ -934,14 +1317,16 @@ type ForkRequest struct {
 	GitSettings *GitSettings `protobuf:"bytes,21,opt,name=git_settings,json=gitSettings,proto3" json:"git_settings,omitempty"`
 	// If not 0, the daemon discards the mount and deletes the workspace once this process has exited. It is the caller or
 	// one of its ancestors, by its id in the caller's PID namespace. The call is unsupported if the daemon cannot see it.
-	OwnerPid      uint32 `protobuf:"varint,30,opt,name=owner_pid,json=ownerPid,proto3" json:"owner_pid,omitempty"`
+	OwnerPid uint32 `protobuf:"varint,30,opt,name=owner_pid,json=ownerPid,proto3" json:"owner_pid,omitempty"`
+	// The name of the host that is to have the mount. By default a gateway chooses one.
+	Host          string `protobuf:"bytes,40,opt,name=host,proto3" json:"host,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ForkRequest) Reset() {
 	*x = ForkRequest{}
-	mi := &file_tine_v1_host_proto_msgTypes[9]
+	mi := &file_tine_v1_host_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -953,7 +1338,7 @@ func (x *ForkRequest) String() string {
 func (*ForkRequest) ProtoMessage() {}
 
 func (x *ForkRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tine_v1_host_proto_msgTypes[9]
+	mi := &file_tine_v1_host_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -966,7 +1351,7 @@ func (x *ForkRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ForkRequest.ProtoReflect.Descriptor instead.
 func (*ForkRequest) Descriptor() ([]byte, []int) {
-	return file_tine_v1_host_proto_rawDescGZIP(), []int{9}
+	return file_tine_v1_host_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *ForkRequest) GetRequestId() string {
@@ -1046,6 +1431,13 @@ func (x *ForkRequest) GetOwnerPid() uint32 {
 	return 0
 }
 
+func (x *ForkRequest) GetHost() string {
+	if x != nil {
+		return x.Host
+	}
+	return ""
+}
+
 type ForkResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Mount *Mount                 `protobuf:"bytes,1,opt,name=mount,proto3" json:"mount,omitempty"`
@@ -1057,7 +1449,7 @@ type ForkResponse struct {
 
 func (x *ForkResponse) Reset() {
 	*x = ForkResponse{}
-	mi := &file_tine_v1_host_proto_msgTypes[10]
+	mi := &file_tine_v1_host_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1069,7 +1461,7 @@ func (x *ForkResponse) String() string {
 func (*ForkResponse) ProtoMessage() {}
 
 func (x *ForkResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tine_v1_host_proto_msgTypes[10]
+	mi := &file_tine_v1_host_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1082,7 +1474,7 @@ func (x *ForkResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ForkResponse.ProtoReflect.Descriptor instead.
 func (*ForkResponse) Descriptor() ([]byte, []int) {
-	return file_tine_v1_host_proto_rawDescGZIP(), []int{10}
+	return file_tine_v1_host_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *ForkResponse) GetMount() *Mount {
@@ -1103,18 +1495,24 @@ type MountWorkspaceRequest struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
 	RequestId string                 `protobuf:"bytes,1,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
 	// A workspace name, or with `read_only` any ref.
-	Ref           string        `protobuf:"bytes,2,opt,name=ref,proto3" json:"ref,omitempty"`
-	Path          string        `protobuf:"bytes,3,opt,name=path,proto3" json:"path,omitempty"`
-	Force         bool          `protobuf:"varint,4,opt,name=force,proto3" json:"force,omitempty"`
-	ReadOnly      bool          `protobuf:"varint,5,opt,name=read_only,json=readOnly,proto3" json:"read_only,omitempty"`
-	MountOptions  *MountOptions `protobuf:"bytes,6,opt,name=mount_options,json=mountOptions,proto3" json:"mount_options,omitempty"`
+	Ref      string `protobuf:"bytes,2,opt,name=ref,proto3" json:"ref,omitempty"`
+	Path     string `protobuf:"bytes,3,opt,name=path,proto3" json:"path,omitempty"`
+	Force    bool   `protobuf:"varint,4,opt,name=force,proto3" json:"force,omitempty"`
+	ReadOnly bool   `protobuf:"varint,5,opt,name=read_only,json=readOnly,proto3" json:"read_only,omitempty"`
+	// A writable mount takes each of owner, max_bytes, autosave, no_staging and copy_up that is unset here from the
+	// workspace's last writable mount.
+	MountOptions *MountOptions `protobuf:"bytes,6,opt,name=mount_options,json=mountOptions,proto3" json:"mount_options,omitempty"`
+	// Takes no option from an earlier mount.
+	ResetOptions bool `protobuf:"varint,7,opt,name=reset_options,json=resetOptions,proto3" json:"reset_options,omitempty"`
+	// As in ForkRequest.
+	Host          string `protobuf:"bytes,40,opt,name=host,proto3" json:"host,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *MountWorkspaceRequest) Reset() {
 	*x = MountWorkspaceRequest{}
-	mi := &file_tine_v1_host_proto_msgTypes[11]
+	mi := &file_tine_v1_host_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1126,7 +1524,7 @@ func (x *MountWorkspaceRequest) String() string {
 func (*MountWorkspaceRequest) ProtoMessage() {}
 
 func (x *MountWorkspaceRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tine_v1_host_proto_msgTypes[11]
+	mi := &file_tine_v1_host_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1139,7 +1537,7 @@ func (x *MountWorkspaceRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MountWorkspaceRequest.ProtoReflect.Descriptor instead.
 func (*MountWorkspaceRequest) Descriptor() ([]byte, []int) {
-	return file_tine_v1_host_proto_rawDescGZIP(), []int{11}
+	return file_tine_v1_host_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *MountWorkspaceRequest) GetRequestId() string {
@@ -1184,6 +1582,20 @@ func (x *MountWorkspaceRequest) GetMountOptions() *MountOptions {
 	return nil
 }
 
+func (x *MountWorkspaceRequest) GetResetOptions() bool {
+	if x != nil {
+		return x.ResetOptions
+	}
+	return false
+}
+
+func (x *MountWorkspaceRequest) GetHost() string {
+	if x != nil {
+		return x.Host
+	}
+	return ""
+}
+
 type MountWorkspaceResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Mount *Mount                 `protobuf:"bytes,1,opt,name=mount,proto3" json:"mount,omitempty"`
@@ -1195,7 +1607,7 @@ type MountWorkspaceResponse struct {
 
 func (x *MountWorkspaceResponse) Reset() {
 	*x = MountWorkspaceResponse{}
-	mi := &file_tine_v1_host_proto_msgTypes[12]
+	mi := &file_tine_v1_host_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1207,7 +1619,7 @@ func (x *MountWorkspaceResponse) String() string {
 func (*MountWorkspaceResponse) ProtoMessage() {}
 
 func (x *MountWorkspaceResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tine_v1_host_proto_msgTypes[12]
+	mi := &file_tine_v1_host_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1220,7 +1632,7 @@ func (x *MountWorkspaceResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MountWorkspaceResponse.ProtoReflect.Descriptor instead.
 func (*MountWorkspaceResponse) Descriptor() ([]byte, []int) {
-	return file_tine_v1_host_proto_rawDescGZIP(), []int{12}
+	return file_tine_v1_host_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *MountWorkspaceResponse) GetMount() *Mount {
@@ -1238,17 +1650,19 @@ func (x *MountWorkspaceResponse) GetWarnings() []string {
 }
 
 type CreateCheckpointRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	RequestId     string                 `protobuf:"bytes,1,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
-	Mount         string                 `protobuf:"bytes,2,opt,name=mount,proto3" json:"mount,omitempty"`
-	Message       string                 `protobuf:"bytes,3,opt,name=message,proto3" json:"message,omitempty"`
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	RequestId string                 `protobuf:"bytes,1,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
+	Mount     string                 `protobuf:"bytes,2,opt,name=mount,proto3" json:"mount,omitempty"`
+	Message   string                 `protobuf:"bytes,3,opt,name=message,proto3" json:"message,omitempty"`
+	// At most 8, in the syntax of a workspace's. With any, the call appends a checkpoint even if nothing has changed.
+	Labels        map[string]string `protobuf:"bytes,4,rep,name=labels,proto3" json:"labels,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *CreateCheckpointRequest) Reset() {
 	*x = CreateCheckpointRequest{}
-	mi := &file_tine_v1_host_proto_msgTypes[13]
+	mi := &file_tine_v1_host_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1260,7 +1674,7 @@ func (x *CreateCheckpointRequest) String() string {
 func (*CreateCheckpointRequest) ProtoMessage() {}
 
 func (x *CreateCheckpointRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tine_v1_host_proto_msgTypes[13]
+	mi := &file_tine_v1_host_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1273,7 +1687,7 @@ func (x *CreateCheckpointRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CreateCheckpointRequest.ProtoReflect.Descriptor instead.
 func (*CreateCheckpointRequest) Descriptor() ([]byte, []int) {
-	return file_tine_v1_host_proto_rawDescGZIP(), []int{13}
+	return file_tine_v1_host_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *CreateCheckpointRequest) GetRequestId() string {
@@ -1297,19 +1711,28 @@ func (x *CreateCheckpointRequest) GetMessage() string {
 	return ""
 }
 
+func (x *CreateCheckpointRequest) GetLabels() map[string]string {
+	if x != nil {
+		return x.Labels
+	}
+	return nil
+}
+
 type CreateCheckpointResponse struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Checkpoint    *Checkpoint            `protobuf:"bytes,1,opt,name=checkpoint,proto3" json:"checkpoint,omitempty"`
 	UploadedBytes uint64                 `protobuf:"varint,2,opt,name=uploaded_bytes,json=uploadedBytes,proto3" json:"uploaded_bytes,omitempty"`
 	// As in ImportResponse.
-	Warnings      []string `protobuf:"bytes,60,rep,name=warnings,proto3" json:"warnings,omitempty"`
+	Warnings []string `protobuf:"bytes,60,rep,name=warnings,proto3" json:"warnings,omitempty"`
+	// The host that ran the call. Only a gateway sets it.
+	Host          *string `protobuf:"bytes,61,opt,name=host,proto3,oneof" json:"host,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *CreateCheckpointResponse) Reset() {
 	*x = CreateCheckpointResponse{}
-	mi := &file_tine_v1_host_proto_msgTypes[14]
+	mi := &file_tine_v1_host_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1321,7 +1744,7 @@ func (x *CreateCheckpointResponse) String() string {
 func (*CreateCheckpointResponse) ProtoMessage() {}
 
 func (x *CreateCheckpointResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tine_v1_host_proto_msgTypes[14]
+	mi := &file_tine_v1_host_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1334,7 +1757,7 @@ func (x *CreateCheckpointResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CreateCheckpointResponse.ProtoReflect.Descriptor instead.
 func (*CreateCheckpointResponse) Descriptor() ([]byte, []int) {
-	return file_tine_v1_host_proto_rawDescGZIP(), []int{14}
+	return file_tine_v1_host_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *CreateCheckpointResponse) GetCheckpoint() *Checkpoint {
@@ -1358,6 +1781,13 @@ func (x *CreateCheckpointResponse) GetWarnings() []string {
 	return nil
 }
 
+func (x *CreateCheckpointResponse) GetHost() string {
+	if x != nil && x.Host != nil {
+		return *x.Host
+	}
+	return ""
+}
+
 type GetStatusRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Mount string                 `protobuf:"bytes,1,opt,name=mount,proto3" json:"mount,omitempty"`
@@ -1371,7 +1801,7 @@ type GetStatusRequest struct {
 
 func (x *GetStatusRequest) Reset() {
 	*x = GetStatusRequest{}
-	mi := &file_tine_v1_host_proto_msgTypes[15]
+	mi := &file_tine_v1_host_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1383,7 +1813,7 @@ func (x *GetStatusRequest) String() string {
 func (*GetStatusRequest) ProtoMessage() {}
 
 func (x *GetStatusRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tine_v1_host_proto_msgTypes[15]
+	mi := &file_tine_v1_host_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1396,7 +1826,7 @@ func (x *GetStatusRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetStatusRequest.ProtoReflect.Descriptor instead.
 func (*GetStatusRequest) Descriptor() ([]byte, []int) {
-	return file_tine_v1_host_proto_rawDescGZIP(), []int{15}
+	return file_tine_v1_host_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *GetStatusRequest) GetMount() string {
@@ -1444,14 +1874,16 @@ type GetStatusResponse struct {
 	CopyUpCount uint64 `protobuf:"varint,31,opt,name=copy_up_count,json=copyUpCount,proto3" json:"copy_up_count,omitempty"`
 	CopyUpBytes uint64 `protobuf:"varint,32,opt,name=copy_up_bytes,json=copyUpBytes,proto3" json:"copy_up_bytes,omitempty"`
 	// As in ImportResponse.
-	Warnings      []string `protobuf:"bytes,60,rep,name=warnings,proto3" json:"warnings,omitempty"`
+	Warnings []string `protobuf:"bytes,60,rep,name=warnings,proto3" json:"warnings,omitempty"`
+	// The options that a move keeps. Only a gateway gets them.
+	MountOptions  *MountOptions `protobuf:"bytes,40,opt,name=mount_options,json=mountOptions,proto3" json:"mount_options,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *GetStatusResponse) Reset() {
 	*x = GetStatusResponse{}
-	mi := &file_tine_v1_host_proto_msgTypes[16]
+	mi := &file_tine_v1_host_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1463,7 +1895,7 @@ func (x *GetStatusResponse) String() string {
 func (*GetStatusResponse) ProtoMessage() {}
 
 func (x *GetStatusResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tine_v1_host_proto_msgTypes[16]
+	mi := &file_tine_v1_host_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1476,7 +1908,7 @@ func (x *GetStatusResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetStatusResponse.ProtoReflect.Descriptor instead.
 func (*GetStatusResponse) Descriptor() ([]byte, []int) {
-	return file_tine_v1_host_proto_rawDescGZIP(), []int{16}
+	return file_tine_v1_host_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *GetStatusResponse) GetMount() *Mount {
@@ -1577,6 +2009,13 @@ func (x *GetStatusResponse) GetWarnings() []string {
 	return nil
 }
 
+func (x *GetStatusResponse) GetMountOptions() *MountOptions {
+	if x != nil {
+		return x.MountOptions
+	}
+	return nil
+}
+
 // What a mount's jobs have waited for. Reads that the kernel or the daemon's memory served are not counted.
 type SourceReads struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -1593,7 +2032,7 @@ type SourceReads struct {
 
 func (x *SourceReads) Reset() {
 	*x = SourceReads{}
-	mi := &file_tine_v1_host_proto_msgTypes[17]
+	mi := &file_tine_v1_host_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1605,7 +2044,7 @@ func (x *SourceReads) String() string {
 func (*SourceReads) ProtoMessage() {}
 
 func (x *SourceReads) ProtoReflect() protoreflect.Message {
-	mi := &file_tine_v1_host_proto_msgTypes[17]
+	mi := &file_tine_v1_host_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1618,7 +2057,7 @@ func (x *SourceReads) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SourceReads.ProtoReflect.Descriptor instead.
 func (*SourceReads) Descriptor() ([]byte, []int) {
-	return file_tine_v1_host_proto_rawDescGZIP(), []int{17}
+	return file_tine_v1_host_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *SourceReads) GetSource() string {
@@ -1649,6 +2088,78 @@ func (x *SourceReads) GetWaitSeconds() float64 {
 	return 0
 }
 
+// What a mount has cost its jobs. A response lacks it if an earlier try removed the mount, and its result was not stored.
+type MountUsage struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// From the start of the fork or mount call on the host until the mount was ready. It is absent if the daemon's worker
+	// has been replaced since, and `reads` then starts at that replacement.
+	MountSeconds *float64 `protobuf:"fixed64,1,opt,name=mount_seconds,json=mountSeconds,proto3,oneof" json:"mount_seconds,omitempty"`
+	// These are as in GetStatusResponse. The copy-ups are absent if counting them takes more than 250 ms.
+	Reads         []*SourceReads `protobuf:"bytes,2,rep,name=reads,proto3" json:"reads,omitempty"`
+	CopyUpCount   *uint64        `protobuf:"varint,3,opt,name=copy_up_count,json=copyUpCount,proto3,oneof" json:"copy_up_count,omitempty"`
+	CopyUpBytes   *uint64        `protobuf:"varint,4,opt,name=copy_up_bytes,json=copyUpBytes,proto3,oneof" json:"copy_up_bytes,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *MountUsage) Reset() {
+	*x = MountUsage{}
+	mi := &file_tine_v1_host_proto_msgTypes[21]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *MountUsage) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*MountUsage) ProtoMessage() {}
+
+func (x *MountUsage) ProtoReflect() protoreflect.Message {
+	mi := &file_tine_v1_host_proto_msgTypes[21]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use MountUsage.ProtoReflect.Descriptor instead.
+func (*MountUsage) Descriptor() ([]byte, []int) {
+	return file_tine_v1_host_proto_rawDescGZIP(), []int{21}
+}
+
+func (x *MountUsage) GetMountSeconds() float64 {
+	if x != nil && x.MountSeconds != nil {
+		return *x.MountSeconds
+	}
+	return 0
+}
+
+func (x *MountUsage) GetReads() []*SourceReads {
+	if x != nil {
+		return x.Reads
+	}
+	return nil
+}
+
+func (x *MountUsage) GetCopyUpCount() uint64 {
+	if x != nil && x.CopyUpCount != nil {
+		return *x.CopyUpCount
+	}
+	return 0
+}
+
+func (x *MountUsage) GetCopyUpBytes() uint64 {
+	if x != nil && x.CopyUpBytes != nil {
+		return *x.CopyUpBytes
+	}
+	return 0
+}
+
 type UnmountRequest struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
 	RequestId string                 `protobuf:"bytes,1,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
@@ -1663,7 +2174,7 @@ type UnmountRequest struct {
 
 func (x *UnmountRequest) Reset() {
 	*x = UnmountRequest{}
-	mi := &file_tine_v1_host_proto_msgTypes[18]
+	mi := &file_tine_v1_host_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1675,7 +2186,7 @@ func (x *UnmountRequest) String() string {
 func (*UnmountRequest) ProtoMessage() {}
 
 func (x *UnmountRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tine_v1_host_proto_msgTypes[18]
+	mi := &file_tine_v1_host_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1688,7 +2199,7 @@ func (x *UnmountRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UnmountRequest.ProtoReflect.Descriptor instead.
 func (*UnmountRequest) Descriptor() ([]byte, []int) {
-	return file_tine_v1_host_proto_rawDescGZIP(), []int{18}
+	return file_tine_v1_host_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *UnmountRequest) GetRequestId() string {
@@ -1731,15 +2242,18 @@ type UnmountResponse struct {
 	// The last checkpoint of the mount.
 	Checkpoint    *Checkpoint `protobuf:"bytes,1,opt,name=checkpoint,proto3" json:"checkpoint,omitempty"`
 	UploadedBytes uint64      `protobuf:"varint,2,opt,name=uploaded_bytes,json=uploadedBytes,proto3" json:"uploaded_bytes,omitempty"`
+	Usage         *MountUsage `protobuf:"bytes,3,opt,name=usage,proto3" json:"usage,omitempty"`
 	// As in ImportResponse.
-	Warnings      []string `protobuf:"bytes,60,rep,name=warnings,proto3" json:"warnings,omitempty"`
+	Warnings []string `protobuf:"bytes,60,rep,name=warnings,proto3" json:"warnings,omitempty"`
+	// The host that ran the call. Only a gateway sets it.
+	Host          *string `protobuf:"bytes,61,opt,name=host,proto3,oneof" json:"host,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *UnmountResponse) Reset() {
 	*x = UnmountResponse{}
-	mi := &file_tine_v1_host_proto_msgTypes[19]
+	mi := &file_tine_v1_host_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1751,7 +2265,7 @@ func (x *UnmountResponse) String() string {
 func (*UnmountResponse) ProtoMessage() {}
 
 func (x *UnmountResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tine_v1_host_proto_msgTypes[19]
+	mi := &file_tine_v1_host_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1764,7 +2278,7 @@ func (x *UnmountResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UnmountResponse.ProtoReflect.Descriptor instead.
 func (*UnmountResponse) Descriptor() ([]byte, []int) {
-	return file_tine_v1_host_proto_rawDescGZIP(), []int{19}
+	return file_tine_v1_host_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *UnmountResponse) GetCheckpoint() *Checkpoint {
@@ -1781,11 +2295,290 @@ func (x *UnmountResponse) GetUploadedBytes() uint64 {
 	return 0
 }
 
+func (x *UnmountResponse) GetUsage() *MountUsage {
+	if x != nil {
+		return x.Usage
+	}
+	return nil
+}
+
 func (x *UnmountResponse) GetWarnings() []string {
 	if x != nil {
 		return x.Warnings
 	}
 	return nil
+}
+
+func (x *UnmountResponse) GetHost() string {
+	if x != nil && x.Host != nil {
+		return *x.Host
+	}
+	return ""
+}
+
+type MoveWorkspaceRequest struct {
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	RequestId string                 `protobuf:"bytes,1,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
+	Mount     string                 `protobuf:"bytes,2,opt,name=mount,proto3" json:"mount,omitempty"`
+	// By default the gateway chooses another host than the present one.
+	Host string `protobuf:"bytes,3,opt,name=host,proto3" json:"host,omitempty"`
+	// As in UnmountRequest.
+	DiscardExcluded bool   `protobuf:"varint,4,opt,name=discard_excluded,json=discardExcluded,proto3" json:"discard_excluded,omitempty"`
+	Message         string `protobuf:"bytes,5,opt,name=message,proto3" json:"message,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
+}
+
+func (x *MoveWorkspaceRequest) Reset() {
+	*x = MoveWorkspaceRequest{}
+	mi := &file_tine_v1_host_proto_msgTypes[24]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *MoveWorkspaceRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*MoveWorkspaceRequest) ProtoMessage() {}
+
+func (x *MoveWorkspaceRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_tine_v1_host_proto_msgTypes[24]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use MoveWorkspaceRequest.ProtoReflect.Descriptor instead.
+func (*MoveWorkspaceRequest) Descriptor() ([]byte, []int) {
+	return file_tine_v1_host_proto_rawDescGZIP(), []int{24}
+}
+
+func (x *MoveWorkspaceRequest) GetRequestId() string {
+	if x != nil {
+		return x.RequestId
+	}
+	return ""
+}
+
+func (x *MoveWorkspaceRequest) GetMount() string {
+	if x != nil {
+		return x.Mount
+	}
+	return ""
+}
+
+func (x *MoveWorkspaceRequest) GetHost() string {
+	if x != nil {
+		return x.Host
+	}
+	return ""
+}
+
+func (x *MoveWorkspaceRequest) GetDiscardExcluded() bool {
+	if x != nil {
+		return x.DiscardExcluded
+	}
+	return false
+}
+
+func (x *MoveWorkspaceRequest) GetMessage() string {
+	if x != nil {
+		return x.Message
+	}
+	return ""
+}
+
+type MoveWorkspaceResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The new mount.
+	Mount *Mount `protobuf:"bytes,1,opt,name=mount,proto3" json:"mount,omitempty"`
+	// As in ImportResponse.
+	Warnings      []string `protobuf:"bytes,60,rep,name=warnings,proto3" json:"warnings,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *MoveWorkspaceResponse) Reset() {
+	*x = MoveWorkspaceResponse{}
+	mi := &file_tine_v1_host_proto_msgTypes[25]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *MoveWorkspaceResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*MoveWorkspaceResponse) ProtoMessage() {}
+
+func (x *MoveWorkspaceResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_tine_v1_host_proto_msgTypes[25]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use MoveWorkspaceResponse.ProtoReflect.Descriptor instead.
+func (*MoveWorkspaceResponse) Descriptor() ([]byte, []int) {
+	return file_tine_v1_host_proto_rawDescGZIP(), []int{25}
+}
+
+func (x *MoveWorkspaceResponse) GetMount() *Mount {
+	if x != nil {
+		return x.Mount
+	}
+	return nil
+}
+
+func (x *MoveWorkspaceResponse) GetWarnings() []string {
+	if x != nil {
+		return x.Warnings
+	}
+	return nil
+}
+
+type WriteFileRequest struct {
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	RequestId string                 `protobuf:"bytes,1,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
+	Mount     string                 `protobuf:"bytes,2,opt,name=mount,proto3" json:"mount,omitempty"`
+	// Relative to the mount's root, which it must not leave, also through a symlink. Missing directories are created.
+	FilePath string `protobuf:"bytes,3,opt,name=file_path,json=filePath,proto3" json:"file_path,omitempty"`
+	// At most 512 KiB. Append to write more.
+	Data []byte `protobuf:"bytes,4,opt,name=data,proto3" json:"data,omitempty"`
+	// Keeps the file's present content before `data`.
+	Append        bool `protobuf:"varint,5,opt,name=append,proto3" json:"append,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *WriteFileRequest) Reset() {
+	*x = WriteFileRequest{}
+	mi := &file_tine_v1_host_proto_msgTypes[26]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *WriteFileRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*WriteFileRequest) ProtoMessage() {}
+
+func (x *WriteFileRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_tine_v1_host_proto_msgTypes[26]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use WriteFileRequest.ProtoReflect.Descriptor instead.
+func (*WriteFileRequest) Descriptor() ([]byte, []int) {
+	return file_tine_v1_host_proto_rawDescGZIP(), []int{26}
+}
+
+func (x *WriteFileRequest) GetRequestId() string {
+	if x != nil {
+		return x.RequestId
+	}
+	return ""
+}
+
+func (x *WriteFileRequest) GetMount() string {
+	if x != nil {
+		return x.Mount
+	}
+	return ""
+}
+
+func (x *WriteFileRequest) GetFilePath() string {
+	if x != nil {
+		return x.FilePath
+	}
+	return ""
+}
+
+func (x *WriteFileRequest) GetData() []byte {
+	if x != nil {
+		return x.Data
+	}
+	return nil
+}
+
+func (x *WriteFileRequest) GetAppend() bool {
+	if x != nil {
+		return x.Append
+	}
+	return false
+}
+
+type WriteFileResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The size of the file after the call.
+	Size uint64 `protobuf:"varint,1,opt,name=size,proto3" json:"size,omitempty"`
+	// The host that ran the call. Only a gateway sets it.
+	Host          *string `protobuf:"bytes,61,opt,name=host,proto3,oneof" json:"host,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *WriteFileResponse) Reset() {
+	*x = WriteFileResponse{}
+	mi := &file_tine_v1_host_proto_msgTypes[27]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *WriteFileResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*WriteFileResponse) ProtoMessage() {}
+
+func (x *WriteFileResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_tine_v1_host_proto_msgTypes[27]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use WriteFileResponse.ProtoReflect.Descriptor instead.
+func (*WriteFileResponse) Descriptor() ([]byte, []int) {
+	return file_tine_v1_host_proto_rawDescGZIP(), []int{27}
+}
+
+func (x *WriteFileResponse) GetSize() uint64 {
+	if x != nil {
+		return x.Size
+	}
+	return 0
+}
+
+func (x *WriteFileResponse) GetHost() string {
+	if x != nil && x.Host != nil {
+		return *x.Host
+	}
+	return ""
 }
 
 type DiscardRequest struct {
@@ -1800,7 +2593,7 @@ type DiscardRequest struct {
 
 func (x *DiscardRequest) Reset() {
 	*x = DiscardRequest{}
-	mi := &file_tine_v1_host_proto_msgTypes[20]
+	mi := &file_tine_v1_host_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1812,7 +2605,7 @@ func (x *DiscardRequest) String() string {
 func (*DiscardRequest) ProtoMessage() {}
 
 func (x *DiscardRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tine_v1_host_proto_msgTypes[20]
+	mi := &file_tine_v1_host_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1825,7 +2618,7 @@ func (x *DiscardRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DiscardRequest.ProtoReflect.Descriptor instead.
 func (*DiscardRequest) Descriptor() ([]byte, []int) {
-	return file_tine_v1_host_proto_rawDescGZIP(), []int{20}
+	return file_tine_v1_host_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *DiscardRequest) GetRequestId() string {
@@ -1850,14 +2643,17 @@ func (x *DiscardRequest) GetDeleteWorkspace() bool {
 }
 
 type DiscardResponse struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Usage *MountUsage            `protobuf:"bytes,3,opt,name=usage,proto3" json:"usage,omitempty"`
+	// The host that ran the call. Only a gateway sets it.
+	Host          *string `protobuf:"bytes,61,opt,name=host,proto3,oneof" json:"host,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *DiscardResponse) Reset() {
 	*x = DiscardResponse{}
-	mi := &file_tine_v1_host_proto_msgTypes[21]
+	mi := &file_tine_v1_host_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1869,7 +2665,7 @@ func (x *DiscardResponse) String() string {
 func (*DiscardResponse) ProtoMessage() {}
 
 func (x *DiscardResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tine_v1_host_proto_msgTypes[21]
+	mi := &file_tine_v1_host_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1882,7 +2678,21 @@ func (x *DiscardResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DiscardResponse.ProtoReflect.Descriptor instead.
 func (*DiscardResponse) Descriptor() ([]byte, []int) {
-	return file_tine_v1_host_proto_rawDescGZIP(), []int{21}
+	return file_tine_v1_host_proto_rawDescGZIP(), []int{29}
+}
+
+func (x *DiscardResponse) GetUsage() *MountUsage {
+	if x != nil {
+		return x.Usage
+	}
+	return nil
+}
+
+func (x *DiscardResponse) GetHost() string {
+	if x != nil && x.Host != nil {
+		return *x.Host
+	}
+	return ""
 }
 
 type RescueRequest struct {
@@ -1897,7 +2707,7 @@ type RescueRequest struct {
 
 func (x *RescueRequest) Reset() {
 	*x = RescueRequest{}
-	mi := &file_tine_v1_host_proto_msgTypes[22]
+	mi := &file_tine_v1_host_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1909,7 +2719,7 @@ func (x *RescueRequest) String() string {
 func (*RescueRequest) ProtoMessage() {}
 
 func (x *RescueRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tine_v1_host_proto_msgTypes[22]
+	mi := &file_tine_v1_host_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1922,7 +2732,7 @@ func (x *RescueRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RescueRequest.ProtoReflect.Descriptor instead.
 func (*RescueRequest) Descriptor() ([]byte, []int) {
-	return file_tine_v1_host_proto_rawDescGZIP(), []int{22}
+	return file_tine_v1_host_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *RescueRequest) GetRequestId() string {
@@ -1958,14 +2768,16 @@ type RescueResponse struct {
 	Checkpoint    *Checkpoint            `protobuf:"bytes,1,opt,name=checkpoint,proto3" json:"checkpoint,omitempty"`
 	UploadedBytes uint64                 `protobuf:"varint,2,opt,name=uploaded_bytes,json=uploadedBytes,proto3" json:"uploaded_bytes,omitempty"`
 	// As in ImportResponse.
-	Warnings      []string `protobuf:"bytes,60,rep,name=warnings,proto3" json:"warnings,omitempty"`
+	Warnings []string `protobuf:"bytes,60,rep,name=warnings,proto3" json:"warnings,omitempty"`
+	// The host that ran the call. Only a gateway sets it.
+	Host          *string `protobuf:"bytes,61,opt,name=host,proto3,oneof" json:"host,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *RescueResponse) Reset() {
 	*x = RescueResponse{}
-	mi := &file_tine_v1_host_proto_msgTypes[23]
+	mi := &file_tine_v1_host_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1977,7 +2789,7 @@ func (x *RescueResponse) String() string {
 func (*RescueResponse) ProtoMessage() {}
 
 func (x *RescueResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tine_v1_host_proto_msgTypes[23]
+	mi := &file_tine_v1_host_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1990,7 +2802,7 @@ func (x *RescueResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RescueResponse.ProtoReflect.Descriptor instead.
 func (*RescueResponse) Descriptor() ([]byte, []int) {
-	return file_tine_v1_host_proto_rawDescGZIP(), []int{23}
+	return file_tine_v1_host_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *RescueResponse) GetCheckpoint() *Checkpoint {
@@ -2014,19 +2826,34 @@ func (x *RescueResponse) GetWarnings() []string {
 	return nil
 }
 
+func (x *RescueResponse) GetHost() string {
+	if x != nil && x.Host != nil {
+		return *x.Host
+	}
+	return ""
+}
+
 type RestoreRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	RequestId     string                 `protobuf:"bytes,1,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
-	Mount         string                 `protobuf:"bytes,2,opt,name=mount,proto3" json:"mount,omitempty"`
-	Ref           string                 `protobuf:"bytes,3,opt,name=ref,proto3" json:"ref,omitempty"`
-	Message       string                 `protobuf:"bytes,4,opt,name=message,proto3" json:"message,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	RequestId string                 `protobuf:"bytes,1,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
+	Mount     string                 `protobuf:"bytes,2,opt,name=mount,proto3" json:"mount,omitempty"`
+	Ref       string                 `protobuf:"bytes,3,opt,name=ref,proto3" json:"ref,omitempty"`
+	Message   string                 `protobuf:"bytes,4,opt,name=message,proto3" json:"message,omitempty"`
+	// The mtimes that the files get: "ordered", which is the default, "now" or "stored".
+	Mtimes string `protobuf:"bytes,5,opt,name=mtimes,proto3" json:"mtimes,omitempty"`
+	// Also give the excluded paths their versions in ref, or delete them.
+	DiscardExcluded bool `protobuf:"varint,6,opt,name=discard_excluded,json=discardExcluded,proto3" json:"discard_excluded,omitempty"`
+	// If either list has a path, only these files and directories are restored, with new mtimes. They are as in
+	// DiffRequest, and "." is everything but the root's .git.
+	FilePaths      []string `protobuf:"bytes,7,rep,name=file_paths,json=filePaths,proto3" json:"file_paths,omitempty"`
+	FilePathsBytes [][]byte `protobuf:"bytes,8,rep,name=file_paths_bytes,json=filePathsBytes,proto3" json:"file_paths_bytes,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *RestoreRequest) Reset() {
 	*x = RestoreRequest{}
-	mi := &file_tine_v1_host_proto_msgTypes[24]
+	mi := &file_tine_v1_host_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2038,7 +2865,7 @@ func (x *RestoreRequest) String() string {
 func (*RestoreRequest) ProtoMessage() {}
 
 func (x *RestoreRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tine_v1_host_proto_msgTypes[24]
+	mi := &file_tine_v1_host_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2051,7 +2878,7 @@ func (x *RestoreRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RestoreRequest.ProtoReflect.Descriptor instead.
 func (*RestoreRequest) Descriptor() ([]byte, []int) {
-	return file_tine_v1_host_proto_rawDescGZIP(), []int{24}
+	return file_tine_v1_host_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *RestoreRequest) GetRequestId() string {
@@ -2082,18 +2909,48 @@ func (x *RestoreRequest) GetMessage() string {
 	return ""
 }
 
+func (x *RestoreRequest) GetMtimes() string {
+	if x != nil {
+		return x.Mtimes
+	}
+	return ""
+}
+
+func (x *RestoreRequest) GetDiscardExcluded() bool {
+	if x != nil {
+		return x.DiscardExcluded
+	}
+	return false
+}
+
+func (x *RestoreRequest) GetFilePaths() []string {
+	if x != nil {
+		return x.FilePaths
+	}
+	return nil
+}
+
+func (x *RestoreRequest) GetFilePathsBytes() [][]byte {
+	if x != nil {
+		return x.FilePathsBytes
+	}
+	return nil
+}
+
 type RestoreResponse struct {
 	state      protoimpl.MessageState `protogen:"open.v1"`
 	Checkpoint *Checkpoint            `protobuf:"bytes,1,opt,name=checkpoint,proto3" json:"checkpoint,omitempty"`
 	// As in ImportResponse.
-	Warnings      []string `protobuf:"bytes,60,rep,name=warnings,proto3" json:"warnings,omitempty"`
+	Warnings []string `protobuf:"bytes,60,rep,name=warnings,proto3" json:"warnings,omitempty"`
+	// The host that ran the call. Only a gateway sets it.
+	Host          *string `protobuf:"bytes,61,opt,name=host,proto3,oneof" json:"host,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *RestoreResponse) Reset() {
 	*x = RestoreResponse{}
-	mi := &file_tine_v1_host_proto_msgTypes[25]
+	mi := &file_tine_v1_host_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2105,7 +2962,7 @@ func (x *RestoreResponse) String() string {
 func (*RestoreResponse) ProtoMessage() {}
 
 func (x *RestoreResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tine_v1_host_proto_msgTypes[25]
+	mi := &file_tine_v1_host_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2118,7 +2975,7 @@ func (x *RestoreResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RestoreResponse.ProtoReflect.Descriptor instead.
 func (*RestoreResponse) Descriptor() ([]byte, []int) {
-	return file_tine_v1_host_proto_rawDescGZIP(), []int{25}
+	return file_tine_v1_host_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *RestoreResponse) GetCheckpoint() *Checkpoint {
@@ -2133,6 +2990,13 @@ func (x *RestoreResponse) GetWarnings() []string {
 		return x.Warnings
 	}
 	return nil
+}
+
+func (x *RestoreResponse) GetHost() string {
+	if x != nil && x.Host != nil {
+		return *x.Host
+	}
+	return ""
 }
 
 type AdvanceRequest struct {
@@ -2153,7 +3017,7 @@ type AdvanceRequest struct {
 
 func (x *AdvanceRequest) Reset() {
 	*x = AdvanceRequest{}
-	mi := &file_tine_v1_host_proto_msgTypes[26]
+	mi := &file_tine_v1_host_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2165,7 +3029,7 @@ func (x *AdvanceRequest) String() string {
 func (*AdvanceRequest) ProtoMessage() {}
 
 func (x *AdvanceRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tine_v1_host_proto_msgTypes[26]
+	mi := &file_tine_v1_host_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2178,7 +3042,7 @@ func (x *AdvanceRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AdvanceRequest.ProtoReflect.Descriptor instead.
 func (*AdvanceRequest) Descriptor() ([]byte, []int) {
-	return file_tine_v1_host_proto_rawDescGZIP(), []int{26}
+	return file_tine_v1_host_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *AdvanceRequest) GetRequestId() string {
@@ -2246,7 +3110,7 @@ type GitSettings struct {
 
 func (x *GitSettings) Reset() {
 	*x = GitSettings{}
-	mi := &file_tine_v1_host_proto_msgTypes[27]
+	mi := &file_tine_v1_host_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2258,7 +3122,7 @@ func (x *GitSettings) String() string {
 func (*GitSettings) ProtoMessage() {}
 
 func (x *GitSettings) ProtoReflect() protoreflect.Message {
-	mi := &file_tine_v1_host_proto_msgTypes[27]
+	mi := &file_tine_v1_host_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2271,7 +3135,7 @@ func (x *GitSettings) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GitSettings.ProtoReflect.Descriptor instead.
 func (*GitSettings) Descriptor() ([]byte, []int) {
-	return file_tine_v1_host_proto_rawDescGZIP(), []int{27}
+	return file_tine_v1_host_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *GitSettings) GetDefaults() map[string]string {
@@ -2299,14 +3163,16 @@ type AdvanceResponse struct {
 	state      protoimpl.MessageState `protogen:"open.v1"`
 	Checkpoint *Checkpoint            `protobuf:"bytes,1,opt,name=checkpoint,proto3" json:"checkpoint,omitempty"`
 	// As in ImportResponse.
-	Warnings      []string `protobuf:"bytes,60,rep,name=warnings,proto3" json:"warnings,omitempty"`
+	Warnings []string `protobuf:"bytes,60,rep,name=warnings,proto3" json:"warnings,omitempty"`
+	// The host that ran the call. Only a gateway sets it.
+	Host          *string `protobuf:"bytes,61,opt,name=host,proto3,oneof" json:"host,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *AdvanceResponse) Reset() {
 	*x = AdvanceResponse{}
-	mi := &file_tine_v1_host_proto_msgTypes[28]
+	mi := &file_tine_v1_host_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2318,7 +3184,7 @@ func (x *AdvanceResponse) String() string {
 func (*AdvanceResponse) ProtoMessage() {}
 
 func (x *AdvanceResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tine_v1_host_proto_msgTypes[28]
+	mi := &file_tine_v1_host_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2331,7 +3197,7 @@ func (x *AdvanceResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AdvanceResponse.ProtoReflect.Descriptor instead.
 func (*AdvanceResponse) Descriptor() ([]byte, []int) {
-	return file_tine_v1_host_proto_rawDescGZIP(), []int{28}
+	return file_tine_v1_host_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *AdvanceResponse) GetCheckpoint() *Checkpoint {
@@ -2348,19 +3214,28 @@ func (x *AdvanceResponse) GetWarnings() []string {
 	return nil
 }
 
+func (x *AdvanceResponse) GetHost() string {
+	if x != nil && x.Host != nil {
+		return *x.Host
+	}
+	return ""
+}
+
 type ListCheckpointsRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// May be empty on a control socket.
-	Name          string `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
-	PageSize      uint32 `protobuf:"varint,2,opt,name=page_size,json=pageSize,proto3" json:"page_size,omitempty"`
-	PageToken     string `protobuf:"bytes,3,opt,name=page_token,json=pageToken,proto3" json:"page_token,omitempty"`
+	Name      string `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	PageSize  uint32 `protobuf:"varint,2,opt,name=page_size,json=pageSize,proto3" json:"page_size,omitempty"`
+	PageToken string `protobuf:"bytes,3,opt,name=page_token,json=pageToken,proto3" json:"page_token,omitempty"`
+	// As in ListWorkspacesRequest, for the checkpoints' own labels. A page may then be short or empty.
+	Selector      string `protobuf:"bytes,4,opt,name=selector,proto3" json:"selector,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ListCheckpointsRequest) Reset() {
 	*x = ListCheckpointsRequest{}
-	mi := &file_tine_v1_host_proto_msgTypes[29]
+	mi := &file_tine_v1_host_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2372,7 +3247,7 @@ func (x *ListCheckpointsRequest) String() string {
 func (*ListCheckpointsRequest) ProtoMessage() {}
 
 func (x *ListCheckpointsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tine_v1_host_proto_msgTypes[29]
+	mi := &file_tine_v1_host_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2385,7 +3260,7 @@ func (x *ListCheckpointsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListCheckpointsRequest.ProtoReflect.Descriptor instead.
 func (*ListCheckpointsRequest) Descriptor() ([]byte, []int) {
-	return file_tine_v1_host_proto_rawDescGZIP(), []int{29}
+	return file_tine_v1_host_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *ListCheckpointsRequest) GetName() string {
@@ -2409,6 +3284,13 @@ func (x *ListCheckpointsRequest) GetPageToken() string {
 	return ""
 }
 
+func (x *ListCheckpointsRequest) GetSelector() string {
+	if x != nil {
+		return x.Selector
+	}
+	return ""
+}
+
 type ListCheckpointsResponse struct {
 	state       protoimpl.MessageState `protogen:"open.v1"`
 	Checkpoints []*Checkpoint          `protobuf:"bytes,1,rep,name=checkpoints,proto3" json:"checkpoints,omitempty"`
@@ -2420,7 +3302,7 @@ type ListCheckpointsResponse struct {
 
 func (x *ListCheckpointsResponse) Reset() {
 	*x = ListCheckpointsResponse{}
-	mi := &file_tine_v1_host_proto_msgTypes[30]
+	mi := &file_tine_v1_host_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2432,7 +3314,7 @@ func (x *ListCheckpointsResponse) String() string {
 func (*ListCheckpointsResponse) ProtoMessage() {}
 
 func (x *ListCheckpointsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tine_v1_host_proto_msgTypes[30]
+	mi := &file_tine_v1_host_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2445,7 +3327,7 @@ func (x *ListCheckpointsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListCheckpointsResponse.ProtoReflect.Descriptor instead.
 func (*ListCheckpointsResponse) Descriptor() ([]byte, []int) {
-	return file_tine_v1_host_proto_rawDescGZIP(), []int{30}
+	return file_tine_v1_host_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *ListCheckpointsResponse) GetCheckpoints() []*Checkpoint {
@@ -2477,7 +3359,7 @@ type ListWorkspacesRequest struct {
 
 func (x *ListWorkspacesRequest) Reset() {
 	*x = ListWorkspacesRequest{}
-	mi := &file_tine_v1_host_proto_msgTypes[31]
+	mi := &file_tine_v1_host_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2489,7 +3371,7 @@ func (x *ListWorkspacesRequest) String() string {
 func (*ListWorkspacesRequest) ProtoMessage() {}
 
 func (x *ListWorkspacesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tine_v1_host_proto_msgTypes[31]
+	mi := &file_tine_v1_host_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2502,7 +3384,7 @@ func (x *ListWorkspacesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListWorkspacesRequest.ProtoReflect.Descriptor instead.
 func (*ListWorkspacesRequest) Descriptor() ([]byte, []int) {
-	return file_tine_v1_host_proto_rawDescGZIP(), []int{31}
+	return file_tine_v1_host_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *ListWorkspacesRequest) GetSelector() string {
@@ -2551,7 +3433,7 @@ type ListWorkspacesResponse struct {
 
 func (x *ListWorkspacesResponse) Reset() {
 	*x = ListWorkspacesResponse{}
-	mi := &file_tine_v1_host_proto_msgTypes[32]
+	mi := &file_tine_v1_host_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2563,7 +3445,7 @@ func (x *ListWorkspacesResponse) String() string {
 func (*ListWorkspacesResponse) ProtoMessage() {}
 
 func (x *ListWorkspacesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tine_v1_host_proto_msgTypes[32]
+	mi := &file_tine_v1_host_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2576,7 +3458,7 @@ func (x *ListWorkspacesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListWorkspacesResponse.ProtoReflect.Descriptor instead.
 func (*ListWorkspacesResponse) Descriptor() ([]byte, []int) {
-	return file_tine_v1_host_proto_rawDescGZIP(), []int{32}
+	return file_tine_v1_host_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *ListWorkspacesResponse) GetWorkspaces() []*Workspace {
@@ -2593,6 +3475,228 @@ func (x *ListWorkspacesResponse) GetNextPageToken() string {
 	return ""
 }
 
+type ListEventsRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// That of an event or of a response. If it is empty, the call returns at once, with only the present cursor.
+	Cursor string `protobuf:"bytes,1,opt,name=cursor,proto3" json:"cursor,omitempty"`
+	// If there are any, the workspace's name must match one. `*`, `?` and `[a-z]` match as in a shell.
+	NamePatterns []string `protobuf:"bytes,2,rep,name=name_patterns,json=namePatterns,proto3" json:"name_patterns,omitempty"`
+	// As in ListWorkspacesRequest. It applies to the workspace's labels at the event, and to those before an update.
+	Selector      string `protobuf:"bytes,3,opt,name=selector,proto3" json:"selector,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ListEventsRequest) Reset() {
+	*x = ListEventsRequest{}
+	mi := &file_tine_v1_host_proto_msgTypes[41]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ListEventsRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ListEventsRequest) ProtoMessage() {}
+
+func (x *ListEventsRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_tine_v1_host_proto_msgTypes[41]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ListEventsRequest.ProtoReflect.Descriptor instead.
+func (*ListEventsRequest) Descriptor() ([]byte, []int) {
+	return file_tine_v1_host_proto_rawDescGZIP(), []int{41}
+}
+
+func (x *ListEventsRequest) GetCursor() string {
+	if x != nil {
+		return x.Cursor
+	}
+	return ""
+}
+
+func (x *ListEventsRequest) GetNamePatterns() []string {
+	if x != nil {
+		return x.NamePatterns
+	}
+	return nil
+}
+
+func (x *ListEventsRequest) GetSelector() string {
+	if x != nil {
+		return x.Selector
+	}
+	return ""
+}
+
+type ListEventsResponse struct {
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Events []*Event               `protobuf:"bytes,1,rep,name=events,proto3" json:"events,omitempty"`
+	// For the next call. It also passes the events that were not selected.
+	Cursor string `protobuf:"bytes,2,opt,name=cursor,proto3" json:"cursor,omitempty"`
+	// The next call should follow with no delay.
+	HasMore       bool `protobuf:"varint,3,opt,name=has_more,json=hasMore,proto3" json:"has_more,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ListEventsResponse) Reset() {
+	*x = ListEventsResponse{}
+	mi := &file_tine_v1_host_proto_msgTypes[42]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ListEventsResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ListEventsResponse) ProtoMessage() {}
+
+func (x *ListEventsResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_tine_v1_host_proto_msgTypes[42]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ListEventsResponse.ProtoReflect.Descriptor instead.
+func (*ListEventsResponse) Descriptor() ([]byte, []int) {
+	return file_tine_v1_host_proto_rawDescGZIP(), []int{42}
+}
+
+func (x *ListEventsResponse) GetEvents() []*Event {
+	if x != nil {
+		return x.Events
+	}
+	return nil
+}
+
+func (x *ListEventsResponse) GetCursor() string {
+	if x != nil {
+		return x.Cursor
+	}
+	return ""
+}
+
+func (x *ListEventsResponse) GetHasMore() bool {
+	if x != nil {
+		return x.HasMore
+	}
+	return false
+}
+
+type Event struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// "created", "checkpoint", "mounted", "unmounted", "fenced", "expired", "updated" or "deleted". Ignore other kinds.
+	Kind string `protobuf:"bytes,1,opt,name=kind,proto3" json:"kind,omitempty"`
+	// Selects the events after this one.
+	Cursor string `protobuf:"bytes,2,opt,name=cursor,proto3" json:"cursor,omitempty"`
+	// By the leader's clock, which does not decide the order.
+	Time            *timestamppb.Timestamp `protobuf:"bytes,3,opt,name=time,proto3" json:"time,omitempty"`
+	Workspace       string                 `protobuf:"bytes,4,opt,name=workspace,proto3" json:"workspace,omitempty"`
+	WorkspaceLabels map[string]string      `protobuf:"bytes,5,rep,name=workspace_labels,json=workspaceLabels,proto3" json:"workspace_labels,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
+	// For "checkpoint". `staged` and `corrupt` are as they were at that time.
+	Checkpoint *Checkpoint `protobuf:"bytes,6,opt,name=checkpoint,proto3" json:"checkpoint,omitempty"`
+	// The host whose lease has started or ended, for "mounted", "unmounted", "fenced" and "expired".
+	Holder        *string `protobuf:"bytes,7,opt,name=holder,proto3,oneof" json:"holder,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Event) Reset() {
+	*x = Event{}
+	mi := &file_tine_v1_host_proto_msgTypes[43]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Event) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Event) ProtoMessage() {}
+
+func (x *Event) ProtoReflect() protoreflect.Message {
+	mi := &file_tine_v1_host_proto_msgTypes[43]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Event.ProtoReflect.Descriptor instead.
+func (*Event) Descriptor() ([]byte, []int) {
+	return file_tine_v1_host_proto_rawDescGZIP(), []int{43}
+}
+
+func (x *Event) GetKind() string {
+	if x != nil {
+		return x.Kind
+	}
+	return ""
+}
+
+func (x *Event) GetCursor() string {
+	if x != nil {
+		return x.Cursor
+	}
+	return ""
+}
+
+func (x *Event) GetTime() *timestamppb.Timestamp {
+	if x != nil {
+		return x.Time
+	}
+	return nil
+}
+
+func (x *Event) GetWorkspace() string {
+	if x != nil {
+		return x.Workspace
+	}
+	return ""
+}
+
+func (x *Event) GetWorkspaceLabels() map[string]string {
+	if x != nil {
+		return x.WorkspaceLabels
+	}
+	return nil
+}
+
+func (x *Event) GetCheckpoint() *Checkpoint {
+	if x != nil {
+		return x.Checkpoint
+	}
+	return nil
+}
+
+func (x *Event) GetHolder() string {
+	if x != nil && x.Holder != nil {
+		return *x.Holder
+	}
+	return ""
+}
+
 type DiffRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// If empty, the checkpoint before `new_ref` in its workspace.
@@ -2601,14 +3705,20 @@ type DiffRequest struct {
 	// The most changes to return. 0 selects the limit, 250,000.
 	PageSize uint32 `protobuf:"varint,3,opt,name=page_size,json=pageSize,proto3" json:"page_size,omitempty"`
 	// With the same refs, continues the comparison of the same two checkpoints, even if a head has moved.
-	PageToken     string `protobuf:"bytes,4,opt,name=page_token,json=pageToken,proto3" json:"page_token,omitempty"`
+	PageToken string `protobuf:"bytes,4,opt,name=page_token,json=pageToken,proto3" json:"page_token,omitempty"`
+	// If either list has a path, only these files and directories are compared. A path is literal and relative to the
+	// root, and no symlink in it is followed. The second list is for those that are not UTF-8.
+	FilePaths      []string `protobuf:"bytes,5,rep,name=file_paths,json=filePaths,proto3" json:"file_paths,omitempty"`
+	FilePathsBytes [][]byte `protobuf:"bytes,6,rep,name=file_paths_bytes,json=filePathsBytes,proto3" json:"file_paths_bytes,omitempty"`
+	// Reads the changed files, and sets Change.stat. A page then has at most 2,000 changes.
+	Stat          bool `protobuf:"varint,7,opt,name=stat,proto3" json:"stat,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *DiffRequest) Reset() {
 	*x = DiffRequest{}
-	mi := &file_tine_v1_host_proto_msgTypes[33]
+	mi := &file_tine_v1_host_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2620,7 +3730,7 @@ func (x *DiffRequest) String() string {
 func (*DiffRequest) ProtoMessage() {}
 
 func (x *DiffRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tine_v1_host_proto_msgTypes[33]
+	mi := &file_tine_v1_host_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2633,7 +3743,7 @@ func (x *DiffRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DiffRequest.ProtoReflect.Descriptor instead.
 func (*DiffRequest) Descriptor() ([]byte, []int) {
-	return file_tine_v1_host_proto_rawDescGZIP(), []int{33}
+	return file_tine_v1_host_proto_rawDescGZIP(), []int{44}
 }
 
 func (x *DiffRequest) GetOldRef() string {
@@ -2664,6 +3774,27 @@ func (x *DiffRequest) GetPageToken() string {
 	return ""
 }
 
+func (x *DiffRequest) GetFilePaths() []string {
+	if x != nil {
+		return x.FilePaths
+	}
+	return nil
+}
+
+func (x *DiffRequest) GetFilePathsBytes() [][]byte {
+	if x != nil {
+		return x.FilePathsBytes
+	}
+	return nil
+}
+
+func (x *DiffRequest) GetStat() bool {
+	if x != nil {
+		return x.Stat
+	}
+	return false
+}
+
 type DiffResponse struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Changes []*Change              `protobuf:"bytes,1,rep,name=changes,proto3" json:"changes,omitempty"`
@@ -2677,7 +3808,7 @@ type DiffResponse struct {
 
 func (x *DiffResponse) Reset() {
 	*x = DiffResponse{}
-	mi := &file_tine_v1_host_proto_msgTypes[34]
+	mi := &file_tine_v1_host_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2689,7 +3820,7 @@ func (x *DiffResponse) String() string {
 func (*DiffResponse) ProtoMessage() {}
 
 func (x *DiffResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tine_v1_host_proto_msgTypes[34]
+	mi := &file_tine_v1_host_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2702,7 +3833,7 @@ func (x *DiffResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DiffResponse.ProtoReflect.Descriptor instead.
 func (*DiffResponse) Descriptor() ([]byte, []int) {
-	return file_tine_v1_host_proto_rawDescGZIP(), []int{34}
+	return file_tine_v1_host_proto_rawDescGZIP(), []int{45}
 }
 
 func (x *DiffResponse) GetChanges() []*Change {
@@ -2729,15 +3860,20 @@ func (x *DiffResponse) GetNextPageToken() string {
 type StreamPatchRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// As in DiffRequest.
-	OldRef        string `protobuf:"bytes,1,opt,name=old_ref,json=oldRef,proto3" json:"old_ref,omitempty"`
-	NewRef        string `protobuf:"bytes,2,opt,name=new_ref,json=newRef,proto3" json:"new_ref,omitempty"`
+	OldRef         string   `protobuf:"bytes,1,opt,name=old_ref,json=oldRef,proto3" json:"old_ref,omitempty"`
+	NewRef         string   `protobuf:"bytes,2,opt,name=new_ref,json=newRef,proto3" json:"new_ref,omitempty"`
+	FilePaths      []string `protobuf:"bytes,5,rep,name=file_paths,json=filePaths,proto3" json:"file_paths,omitempty"`
+	FilePathsBytes [][]byte `protobuf:"bytes,6,rep,name=file_paths_bytes,json=filePathsBytes,proto3" json:"file_paths_bytes,omitempty"`
+	// If not 0, the patch has at most this size, which is at most 64 MiB. It leaves out each file that does not fit as a
+	// whole, and the stream then ends with limit_exceeded, which names them.
+	MaxBytes      uint64 `protobuf:"varint,7,opt,name=max_bytes,json=maxBytes,proto3" json:"max_bytes,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *StreamPatchRequest) Reset() {
 	*x = StreamPatchRequest{}
-	mi := &file_tine_v1_host_proto_msgTypes[35]
+	mi := &file_tine_v1_host_proto_msgTypes[46]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2749,7 +3885,7 @@ func (x *StreamPatchRequest) String() string {
 func (*StreamPatchRequest) ProtoMessage() {}
 
 func (x *StreamPatchRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tine_v1_host_proto_msgTypes[35]
+	mi := &file_tine_v1_host_proto_msgTypes[46]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2762,7 +3898,7 @@ func (x *StreamPatchRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StreamPatchRequest.ProtoReflect.Descriptor instead.
 func (*StreamPatchRequest) Descriptor() ([]byte, []int) {
-	return file_tine_v1_host_proto_rawDescGZIP(), []int{35}
+	return file_tine_v1_host_proto_rawDescGZIP(), []int{46}
 }
 
 func (x *StreamPatchRequest) GetOldRef() string {
@@ -2779,6 +3915,27 @@ func (x *StreamPatchRequest) GetNewRef() string {
 	return ""
 }
 
+func (x *StreamPatchRequest) GetFilePaths() []string {
+	if x != nil {
+		return x.FilePaths
+	}
+	return nil
+}
+
+func (x *StreamPatchRequest) GetFilePathsBytes() [][]byte {
+	if x != nil {
+		return x.FilePathsBytes
+	}
+	return nil
+}
+
+func (x *StreamPatchRequest) GetMaxBytes() uint64 {
+	if x != nil {
+		return x.MaxBytes
+	}
+	return 0
+}
+
 type StreamPatchResponse struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Data          []byte                 `protobuf:"bytes,1,opt,name=data,proto3" json:"data,omitempty"`
@@ -2788,7 +3945,7 @@ type StreamPatchResponse struct {
 
 func (x *StreamPatchResponse) Reset() {
 	*x = StreamPatchResponse{}
-	mi := &file_tine_v1_host_proto_msgTypes[36]
+	mi := &file_tine_v1_host_proto_msgTypes[47]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2800,7 +3957,7 @@ func (x *StreamPatchResponse) String() string {
 func (*StreamPatchResponse) ProtoMessage() {}
 
 func (x *StreamPatchResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tine_v1_host_proto_msgTypes[36]
+	mi := &file_tine_v1_host_proto_msgTypes[47]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2813,10 +3970,290 @@ func (x *StreamPatchResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StreamPatchResponse.ProtoReflect.Descriptor instead.
 func (*StreamPatchResponse) Descriptor() ([]byte, []int) {
-	return file_tine_v1_host_proto_rawDescGZIP(), []int{36}
+	return file_tine_v1_host_proto_rawDescGZIP(), []int{47}
 }
 
 func (x *StreamPatchResponse) GetData() []byte {
+	if x != nil {
+		return x.Data
+	}
+	return nil
+}
+
+type ListDirectoryRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Ref   string                 `protobuf:"bytes,1,opt,name=ref,proto3" json:"ref,omitempty"`
+	// As in StreamFileRequest. Empty is the root. A file, and a symlink with no "/" after it, is listed itself.
+	FilePath      string `protobuf:"bytes,2,opt,name=file_path,json=filePath,proto3" json:"file_path,omitempty"`
+	FilePathBytes []byte `protobuf:"bytes,3,opt,name=file_path_bytes,json=filePathBytes,proto3" json:"file_path_bytes,omitempty"`
+	// 0 selects 1,000. The limit is 10,000.
+	PageSize uint32 `protobuf:"varint,4,opt,name=page_size,json=pageSize,proto3" json:"page_size,omitempty"`
+	// With the same ref and path, continues in the same checkpoint, even if a head has moved.
+	PageToken     string `protobuf:"bytes,5,opt,name=page_token,json=pageToken,proto3" json:"page_token,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ListDirectoryRequest) Reset() {
+	*x = ListDirectoryRequest{}
+	mi := &file_tine_v1_host_proto_msgTypes[48]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ListDirectoryRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ListDirectoryRequest) ProtoMessage() {}
+
+func (x *ListDirectoryRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_tine_v1_host_proto_msgTypes[48]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ListDirectoryRequest.ProtoReflect.Descriptor instead.
+func (*ListDirectoryRequest) Descriptor() ([]byte, []int) {
+	return file_tine_v1_host_proto_rawDescGZIP(), []int{48}
+}
+
+func (x *ListDirectoryRequest) GetRef() string {
+	if x != nil {
+		return x.Ref
+	}
+	return ""
+}
+
+func (x *ListDirectoryRequest) GetFilePath() string {
+	if x != nil {
+		return x.FilePath
+	}
+	return ""
+}
+
+func (x *ListDirectoryRequest) GetFilePathBytes() []byte {
+	if x != nil {
+		return x.FilePathBytes
+	}
+	return nil
+}
+
+func (x *ListDirectoryRequest) GetPageSize() uint32 {
+	if x != nil {
+		return x.PageSize
+	}
+	return 0
+}
+
+func (x *ListDirectoryRequest) GetPageToken() string {
+	if x != nil {
+		return x.PageToken
+	}
+	return ""
+}
+
+type ListDirectoryResponse struct {
+	state      protoimpl.MessageState `protogen:"open.v1"`
+	Checkpoint *Checkpoint            `protobuf:"bytes,1,opt,name=checkpoint,proto3" json:"checkpoint,omitempty"`
+	Entries    []*Entry               `protobuf:"bytes,2,rep,name=entries,proto3" json:"entries,omitempty"`
+	// Empty on the last page.
+	NextPageToken string `protobuf:"bytes,3,opt,name=next_page_token,json=nextPageToken,proto3" json:"next_page_token,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ListDirectoryResponse) Reset() {
+	*x = ListDirectoryResponse{}
+	mi := &file_tine_v1_host_proto_msgTypes[49]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ListDirectoryResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ListDirectoryResponse) ProtoMessage() {}
+
+func (x *ListDirectoryResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_tine_v1_host_proto_msgTypes[49]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ListDirectoryResponse.ProtoReflect.Descriptor instead.
+func (*ListDirectoryResponse) Descriptor() ([]byte, []int) {
+	return file_tine_v1_host_proto_rawDescGZIP(), []int{49}
+}
+
+func (x *ListDirectoryResponse) GetCheckpoint() *Checkpoint {
+	if x != nil {
+		return x.Checkpoint
+	}
+	return nil
+}
+
+func (x *ListDirectoryResponse) GetEntries() []*Entry {
+	if x != nil {
+		return x.Entries
+	}
+	return nil
+}
+
+func (x *ListDirectoryResponse) GetNextPageToken() string {
+	if x != nil {
+		return x.NextPageToken
+	}
+	return ""
+}
+
+type StreamFileRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Ref   string                 `protobuf:"bytes,1,opt,name=ref,proto3" json:"ref,omitempty"`
+	// Relative to the snapshot's root. A symlink is followed only if its target is relative and stays in the snapshot.
+	FilePath string `protobuf:"bytes,2,opt,name=file_path,json=filePath,proto3" json:"file_path,omitempty"`
+	// Replaces file_path, for a path that is not UTF-8.
+	FilePathBytes []byte `protobuf:"bytes,3,opt,name=file_path_bytes,json=filePathBytes,proto3" json:"file_path_bytes,omitempty"`
+	Offset        uint64 `protobuf:"varint,4,opt,name=offset,proto3" json:"offset,omitempty"`
+	// 0 reads to the end.
+	MaxBytes      uint64 `protobuf:"varint,5,opt,name=max_bytes,json=maxBytes,proto3" json:"max_bytes,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *StreamFileRequest) Reset() {
+	*x = StreamFileRequest{}
+	mi := &file_tine_v1_host_proto_msgTypes[50]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *StreamFileRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*StreamFileRequest) ProtoMessage() {}
+
+func (x *StreamFileRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_tine_v1_host_proto_msgTypes[50]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use StreamFileRequest.ProtoReflect.Descriptor instead.
+func (*StreamFileRequest) Descriptor() ([]byte, []int) {
+	return file_tine_v1_host_proto_rawDescGZIP(), []int{50}
+}
+
+func (x *StreamFileRequest) GetRef() string {
+	if x != nil {
+		return x.Ref
+	}
+	return ""
+}
+
+func (x *StreamFileRequest) GetFilePath() string {
+	if x != nil {
+		return x.FilePath
+	}
+	return ""
+}
+
+func (x *StreamFileRequest) GetFilePathBytes() []byte {
+	if x != nil {
+		return x.FilePathBytes
+	}
+	return nil
+}
+
+func (x *StreamFileRequest) GetOffset() uint64 {
+	if x != nil {
+		return x.Offset
+	}
+	return 0
+}
+
+func (x *StreamFileRequest) GetMaxBytes() uint64 {
+	if x != nil {
+		return x.MaxBytes
+	}
+	return 0
+}
+
+// The first message has `checkpoint` and `entry`, and each later one only `data`.
+type StreamFileResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Checkpoint    *Checkpoint            `protobuf:"bytes,1,opt,name=checkpoint,proto3" json:"checkpoint,omitempty"`
+	Entry         *Entry                 `protobuf:"bytes,2,opt,name=entry,proto3" json:"entry,omitempty"`
+	Data          []byte                 `protobuf:"bytes,3,opt,name=data,proto3" json:"data,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *StreamFileResponse) Reset() {
+	*x = StreamFileResponse{}
+	mi := &file_tine_v1_host_proto_msgTypes[51]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *StreamFileResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*StreamFileResponse) ProtoMessage() {}
+
+func (x *StreamFileResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_tine_v1_host_proto_msgTypes[51]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use StreamFileResponse.ProtoReflect.Descriptor instead.
+func (*StreamFileResponse) Descriptor() ([]byte, []int) {
+	return file_tine_v1_host_proto_rawDescGZIP(), []int{51}
+}
+
+func (x *StreamFileResponse) GetCheckpoint() *Checkpoint {
+	if x != nil {
+		return x.Checkpoint
+	}
+	return nil
+}
+
+func (x *StreamFileResponse) GetEntry() *Entry {
+	if x != nil {
+		return x.Entry
+	}
+	return nil
+}
+
+func (x *StreamFileResponse) GetData() []byte {
 	if x != nil {
 		return x.Data
 	}
@@ -2834,7 +4271,7 @@ type ExportRequest struct {
 
 func (x *ExportRequest) Reset() {
 	*x = ExportRequest{}
-	mi := &file_tine_v1_host_proto_msgTypes[37]
+	mi := &file_tine_v1_host_proto_msgTypes[52]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2846,7 +4283,7 @@ func (x *ExportRequest) String() string {
 func (*ExportRequest) ProtoMessage() {}
 
 func (x *ExportRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tine_v1_host_proto_msgTypes[37]
+	mi := &file_tine_v1_host_proto_msgTypes[52]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2859,7 +4296,7 @@ func (x *ExportRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExportRequest.ProtoReflect.Descriptor instead.
 func (*ExportRequest) Descriptor() ([]byte, []int) {
-	return file_tine_v1_host_proto_rawDescGZIP(), []int{37}
+	return file_tine_v1_host_proto_rawDescGZIP(), []int{52}
 }
 
 func (x *ExportRequest) GetRequestId() string {
@@ -2892,7 +4329,7 @@ type ExportResponse struct {
 
 func (x *ExportResponse) Reset() {
 	*x = ExportResponse{}
-	mi := &file_tine_v1_host_proto_msgTypes[38]
+	mi := &file_tine_v1_host_proto_msgTypes[53]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2904,7 +4341,7 @@ func (x *ExportResponse) String() string {
 func (*ExportResponse) ProtoMessage() {}
 
 func (x *ExportResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tine_v1_host_proto_msgTypes[38]
+	mi := &file_tine_v1_host_proto_msgTypes[53]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2917,7 +4354,7 @@ func (x *ExportResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExportResponse.ProtoReflect.Descriptor instead.
 func (*ExportResponse) Descriptor() ([]byte, []int) {
-	return file_tine_v1_host_proto_rawDescGZIP(), []int{38}
+	return file_tine_v1_host_proto_rawDescGZIP(), []int{53}
 }
 
 func (x *ExportResponse) GetCheckpoint() *Checkpoint {
@@ -2936,7 +4373,7 @@ type StreamArchiveRequest struct {
 
 func (x *StreamArchiveRequest) Reset() {
 	*x = StreamArchiveRequest{}
-	mi := &file_tine_v1_host_proto_msgTypes[39]
+	mi := &file_tine_v1_host_proto_msgTypes[54]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2948,7 +4385,7 @@ func (x *StreamArchiveRequest) String() string {
 func (*StreamArchiveRequest) ProtoMessage() {}
 
 func (x *StreamArchiveRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tine_v1_host_proto_msgTypes[39]
+	mi := &file_tine_v1_host_proto_msgTypes[54]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2961,7 +4398,7 @@ func (x *StreamArchiveRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StreamArchiveRequest.ProtoReflect.Descriptor instead.
 func (*StreamArchiveRequest) Descriptor() ([]byte, []int) {
-	return file_tine_v1_host_proto_rawDescGZIP(), []int{39}
+	return file_tine_v1_host_proto_rawDescGZIP(), []int{54}
 }
 
 func (x *StreamArchiveRequest) GetRef() string {
@@ -2980,7 +4417,7 @@ type StreamArchiveResponse struct {
 
 func (x *StreamArchiveResponse) Reset() {
 	*x = StreamArchiveResponse{}
-	mi := &file_tine_v1_host_proto_msgTypes[40]
+	mi := &file_tine_v1_host_proto_msgTypes[55]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2992,7 +4429,7 @@ func (x *StreamArchiveResponse) String() string {
 func (*StreamArchiveResponse) ProtoMessage() {}
 
 func (x *StreamArchiveResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tine_v1_host_proto_msgTypes[40]
+	mi := &file_tine_v1_host_proto_msgTypes[55]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3005,7 +4442,7 @@ func (x *StreamArchiveResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StreamArchiveResponse.ProtoReflect.Descriptor instead.
 func (*StreamArchiveResponse) Descriptor() ([]byte, []int) {
-	return file_tine_v1_host_proto_rawDescGZIP(), []int{40}
+	return file_tine_v1_host_proto_rawDescGZIP(), []int{55}
 }
 
 func (x *StreamArchiveResponse) GetData() []byte {
@@ -3028,7 +4465,7 @@ type DeleteRequest struct {
 
 func (x *DeleteRequest) Reset() {
 	*x = DeleteRequest{}
-	mi := &file_tine_v1_host_proto_msgTypes[41]
+	mi := &file_tine_v1_host_proto_msgTypes[56]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3040,7 +4477,7 @@ func (x *DeleteRequest) String() string {
 func (*DeleteRequest) ProtoMessage() {}
 
 func (x *DeleteRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tine_v1_host_proto_msgTypes[41]
+	mi := &file_tine_v1_host_proto_msgTypes[56]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3053,7 +4490,7 @@ func (x *DeleteRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeleteRequest.ProtoReflect.Descriptor instead.
 func (*DeleteRequest) Descriptor() ([]byte, []int) {
-	return file_tine_v1_host_proto_rawDescGZIP(), []int{41}
+	return file_tine_v1_host_proto_rawDescGZIP(), []int{56}
 }
 
 func (x *DeleteRequest) GetRequestId() string {
@@ -3094,7 +4531,7 @@ type DeleteResponse struct {
 
 func (x *DeleteResponse) Reset() {
 	*x = DeleteResponse{}
-	mi := &file_tine_v1_host_proto_msgTypes[42]
+	mi := &file_tine_v1_host_proto_msgTypes[57]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3106,7 +4543,7 @@ func (x *DeleteResponse) String() string {
 func (*DeleteResponse) ProtoMessage() {}
 
 func (x *DeleteResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tine_v1_host_proto_msgTypes[42]
+	mi := &file_tine_v1_host_proto_msgTypes[57]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3119,7 +4556,7 @@ func (x *DeleteResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeleteResponse.ProtoReflect.Descriptor instead.
 func (*DeleteResponse) Descriptor() ([]byte, []int) {
-	return file_tine_v1_host_proto_rawDescGZIP(), []int{42}
+	return file_tine_v1_host_proto_rawDescGZIP(), []int{57}
 }
 
 func (x *DeleteResponse) GetDeletedCount() uint64 {
@@ -3157,7 +4594,7 @@ type UpdateWorkspaceRequest struct {
 
 func (x *UpdateWorkspaceRequest) Reset() {
 	*x = UpdateWorkspaceRequest{}
-	mi := &file_tine_v1_host_proto_msgTypes[43]
+	mi := &file_tine_v1_host_proto_msgTypes[58]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3169,7 +4606,7 @@ func (x *UpdateWorkspaceRequest) String() string {
 func (*UpdateWorkspaceRequest) ProtoMessage() {}
 
 func (x *UpdateWorkspaceRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tine_v1_host_proto_msgTypes[43]
+	mi := &file_tine_v1_host_proto_msgTypes[58]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3182,7 +4619,7 @@ func (x *UpdateWorkspaceRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UpdateWorkspaceRequest.ProtoReflect.Descriptor instead.
 func (*UpdateWorkspaceRequest) Descriptor() ([]byte, []int) {
-	return file_tine_v1_host_proto_rawDescGZIP(), []int{43}
+	return file_tine_v1_host_proto_rawDescGZIP(), []int{58}
 }
 
 func (x *UpdateWorkspaceRequest) GetRequestId() string {
@@ -3257,7 +4694,7 @@ type UpdateWorkspaceResponse struct {
 
 func (x *UpdateWorkspaceResponse) Reset() {
 	*x = UpdateWorkspaceResponse{}
-	mi := &file_tine_v1_host_proto_msgTypes[44]
+	mi := &file_tine_v1_host_proto_msgTypes[59]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3269,7 +4706,7 @@ func (x *UpdateWorkspaceResponse) String() string {
 func (*UpdateWorkspaceResponse) ProtoMessage() {}
 
 func (x *UpdateWorkspaceResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tine_v1_host_proto_msgTypes[44]
+	mi := &file_tine_v1_host_proto_msgTypes[59]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3282,7 +4719,7 @@ func (x *UpdateWorkspaceResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UpdateWorkspaceResponse.ProtoReflect.Descriptor instead.
 func (*UpdateWorkspaceResponse) Descriptor() ([]byte, []int) {
-	return file_tine_v1_host_proto_rawDescGZIP(), []int{44}
+	return file_tine_v1_host_proto_rawDescGZIP(), []int{59}
 }
 
 func (x *UpdateWorkspaceResponse) GetWorkspace() *Workspace {
@@ -3304,7 +4741,7 @@ type VerifyRequest struct {
 
 func (x *VerifyRequest) Reset() {
 	*x = VerifyRequest{}
-	mi := &file_tine_v1_host_proto_msgTypes[45]
+	mi := &file_tine_v1_host_proto_msgTypes[60]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3316,7 +4753,7 @@ func (x *VerifyRequest) String() string {
 func (*VerifyRequest) ProtoMessage() {}
 
 func (x *VerifyRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tine_v1_host_proto_msgTypes[45]
+	mi := &file_tine_v1_host_proto_msgTypes[60]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3329,7 +4766,7 @@ func (x *VerifyRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VerifyRequest.ProtoReflect.Descriptor instead.
 func (*VerifyRequest) Descriptor() ([]byte, []int) {
-	return file_tine_v1_host_proto_rawDescGZIP(), []int{45}
+	return file_tine_v1_host_proto_rawDescGZIP(), []int{60}
 }
 
 func (x *VerifyRequest) GetRequestId() string {
@@ -3367,7 +4804,7 @@ type VerifyResponse struct {
 
 func (x *VerifyResponse) Reset() {
 	*x = VerifyResponse{}
-	mi := &file_tine_v1_host_proto_msgTypes[46]
+	mi := &file_tine_v1_host_proto_msgTypes[61]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3379,7 +4816,7 @@ func (x *VerifyResponse) String() string {
 func (*VerifyResponse) ProtoMessage() {}
 
 func (x *VerifyResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tine_v1_host_proto_msgTypes[46]
+	mi := &file_tine_v1_host_proto_msgTypes[61]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3392,7 +4829,7 @@ func (x *VerifyResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VerifyResponse.ProtoReflect.Descriptor instead.
 func (*VerifyResponse) Descriptor() ([]byte, []int) {
-	return file_tine_v1_host_proto_rawDescGZIP(), []int{46}
+	return file_tine_v1_host_proto_rawDescGZIP(), []int{61}
 }
 
 func (x *VerifyResponse) GetObjectCount() uint64 {
@@ -3435,7 +4872,7 @@ type CollectGarbageRequest struct {
 
 func (x *CollectGarbageRequest) Reset() {
 	*x = CollectGarbageRequest{}
-	mi := &file_tine_v1_host_proto_msgTypes[47]
+	mi := &file_tine_v1_host_proto_msgTypes[62]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3447,7 +4884,7 @@ func (x *CollectGarbageRequest) String() string {
 func (*CollectGarbageRequest) ProtoMessage() {}
 
 func (x *CollectGarbageRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tine_v1_host_proto_msgTypes[47]
+	mi := &file_tine_v1_host_proto_msgTypes[62]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3460,7 +4897,7 @@ func (x *CollectGarbageRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CollectGarbageRequest.ProtoReflect.Descriptor instead.
 func (*CollectGarbageRequest) Descriptor() ([]byte, []int) {
-	return file_tine_v1_host_proto_rawDescGZIP(), []int{47}
+	return file_tine_v1_host_proto_rawDescGZIP(), []int{62}
 }
 
 func (x *CollectGarbageRequest) GetRequestId() string {
@@ -3504,7 +4941,7 @@ type CollectGarbageResponse struct {
 
 func (x *CollectGarbageResponse) Reset() {
 	*x = CollectGarbageResponse{}
-	mi := &file_tine_v1_host_proto_msgTypes[48]
+	mi := &file_tine_v1_host_proto_msgTypes[63]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3516,7 +4953,7 @@ func (x *CollectGarbageResponse) String() string {
 func (*CollectGarbageResponse) ProtoMessage() {}
 
 func (x *CollectGarbageResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tine_v1_host_proto_msgTypes[48]
+	mi := &file_tine_v1_host_proto_msgTypes[63]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3529,7 +4966,7 @@ func (x *CollectGarbageResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CollectGarbageResponse.ProtoReflect.Descriptor instead.
 func (*CollectGarbageResponse) Descriptor() ([]byte, []int) {
-	return file_tine_v1_host_proto_rawDescGZIP(), []int{48}
+	return file_tine_v1_host_proto_rawDescGZIP(), []int{63}
 }
 
 func (x *CollectGarbageResponse) GetDeletedPackCount() uint64 {
@@ -3590,7 +5027,7 @@ type GetProgressRequest struct {
 
 func (x *GetProgressRequest) Reset() {
 	*x = GetProgressRequest{}
-	mi := &file_tine_v1_host_proto_msgTypes[49]
+	mi := &file_tine_v1_host_proto_msgTypes[64]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3602,7 +5039,7 @@ func (x *GetProgressRequest) String() string {
 func (*GetProgressRequest) ProtoMessage() {}
 
 func (x *GetProgressRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tine_v1_host_proto_msgTypes[49]
+	mi := &file_tine_v1_host_proto_msgTypes[64]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3615,7 +5052,7 @@ func (x *GetProgressRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetProgressRequest.ProtoReflect.Descriptor instead.
 func (*GetProgressRequest) Descriptor() ([]byte, []int) {
-	return file_tine_v1_host_proto_rawDescGZIP(), []int{49}
+	return file_tine_v1_host_proto_rawDescGZIP(), []int{64}
 }
 
 func (x *GetProgressRequest) GetRequestId() string {
@@ -3638,7 +5075,7 @@ type GetProgressResponse struct {
 
 func (x *GetProgressResponse) Reset() {
 	*x = GetProgressResponse{}
-	mi := &file_tine_v1_host_proto_msgTypes[50]
+	mi := &file_tine_v1_host_proto_msgTypes[65]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3650,7 +5087,7 @@ func (x *GetProgressResponse) String() string {
 func (*GetProgressResponse) ProtoMessage() {}
 
 func (x *GetProgressResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tine_v1_host_proto_msgTypes[50]
+	mi := &file_tine_v1_host_proto_msgTypes[65]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3663,7 +5100,7 @@ func (x *GetProgressResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetProgressResponse.ProtoReflect.Descriptor instead.
 func (*GetProgressResponse) Descriptor() ([]byte, []int) {
-	return file_tine_v1_host_proto_rawDescGZIP(), []int{50}
+	return file_tine_v1_host_proto_rawDescGZIP(), []int{65}
 }
 
 func (x *GetProgressResponse) GetItemCount() uint64 {
@@ -3695,7 +5132,7 @@ type GetHostStatusRequest struct {
 
 func (x *GetHostStatusRequest) Reset() {
 	*x = GetHostStatusRequest{}
-	mi := &file_tine_v1_host_proto_msgTypes[51]
+	mi := &file_tine_v1_host_proto_msgTypes[66]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3707,7 +5144,7 @@ func (x *GetHostStatusRequest) String() string {
 func (*GetHostStatusRequest) ProtoMessage() {}
 
 func (x *GetHostStatusRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tine_v1_host_proto_msgTypes[51]
+	mi := &file_tine_v1_host_proto_msgTypes[66]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3720,7 +5157,7 @@ func (x *GetHostStatusRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetHostStatusRequest.ProtoReflect.Descriptor instead.
 func (*GetHostStatusRequest) Descriptor() ([]byte, []int) {
-	return file_tine_v1_host_proto_rawDescGZIP(), []int{51}
+	return file_tine_v1_host_proto_rawDescGZIP(), []int{66}
 }
 
 type GetHostStatusResponse struct {
@@ -3742,14 +5179,18 @@ type GetHostStatusResponse struct {
 	// Why the host is not connected.
 	ConnectionError *string `protobuf:"bytes,12,opt,name=connection_error,json=connectionError,proto3,oneof" json:"connection_error,omitempty"`
 	// Why the host rejects its object store, and so new mounts and checkpoints.
-	StoreError    *string `protobuf:"bytes,13,opt,name=store_error,json=storeError,proto3,oneof" json:"store_error,omitempty"`
+	StoreError *string `protobuf:"bytes,13,opt,name=store_error,json=storeError,proto3,oneof" json:"store_error,omitempty"`
+	// The trunks whose hot sets this host loads.
+	Trunks []*TrunkStatus `protobuf:"bytes,14,rep,name=trunks,proto3" json:"trunks,omitempty"`
+	// What a gateway places mounts by. Only a gateway gets it.
+	Placement     *PlacementStatus `protobuf:"bytes,40,opt,name=placement,proto3" json:"placement,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *GetHostStatusResponse) Reset() {
 	*x = GetHostStatusResponse{}
-	mi := &file_tine_v1_host_proto_msgTypes[52]
+	mi := &file_tine_v1_host_proto_msgTypes[67]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3761,7 +5202,7 @@ func (x *GetHostStatusResponse) String() string {
 func (*GetHostStatusResponse) ProtoMessage() {}
 
 func (x *GetHostStatusResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tine_v1_host_proto_msgTypes[52]
+	mi := &file_tine_v1_host_proto_msgTypes[67]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3774,7 +5215,7 @@ func (x *GetHostStatusResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetHostStatusResponse.ProtoReflect.Descriptor instead.
 func (*GetHostStatusResponse) Descriptor() ([]byte, []int) {
-	return file_tine_v1_host_proto_rawDescGZIP(), []int{52}
+	return file_tine_v1_host_proto_rawDescGZIP(), []int{67}
 }
 
 func (x *GetHostStatusResponse) GetName() string {
@@ -3868,6 +5309,924 @@ func (x *GetHostStatusResponse) GetStoreError() string {
 	return ""
 }
 
+func (x *GetHostStatusResponse) GetTrunks() []*TrunkStatus {
+	if x != nil {
+		return x.Trunks
+	}
+	return nil
+}
+
+func (x *GetHostStatusResponse) GetPlacement() *PlacementStatus {
+	if x != nil {
+		return x.Placement
+	}
+	return nil
+}
+
+type TrunkStatus struct {
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	Workspace string                 `protobuf:"bytes,1,opt,name=workspace,proto3" json:"workspace,omitempty"`
+	// True if at most a sixteenth of the hot set is still to load.
+	Warm bool `protobuf:"varint,2,opt,name=warm,proto3" json:"warm,omitempty"`
+	// The reads, lookups and listings of the hot set, and how many of them this host has loaded.
+	AccessCount uint64 `protobuf:"varint,3,opt,name=access_count,json=accessCount,proto3" json:"access_count,omitempty"`
+	LoadedCount uint64 `protobuf:"varint,4,opt,name=loaded_count,json=loadedCount,proto3" json:"loaded_count,omitempty"`
+	// The owners of mounts for which it loads them into the kernel's caches. For any other they are on its disk.
+	Owners        []*Owner `protobuf:"bytes,5,rep,name=owners,proto3" json:"owners,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *TrunkStatus) Reset() {
+	*x = TrunkStatus{}
+	mi := &file_tine_v1_host_proto_msgTypes[68]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *TrunkStatus) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*TrunkStatus) ProtoMessage() {}
+
+func (x *TrunkStatus) ProtoReflect() protoreflect.Message {
+	mi := &file_tine_v1_host_proto_msgTypes[68]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use TrunkStatus.ProtoReflect.Descriptor instead.
+func (*TrunkStatus) Descriptor() ([]byte, []int) {
+	return file_tine_v1_host_proto_rawDescGZIP(), []int{68}
+}
+
+func (x *TrunkStatus) GetWorkspace() string {
+	if x != nil {
+		return x.Workspace
+	}
+	return ""
+}
+
+func (x *TrunkStatus) GetWarm() bool {
+	if x != nil {
+		return x.Warm
+	}
+	return false
+}
+
+func (x *TrunkStatus) GetAccessCount() uint64 {
+	if x != nil {
+		return x.AccessCount
+	}
+	return 0
+}
+
+func (x *TrunkStatus) GetLoadedCount() uint64 {
+	if x != nil {
+		return x.LoadedCount
+	}
+	return 0
+}
+
+func (x *TrunkStatus) GetOwners() []*Owner {
+	if x != nil {
+		return x.Owners
+	}
+	return nil
+}
+
+type WarmTrunkRequest struct {
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	RequestId string                 `protobuf:"bytes,1,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
+	// A workspace. By default, every trunk that the host loads.
+	Name string `protobuf:"bytes,2,opt,name=name,proto3" json:"name,omitempty"`
+	// Load the trunk for this owner too, beside those that its recent jobs had. It needs a name.
+	Owner         *Owner `protobuf:"bytes,3,opt,name=owner,proto3" json:"owner,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *WarmTrunkRequest) Reset() {
+	*x = WarmTrunkRequest{}
+	mi := &file_tine_v1_host_proto_msgTypes[69]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *WarmTrunkRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*WarmTrunkRequest) ProtoMessage() {}
+
+func (x *WarmTrunkRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_tine_v1_host_proto_msgTypes[69]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use WarmTrunkRequest.ProtoReflect.Descriptor instead.
+func (*WarmTrunkRequest) Descriptor() ([]byte, []int) {
+	return file_tine_v1_host_proto_rawDescGZIP(), []int{69}
+}
+
+func (x *WarmTrunkRequest) GetRequestId() string {
+	if x != nil {
+		return x.RequestId
+	}
+	return ""
+}
+
+func (x *WarmTrunkRequest) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+func (x *WarmTrunkRequest) GetOwner() *Owner {
+	if x != nil {
+		return x.Owner
+	}
+	return nil
+}
+
+type WarmTrunkResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// A workspace that has no hot set is not listed.
+	Trunks        []*TrunkStatus `protobuf:"bytes,1,rep,name=trunks,proto3" json:"trunks,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *WarmTrunkResponse) Reset() {
+	*x = WarmTrunkResponse{}
+	mi := &file_tine_v1_host_proto_msgTypes[70]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *WarmTrunkResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*WarmTrunkResponse) ProtoMessage() {}
+
+func (x *WarmTrunkResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_tine_v1_host_proto_msgTypes[70]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use WarmTrunkResponse.ProtoReflect.Descriptor instead.
+func (*WarmTrunkResponse) Descriptor() ([]byte, []int) {
+	return file_tine_v1_host_proto_rawDescGZIP(), []int{70}
+}
+
+func (x *WarmTrunkResponse) GetTrunks() []*TrunkStatus {
+	if x != nil {
+		return x.Trunks
+	}
+	return nil
+}
+
+type ForgetTrunkRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	RequestId     string                 `protobuf:"bytes,1,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
+	Name          string                 `protobuf:"bytes,2,opt,name=name,proto3" json:"name,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ForgetTrunkRequest) Reset() {
+	*x = ForgetTrunkRequest{}
+	mi := &file_tine_v1_host_proto_msgTypes[71]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ForgetTrunkRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ForgetTrunkRequest) ProtoMessage() {}
+
+func (x *ForgetTrunkRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_tine_v1_host_proto_msgTypes[71]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ForgetTrunkRequest.ProtoReflect.Descriptor instead.
+func (*ForgetTrunkRequest) Descriptor() ([]byte, []int) {
+	return file_tine_v1_host_proto_rawDescGZIP(), []int{71}
+}
+
+func (x *ForgetTrunkRequest) GetRequestId() string {
+	if x != nil {
+		return x.RequestId
+	}
+	return ""
+}
+
+func (x *ForgetTrunkRequest) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+type ForgetTrunkResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ForgetTrunkResponse) Reset() {
+	*x = ForgetTrunkResponse{}
+	mi := &file_tine_v1_host_proto_msgTypes[72]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ForgetTrunkResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ForgetTrunkResponse) ProtoMessage() {}
+
+func (x *ForgetTrunkResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_tine_v1_host_proto_msgTypes[72]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ForgetTrunkResponse.ProtoReflect.Descriptor instead.
+func (*ForgetTrunkResponse) Descriptor() ([]byte, []int) {
+	return file_tine_v1_host_proto_rawDescGZIP(), []int{72}
+}
+
+// Holds for a text that has all of the literals, in any ASCII case.
+type SearchTerm struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Literals      []string               `protobuf:"bytes,1,rep,name=literals,proto3" json:"literals,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SearchTerm) Reset() {
+	*x = SearchTerm{}
+	mi := &file_tine_v1_host_proto_msgTypes[73]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SearchTerm) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SearchTerm) ProtoMessage() {}
+
+func (x *SearchTerm) ProtoReflect() protoreflect.Message {
+	mi := &file_tine_v1_host_proto_msgTypes[73]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SearchTerm.ProtoReflect.Descriptor instead.
+func (*SearchTerm) Descriptor() ([]byte, []int) {
+	return file_tine_v1_host_proto_rawDescGZIP(), []int{73}
+}
+
+func (x *SearchTerm) GetLiterals() []string {
+	if x != nil {
+		return x.Literals
+	}
+	return nil
+}
+
+type FindSearchCandidatesRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Mount string                 `protobuf:"bytes,1,opt,name=mount,proto3" json:"mount,omitempty"`
+	// Clean paths relative to the mount's root, which is "". At most 64.
+	Directories []string `protobuf:"bytes,2,rep,name=directories,proto3" json:"directories,omitempty"`
+	// Each list holds if it is empty, or if any of its terms does. Each has at most 64.
+	ContentTerms []*SearchTerm `protobuf:"bytes,3,rep,name=content_terms,json=contentTerms,proto3" json:"content_terms,omitempty"`
+	// These apply to a file's path relative to the root, followed by "/".
+	PathTerms []*SearchTerm `protobuf:"bytes,4,rep,name=path_terms,json=pathTerms,proto3" json:"path_terms,omitempty"`
+	// Whether a match counts in a file that has an earlier NUL within its first 8 KiB.
+	Binary bool `protobuf:"varint,5,opt,name=binary,proto3" json:"binary,omitempty"`
+	// The user who will read the files. Whatever that user may be unable to read is a candidate.
+	Uid           *uint32 `protobuf:"varint,6,opt,name=uid,proto3,oneof" json:"uid,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *FindSearchCandidatesRequest) Reset() {
+	*x = FindSearchCandidatesRequest{}
+	mi := &file_tine_v1_host_proto_msgTypes[74]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *FindSearchCandidatesRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*FindSearchCandidatesRequest) ProtoMessage() {}
+
+func (x *FindSearchCandidatesRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_tine_v1_host_proto_msgTypes[74]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use FindSearchCandidatesRequest.ProtoReflect.Descriptor instead.
+func (*FindSearchCandidatesRequest) Descriptor() ([]byte, []int) {
+	return file_tine_v1_host_proto_rawDescGZIP(), []int{74}
+}
+
+func (x *FindSearchCandidatesRequest) GetMount() string {
+	if x != nil {
+		return x.Mount
+	}
+	return ""
+}
+
+func (x *FindSearchCandidatesRequest) GetDirectories() []string {
+	if x != nil {
+		return x.Directories
+	}
+	return nil
+}
+
+func (x *FindSearchCandidatesRequest) GetContentTerms() []*SearchTerm {
+	if x != nil {
+		return x.ContentTerms
+	}
+	return nil
+}
+
+func (x *FindSearchCandidatesRequest) GetPathTerms() []*SearchTerm {
+	if x != nil {
+		return x.PathTerms
+	}
+	return nil
+}
+
+func (x *FindSearchCandidatesRequest) GetBinary() bool {
+	if x != nil {
+		return x.Binary
+	}
+	return false
+}
+
+func (x *FindSearchCandidatesRequest) GetUid() uint32 {
+	if x != nil && x.Uid != nil {
+		return *x.Uid
+	}
+	return 0
+}
+
+// Paths are relative to the mount's root, and sorted. Some may no longer exist.
+type FindSearchCandidatesResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Files []string               `protobuf:"bytes,1,rep,name=files,proto3" json:"files,omitempty"`
+	// Everything below these is a candidate.
+	Directories   []string `protobuf:"bytes,2,rep,name=directories,proto3" json:"directories,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *FindSearchCandidatesResponse) Reset() {
+	*x = FindSearchCandidatesResponse{}
+	mi := &file_tine_v1_host_proto_msgTypes[75]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *FindSearchCandidatesResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*FindSearchCandidatesResponse) ProtoMessage() {}
+
+func (x *FindSearchCandidatesResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_tine_v1_host_proto_msgTypes[75]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use FindSearchCandidatesResponse.ProtoReflect.Descriptor instead.
+func (*FindSearchCandidatesResponse) Descriptor() ([]byte, []int) {
+	return file_tine_v1_host_proto_rawDescGZIP(), []int{75}
+}
+
+func (x *FindSearchCandidatesResponse) GetFiles() []string {
+	if x != nil {
+		return x.Files
+	}
+	return nil
+}
+
+func (x *FindSearchCandidatesResponse) GetDirectories() []string {
+	if x != nil {
+		return x.Directories
+	}
+	return nil
+}
+
+type SearchIndex struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The checkpoint that was indexed. The index serves every similar snapshot.
+	Ref       string `protobuf:"bytes,1,opt,name=ref,proto3" json:"ref,omitempty"`
+	FileCount uint64 `protobuf:"varint,2,opt,name=file_count,json=fileCount,proto3" json:"file_count,omitempty"`
+	// 0 while it is being built.
+	Bytes         uint64 `protobuf:"varint,3,opt,name=bytes,proto3" json:"bytes,omitempty"`
+	Building      bool   `protobuf:"varint,4,opt,name=building,proto3" json:"building,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SearchIndex) Reset() {
+	*x = SearchIndex{}
+	mi := &file_tine_v1_host_proto_msgTypes[76]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SearchIndex) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SearchIndex) ProtoMessage() {}
+
+func (x *SearchIndex) ProtoReflect() protoreflect.Message {
+	mi := &file_tine_v1_host_proto_msgTypes[76]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SearchIndex.ProtoReflect.Descriptor instead.
+func (*SearchIndex) Descriptor() ([]byte, []int) {
+	return file_tine_v1_host_proto_rawDescGZIP(), []int{76}
+}
+
+func (x *SearchIndex) GetRef() string {
+	if x != nil {
+		return x.Ref
+	}
+	return ""
+}
+
+func (x *SearchIndex) GetFileCount() uint64 {
+	if x != nil {
+		return x.FileCount
+	}
+	return 0
+}
+
+func (x *SearchIndex) GetBytes() uint64 {
+	if x != nil {
+		return x.Bytes
+	}
+	return 0
+}
+
+func (x *SearchIndex) GetBuilding() bool {
+	if x != nil {
+		return x.Building
+	}
+	return false
+}
+
+type BuildSearchIndexRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	RequestId     string                 `protobuf:"bytes,1,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
+	Ref           string                 `protobuf:"bytes,2,opt,name=ref,proto3" json:"ref,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *BuildSearchIndexRequest) Reset() {
+	*x = BuildSearchIndexRequest{}
+	mi := &file_tine_v1_host_proto_msgTypes[77]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *BuildSearchIndexRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*BuildSearchIndexRequest) ProtoMessage() {}
+
+func (x *BuildSearchIndexRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_tine_v1_host_proto_msgTypes[77]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use BuildSearchIndexRequest.ProtoReflect.Descriptor instead.
+func (*BuildSearchIndexRequest) Descriptor() ([]byte, []int) {
+	return file_tine_v1_host_proto_rawDescGZIP(), []int{77}
+}
+
+func (x *BuildSearchIndexRequest) GetRequestId() string {
+	if x != nil {
+		return x.RequestId
+	}
+	return ""
+}
+
+func (x *BuildSearchIndexRequest) GetRef() string {
+	if x != nil {
+		return x.Ref
+	}
+	return ""
+}
+
+type BuildSearchIndexResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// As in ListSearchIndexesResponse.
+	Indexes       []*SearchIndex `protobuf:"bytes,1,rep,name=indexes,proto3" json:"indexes,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *BuildSearchIndexResponse) Reset() {
+	*x = BuildSearchIndexResponse{}
+	mi := &file_tine_v1_host_proto_msgTypes[78]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *BuildSearchIndexResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*BuildSearchIndexResponse) ProtoMessage() {}
+
+func (x *BuildSearchIndexResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_tine_v1_host_proto_msgTypes[78]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use BuildSearchIndexResponse.ProtoReflect.Descriptor instead.
+func (*BuildSearchIndexResponse) Descriptor() ([]byte, []int) {
+	return file_tine_v1_host_proto_rawDescGZIP(), []int{78}
+}
+
+func (x *BuildSearchIndexResponse) GetIndexes() []*SearchIndex {
+	if x != nil {
+		return x.Indexes
+	}
+	return nil
+}
+
+type ListSearchIndexesRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ListSearchIndexesRequest) Reset() {
+	*x = ListSearchIndexesRequest{}
+	mi := &file_tine_v1_host_proto_msgTypes[79]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ListSearchIndexesRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ListSearchIndexesRequest) ProtoMessage() {}
+
+func (x *ListSearchIndexesRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_tine_v1_host_proto_msgTypes[79]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ListSearchIndexesRequest.ProtoReflect.Descriptor instead.
+func (*ListSearchIndexesRequest) Descriptor() ([]byte, []int) {
+	return file_tine_v1_host_proto_rawDescGZIP(), []int{79}
+}
+
+type ListSearchIndexesResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// A running build, and then the indexes, starting with the most recently used.
+	Indexes       []*SearchIndex `protobuf:"bytes,1,rep,name=indexes,proto3" json:"indexes,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ListSearchIndexesResponse) Reset() {
+	*x = ListSearchIndexesResponse{}
+	mi := &file_tine_v1_host_proto_msgTypes[80]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ListSearchIndexesResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ListSearchIndexesResponse) ProtoMessage() {}
+
+func (x *ListSearchIndexesResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_tine_v1_host_proto_msgTypes[80]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ListSearchIndexesResponse.ProtoReflect.Descriptor instead.
+func (*ListSearchIndexesResponse) Descriptor() ([]byte, []int) {
+	return file_tine_v1_host_proto_rawDescGZIP(), []int{80}
+}
+
+func (x *ListSearchIndexesResponse) GetIndexes() []*SearchIndex {
+	if x != nil {
+		return x.Indexes
+	}
+	return nil
+}
+
+type DeleteSearchIndexesRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	RequestId     string                 `protobuf:"bytes,1,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *DeleteSearchIndexesRequest) Reset() {
+	*x = DeleteSearchIndexesRequest{}
+	mi := &file_tine_v1_host_proto_msgTypes[81]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *DeleteSearchIndexesRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*DeleteSearchIndexesRequest) ProtoMessage() {}
+
+func (x *DeleteSearchIndexesRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_tine_v1_host_proto_msgTypes[81]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use DeleteSearchIndexesRequest.ProtoReflect.Descriptor instead.
+func (*DeleteSearchIndexesRequest) Descriptor() ([]byte, []int) {
+	return file_tine_v1_host_proto_rawDescGZIP(), []int{81}
+}
+
+func (x *DeleteSearchIndexesRequest) GetRequestId() string {
+	if x != nil {
+		return x.RequestId
+	}
+	return ""
+}
+
+type DeleteSearchIndexesResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *DeleteSearchIndexesResponse) Reset() {
+	*x = DeleteSearchIndexesResponse{}
+	mi := &file_tine_v1_host_proto_msgTypes[82]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *DeleteSearchIndexesResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*DeleteSearchIndexesResponse) ProtoMessage() {}
+
+func (x *DeleteSearchIndexesResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_tine_v1_host_proto_msgTypes[82]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use DeleteSearchIndexesResponse.ProtoReflect.Descriptor instead.
+func (*DeleteSearchIndexesResponse) Descriptor() ([]byte, []int) {
+	return file_tine_v1_host_proto_rawDescGZIP(), []int{82}
+}
+
+type PlacementStatus struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	MaxMountCount uint64                 `protobuf:"varint,1,opt,name=max_mount_count,json=maxMountCount,proto3" json:"max_mount_count,omitempty"`
+	// The workspaces whose forks start fast on this host, because it has their data.
+	WarmWorkspaces []string `protobuf:"bytes,2,rep,name=warm_workspaces,json=warmWorkspaces,proto3" json:"warm_workspaces,omitempty"`
+	// A restored catalog may not know these.
+	FencedMounts  []*FencedMount `protobuf:"bytes,3,rep,name=fenced_mounts,json=fencedMounts,proto3" json:"fenced_mounts,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *PlacementStatus) Reset() {
+	*x = PlacementStatus{}
+	mi := &file_tine_v1_host_proto_msgTypes[83]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *PlacementStatus) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*PlacementStatus) ProtoMessage() {}
+
+func (x *PlacementStatus) ProtoReflect() protoreflect.Message {
+	mi := &file_tine_v1_host_proto_msgTypes[83]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use PlacementStatus.ProtoReflect.Descriptor instead.
+func (*PlacementStatus) Descriptor() ([]byte, []int) {
+	return file_tine_v1_host_proto_rawDescGZIP(), []int{83}
+}
+
+func (x *PlacementStatus) GetMaxMountCount() uint64 {
+	if x != nil {
+		return x.MaxMountCount
+	}
+	return 0
+}
+
+func (x *PlacementStatus) GetWarmWorkspaces() []string {
+	if x != nil {
+		return x.WarmWorkspaces
+	}
+	return nil
+}
+
+func (x *PlacementStatus) GetFencedMounts() []*FencedMount {
+	if x != nil {
+		return x.FencedMounts
+	}
+	return nil
+}
+
+type FencedMount struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Workspace     string                 `protobuf:"bytes,1,opt,name=workspace,proto3" json:"workspace,omitempty"`
+	MountId       string                 `protobuf:"bytes,2,opt,name=mount_id,json=mountId,proto3" json:"mount_id,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *FencedMount) Reset() {
+	*x = FencedMount{}
+	mi := &file_tine_v1_host_proto_msgTypes[84]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *FencedMount) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*FencedMount) ProtoMessage() {}
+
+func (x *FencedMount) ProtoReflect() protoreflect.Message {
+	mi := &file_tine_v1_host_proto_msgTypes[84]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use FencedMount.ProtoReflect.Descriptor instead.
+func (*FencedMount) Descriptor() ([]byte, []int) {
+	return file_tine_v1_host_proto_rawDescGZIP(), []int{84}
+}
+
+func (x *FencedMount) GetWorkspace() string {
+	if x != nil {
+		return x.Workspace
+	}
+	return ""
+}
+
+func (x *FencedMount) GetMountId() string {
+	if x != nil {
+		return x.MountId
+	}
+	return ""
+}
+
 type SetDrainingRequest struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
 	Draining bool                   `protobuf:"varint,1,opt,name=draining,proto3" json:"draining,omitempty"`
@@ -3880,7 +6239,7 @@ type SetDrainingRequest struct {
 
 func (x *SetDrainingRequest) Reset() {
 	*x = SetDrainingRequest{}
-	mi := &file_tine_v1_host_proto_msgTypes[53]
+	mi := &file_tine_v1_host_proto_msgTypes[85]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3892,7 +6251,7 @@ func (x *SetDrainingRequest) String() string {
 func (*SetDrainingRequest) ProtoMessage() {}
 
 func (x *SetDrainingRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tine_v1_host_proto_msgTypes[53]
+	mi := &file_tine_v1_host_proto_msgTypes[85]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3905,7 +6264,7 @@ func (x *SetDrainingRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetDrainingRequest.ProtoReflect.Descriptor instead.
 func (*SetDrainingRequest) Descriptor() ([]byte, []int) {
-	return file_tine_v1_host_proto_rawDescGZIP(), []int{53}
+	return file_tine_v1_host_proto_rawDescGZIP(), []int{85}
 }
 
 func (x *SetDrainingRequest) GetDraining() bool {
@@ -3940,7 +6299,7 @@ type SetDrainingResponse struct {
 
 func (x *SetDrainingResponse) Reset() {
 	*x = SetDrainingResponse{}
-	mi := &file_tine_v1_host_proto_msgTypes[54]
+	mi := &file_tine_v1_host_proto_msgTypes[86]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3952,7 +6311,7 @@ func (x *SetDrainingResponse) String() string {
 func (*SetDrainingResponse) ProtoMessage() {}
 
 func (x *SetDrainingResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tine_v1_host_proto_msgTypes[54]
+	mi := &file_tine_v1_host_proto_msgTypes[86]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3965,7 +6324,7 @@ func (x *SetDrainingResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetDrainingResponse.ProtoReflect.Descriptor instead.
 func (*SetDrainingResponse) Descriptor() ([]byte, []int) {
-	return file_tine_v1_host_proto_rawDescGZIP(), []int{54}
+	return file_tine_v1_host_proto_rawDescGZIP(), []int{86}
 }
 
 func (x *SetDrainingResponse) GetMountCount() uint64 {
@@ -3992,7 +6351,7 @@ type UpgradeRequest struct {
 
 func (x *UpgradeRequest) Reset() {
 	*x = UpgradeRequest{}
-	mi := &file_tine_v1_host_proto_msgTypes[55]
+	mi := &file_tine_v1_host_proto_msgTypes[87]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4004,7 +6363,7 @@ func (x *UpgradeRequest) String() string {
 func (*UpgradeRequest) ProtoMessage() {}
 
 func (x *UpgradeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tine_v1_host_proto_msgTypes[55]
+	mi := &file_tine_v1_host_proto_msgTypes[87]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4017,7 +6376,7 @@ func (x *UpgradeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UpgradeRequest.ProtoReflect.Descriptor instead.
 func (*UpgradeRequest) Descriptor() ([]byte, []int) {
-	return file_tine_v1_host_proto_rawDescGZIP(), []int{55}
+	return file_tine_v1_host_proto_rawDescGZIP(), []int{87}
 }
 
 func (x *UpgradeRequest) GetBinaryPath() string {
@@ -4035,7 +6394,7 @@ type UpgradeResponse struct {
 
 func (x *UpgradeResponse) Reset() {
 	*x = UpgradeResponse{}
-	mi := &file_tine_v1_host_proto_msgTypes[56]
+	mi := &file_tine_v1_host_proto_msgTypes[88]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4047,7 +6406,7 @@ func (x *UpgradeResponse) String() string {
 func (*UpgradeResponse) ProtoMessage() {}
 
 func (x *UpgradeResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tine_v1_host_proto_msgTypes[56]
+	mi := &file_tine_v1_host_proto_msgTypes[88]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4060,14 +6419,14 @@ func (x *UpgradeResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UpgradeResponse.ProtoReflect.Descriptor instead.
 func (*UpgradeResponse) Descriptor() ([]byte, []int) {
-	return file_tine_v1_host_proto_rawDescGZIP(), []int{56}
+	return file_tine_v1_host_proto_rawDescGZIP(), []int{88}
 }
 
 var File_tine_v1_host_proto protoreflect.FileDescriptor
 
 const file_tine_v1_host_proto_rawDesc = "" +
 	"\n" +
-	"\x12tine/v1/host.proto\x12\atine.v1\x1a\x1egoogle/protobuf/duration.proto\x1a\x1fgoogle/protobuf/timestamp.proto\"\xb8\x03\n" +
+	"\x12tine/v1/host.proto\x12\atine.v1\x1a\x1egoogle/protobuf/duration.proto\x1a\x1fgoogle/protobuf/timestamp.proto\"\xac\x04\n" +
 	"\n" +
 	"Checkpoint\x12\x1c\n" +
 	"\tworkspace\x18\x01 \x01(\tR\tworkspace\x12\x1a\n" +
@@ -4084,13 +6443,17 @@ const file_tine_v1_host_proto_rawDesc = "" +
 	"\acorrupt\x18\t \x01(\bH\x02R\acorrupt\x88\x01\x01\x12\"\n" +
 	"\n" +
 	"mount_path\x18\x0f \x01(\tH\x03R\tmountPath\x88\x01\x01\x12\x1b\n" +
-	"\x06staged\x18\x10 \x01(\bH\x04R\x06staged\x88\x01\x01B\r\n" +
+	"\x06staged\x18\x10 \x01(\bH\x04R\x06staged\x88\x01\x01\x127\n" +
+	"\x06labels\x18\x11 \x03(\v2\x1f.tine.v1.Checkpoint.LabelsEntryR\x06labels\x1a9\n" +
+	"\vLabelsEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01B\r\n" +
 	"\v_git_commitB\x0e\n" +
 	"\f_forked_fromB\n" +
 	"\n" +
 	"\b_corruptB\r\n" +
 	"\v_mount_pathB\t\n" +
-	"\a_staged\"\xae\x01\n" +
+	"\a_staged\"\xd0\x01\n" +
 	"\x05Mount\x123\n" +
 	"\n" +
 	"checkpoint\x18\x01 \x01(\v2\x13.tine.v1.CheckpointR\n" +
@@ -4099,8 +6462,10 @@ const file_tine_v1_host_proto_rawDesc = "" +
 	"\x05state\x18\x03 \x01(\tR\x05state\x12\x19\n" +
 	"\bjob_path\x18\n" +
 	" \x01(\tR\ajobPath\x12\x1e\n" +
-	"\bmount_id\x18\v \x01(\tH\x00R\amountId\x88\x01\x01B\v\n" +
-	"\t_mount_id\"\xce\x05\n" +
+	"\bmount_id\x18\v \x01(\tH\x00R\amountId\x88\x01\x01\x12\x17\n" +
+	"\x04host\x18\f \x01(\tH\x01R\x04host\x88\x01\x01B\v\n" +
+	"\t_mount_idB\a\n" +
+	"\x05_host\"\xce\x05\n" +
 	"\tWorkspace\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12'\n" +
 	"\x04head\x18\x02 \x01(\v2\x13.tine.v1.CheckpointR\x04head\x126\n" +
@@ -4143,7 +6508,7 @@ const file_tine_v1_host_proto_rawDesc = "" +
 	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"+\n" +
 	"\x05Owner\x12\x10\n" +
 	"\x03uid\x18\x01 \x01(\rR\x03uid\x12\x10\n" +
-	"\x03gid\x18\x02 \x01(\rR\x03gid\"\xd3\x02\n" +
+	"\x03gid\x18\x02 \x01(\rR\x03gid\"\xec\x02\n" +
 	"\fMountOptions\x12$\n" +
 	"\x05owner\x18\x01 \x01(\v2\x0e.tine.v1.OwnerR\x05owner\x12\x1b\n" +
 	"\tmax_bytes\x18\x02 \x01(\x04R\bmaxBytes\x125\n" +
@@ -4154,13 +6519,36 @@ const file_tine_v1_host_proto_rawDesc = "" +
 	"\rhold_job_path\x18\a \x01(\bR\vholdJobPath\x12\x1a\n" +
 	"\bprefetch\x18\b \x03(\tR\bprefetch\x12\x1d\n" +
 	"\n" +
-	"no_staging\x18\t \x01(\bR\tnoStaging\"c\n" +
+	"no_staging\x18\t \x01(\bR\tnoStaging\x12\x17\n" +
+	"\acopy_up\x18\x14 \x03(\tR\x06copyUp\"\x8c\x01\n" +
 	"\x06Change\x12\x12\n" +
 	"\x04path\x18\x01 \x01(\tR\x04path\x12\x12\n" +
 	"\x04kind\x18\x02 \x01(\tR\x04kind\x12\"\n" +
 	"\n" +
-	"path_bytes\x18\x03 \x01(\fH\x00R\tpathBytes\x88\x01\x01B\r\n" +
-	"\v_path_bytes\"\xc0\x02\n" +
+	"path_bytes\x18\x03 \x01(\fH\x00R\tpathBytes\x88\x01\x01\x12'\n" +
+	"\x04stat\x18\x04 \x01(\v2\x13.tine.v1.ChangeStatR\x04statB\r\n" +
+	"\v_path_bytes\"\xb2\x01\n" +
+	"\n" +
+	"ChangeStat\x12(\n" +
+	"\x10added_line_count\x18\x01 \x01(\x04R\x0eaddedLineCount\x12,\n" +
+	"\x12deleted_line_count\x18\x02 \x01(\x04R\x10deletedLineCount\x12\x16\n" +
+	"\x06binary\x18\x03 \x01(\bR\x06binary\x12\x19\n" +
+	"\bold_size\x18\x04 \x01(\x04R\aoldSize\x12\x19\n" +
+	"\bnew_size\x18\x05 \x01(\x04R\anewSize\"\xa8\x02\n" +
+	"\x05Entry\x12\x12\n" +
+	"\x04name\x18\x01 \x01(\tR\x04name\x12\"\n" +
+	"\n" +
+	"name_bytes\x18\x02 \x01(\fH\x00R\tnameBytes\x88\x01\x01\x12\x12\n" +
+	"\x04type\x18\x03 \x01(\tR\x04type\x12\x12\n" +
+	"\x04mode\x18\x04 \x01(\rR\x04mode\x12\x12\n" +
+	"\x04size\x18\x05 \x01(\x04R\x04size\x12;\n" +
+	"\vmodified_at\x18\x06 \x01(\v2\x1a.google.protobuf.TimestampR\n" +
+	"modifiedAt\x12\x1b\n" +
+	"\x06target\x18\a \x01(\tH\x01R\x06target\x88\x01\x01\x12&\n" +
+	"\ftarget_bytes\x18\b \x01(\fH\x02R\vtargetBytes\x88\x01\x01B\r\n" +
+	"\v_name_bytesB\t\n" +
+	"\a_targetB\x0f\n" +
+	"\r_target_bytes\"\xb2\x02\n" +
 	"\rImportRequest\x12\x1d\n" +
 	"\n" +
 	"request_id\x18\x01 \x01(\tR\trequestId\x12\x12\n" +
@@ -4171,17 +6559,37 @@ const file_tine_v1_host_proto_rawDesc = "" +
 	"\x05force\x18\x06 \x01(\bR\x05force\x12\x12\n" +
 	"\x04base\x18\a \x01(\tR\x04base\x12\x18\n" +
 	"\amessage\x18\b \x01(\tR\amessage\x12F\n" +
-	"\x11workspace_options\x18\t \x01(\v2\x19.tine.v1.WorkspaceOptionsR\x10workspaceOptions\x12\x12\n" +
-	"\x04warm\x18\n" +
-	" \x01(\bR\x04warm\x12\x1a\n" +
-	"\bdetached\x18\v \x01(\bR\bdetached\"\xb5\x01\n" +
+	"\x11workspace_options\x18\t \x01(\v2\x19.tine.v1.WorkspaceOptionsR\x10workspaceOptions\x12\x1a\n" +
+	"\bdetached\x18\v \x01(\bR\bdetachedJ\x04\b\n" +
+	"\x10\v\"\xd7\x01\n" +
 	"\x0eImportResponse\x123\n" +
 	"\n" +
 	"checkpoint\x18\x01 \x01(\v2\x13.tine.v1.CheckpointR\n" +
 	"checkpoint\x12%\n" +
 	"\x0euploaded_bytes\x18\x02 \x01(\x04R\ruploadedBytes\x12+\n" +
 	"\x11unapplied_filters\x18\x03 \x03(\tR\x10unappliedFilters\x12\x1a\n" +
-	"\bwarnings\x18< \x03(\tR\bwarnings\"\x8e\x03\n" +
+	"\bwarnings\x18< \x03(\tR\bwarnings\x12\x17\n" +
+	"\x04host\x18= \x01(\tH\x00R\x04host\x88\x01\x01B\a\n" +
+	"\x05_host\"\xb0\x03\n" +
+	"\rUploadRequest\x12\x1d\n" +
+	"\n" +
+	"request_id\x18\x01 \x01(\tR\trequestId\x12\x12\n" +
+	"\x04name\x18\x02 \x01(\tR\x04name\x12\x10\n" +
+	"\x03git\x18\x04 \x01(\bR\x03git\x12\x1a\n" +
+	"\brevision\x18\x05 \x01(\tR\brevision\x12\x14\n" +
+	"\x05force\x18\x06 \x01(\bR\x05force\x12\x12\n" +
+	"\x04base\x18\a \x01(\tR\x04base\x12\x18\n" +
+	"\amessage\x18\b \x01(\tR\amessage\x12F\n" +
+	"\x11workspace_options\x18\t \x01(\v2\x19.tine.v1.WorkspaceOptionsR\x10workspaceOptions\x12\x1a\n" +
+	"\bdetached\x18\v \x01(\bR\bdetached\x12\x1d\n" +
+	"\n" +
+	"origin_url\x18\f \x01(\tR\toriginUrl\x12!\n" +
+	"\frevision_ref\x18\r \x01(\tR\vrevisionRef\x12\x1f\n" +
+	"\vhead_branch\x18\x0e \x01(\tR\n" +
+	"headBranch\x12\x1f\n" +
+	"\vsource_path\x18\x0f \x01(\tR\n" +
+	"sourcePath\x12\x12\n" +
+	"\x04data\x18\x14 \x01(\fR\x04data\"\xa2\x03\n" +
 	"\vForkRequest\x12\x1d\n" +
 	"\n" +
 	"request_id\x18\x01 \x01(\tR\trequestId\x12\x10\n" +
@@ -4195,10 +6603,11 @@ const file_tine_v1_host_proto_rawDesc = "" +
 	"\n" +
 	"advance_to\x18\x14 \x01(\tR\tadvanceTo\x127\n" +
 	"\fgit_settings\x18\x15 \x01(\v2\x14.tine.v1.GitSettingsR\vgitSettings\x12\x1b\n" +
-	"\towner_pid\x18\x1e \x01(\rR\bownerPid\"P\n" +
+	"\towner_pid\x18\x1e \x01(\rR\bownerPid\x12\x12\n" +
+	"\x04host\x18( \x01(\tR\x04host\"P\n" +
 	"\fForkResponse\x12$\n" +
 	"\x05mount\x18\x01 \x01(\v2\x0e.tine.v1.MountR\x05mount\x12\x1a\n" +
-	"\bwarnings\x18< \x03(\tR\bwarnings\"\xcb\x01\n" +
+	"\bwarnings\x18< \x03(\tR\bwarnings\"\x84\x02\n" +
 	"\x15MountWorkspaceRequest\x12\x1d\n" +
 	"\n" +
 	"request_id\x18\x01 \x01(\tR\trequestId\x12\x10\n" +
@@ -4206,26 +6615,34 @@ const file_tine_v1_host_proto_rawDesc = "" +
 	"\x04path\x18\x03 \x01(\tR\x04path\x12\x14\n" +
 	"\x05force\x18\x04 \x01(\bR\x05force\x12\x1b\n" +
 	"\tread_only\x18\x05 \x01(\bR\breadOnly\x12:\n" +
-	"\rmount_options\x18\x06 \x01(\v2\x15.tine.v1.MountOptionsR\fmountOptions\"Z\n" +
+	"\rmount_options\x18\x06 \x01(\v2\x15.tine.v1.MountOptionsR\fmountOptions\x12#\n" +
+	"\rreset_options\x18\a \x01(\bR\fresetOptions\x12\x12\n" +
+	"\x04host\x18( \x01(\tR\x04host\"Z\n" +
 	"\x16MountWorkspaceResponse\x12$\n" +
 	"\x05mount\x18\x01 \x01(\v2\x0e.tine.v1.MountR\x05mount\x12\x1a\n" +
-	"\bwarnings\x18< \x03(\tR\bwarnings\"h\n" +
+	"\bwarnings\x18< \x03(\tR\bwarnings\"\xe9\x01\n" +
 	"\x17CreateCheckpointRequest\x12\x1d\n" +
 	"\n" +
 	"request_id\x18\x01 \x01(\tR\trequestId\x12\x14\n" +
 	"\x05mount\x18\x02 \x01(\tR\x05mount\x12\x18\n" +
-	"\amessage\x18\x03 \x01(\tR\amessage\"\x92\x01\n" +
+	"\amessage\x18\x03 \x01(\tR\amessage\x12D\n" +
+	"\x06labels\x18\x04 \x03(\v2,.tine.v1.CreateCheckpointRequest.LabelsEntryR\x06labels\x1a9\n" +
+	"\vLabelsEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\xb4\x01\n" +
 	"\x18CreateCheckpointResponse\x123\n" +
 	"\n" +
 	"checkpoint\x18\x01 \x01(\v2\x13.tine.v1.CheckpointR\n" +
 	"checkpoint\x12%\n" +
 	"\x0euploaded_bytes\x18\x02 \x01(\x04R\ruploadedBytes\x12\x1a\n" +
-	"\bwarnings\x18< \x03(\tR\bwarnings\"d\n" +
+	"\bwarnings\x18< \x03(\tR\bwarnings\x12\x17\n" +
+	"\x04host\x18= \x01(\tH\x00R\x04host\x88\x01\x01B\a\n" +
+	"\x05_host\"d\n" +
 	"\x10GetStatusRequest\x12\x14\n" +
 	"\x05mount\x18\x01 \x01(\tR\x05mount\x12\x1b\n" +
 	"\tpage_size\x18\x02 \x01(\rR\bpageSize\x12\x1d\n" +
 	"\n" +
-	"page_token\x18\x03 \x01(\tR\tpageToken\"\xe2\x04\n" +
+	"page_token\x18\x03 \x01(\tR\tpageToken\"\x9e\x05\n" +
 	"\x11GetStatusResponse\x12$\n" +
 	"\x05mount\x18\x01 \x01(\v2\x0e.tine.v1.MountR\x05mount\x12\x16\n" +
 	"\x06reason\x18\x02 \x01(\tR\x06reason\x126\n" +
@@ -4241,12 +6658,22 @@ const file_tine_v1_host_proto_rawDesc = "" +
 	"\x05reads\x18\x1e \x03(\v2\x14.tine.v1.SourceReadsR\x05reads\x12\"\n" +
 	"\rcopy_up_count\x18\x1f \x01(\x04R\vcopyUpCount\x12\"\n" +
 	"\rcopy_up_bytes\x18  \x01(\x04R\vcopyUpBytes\x12\x1a\n" +
-	"\bwarnings\x18< \x03(\tR\bwarnings\"t\n" +
+	"\bwarnings\x18< \x03(\tR\bwarnings\x12:\n" +
+	"\rmount_options\x18( \x01(\v2\x15.tine.v1.MountOptionsR\fmountOptions\"t\n" +
 	"\vSourceReads\x12\x16\n" +
 	"\x06source\x18\x01 \x01(\tR\x06source\x12\x14\n" +
 	"\x05count\x18\x02 \x01(\x04R\x05count\x12\x14\n" +
 	"\x05bytes\x18\x03 \x01(\x04R\x05bytes\x12!\n" +
-	"\fwait_seconds\x18\x04 \x01(\x01R\vwaitSeconds\"\xaa\x01\n" +
+	"\fwait_seconds\x18\x04 \x01(\x01R\vwaitSeconds\"\xea\x01\n" +
+	"\n" +
+	"MountUsage\x12(\n" +
+	"\rmount_seconds\x18\x01 \x01(\x01H\x00R\fmountSeconds\x88\x01\x01\x12*\n" +
+	"\x05reads\x18\x02 \x03(\v2\x14.tine.v1.SourceReadsR\x05reads\x12'\n" +
+	"\rcopy_up_count\x18\x03 \x01(\x04H\x01R\vcopyUpCount\x88\x01\x01\x12'\n" +
+	"\rcopy_up_bytes\x18\x04 \x01(\x04H\x02R\vcopyUpBytes\x88\x01\x01B\x10\n" +
+	"\x0e_mount_secondsB\x10\n" +
+	"\x0e_copy_up_countB\x10\n" +
+	"\x0e_copy_up_bytes\"\xaa\x01\n" +
 	"\x0eUnmountRequest\x12\x1d\n" +
 	"\n" +
 	"request_id\x18\x01 \x01(\tR\trequestId\x12\x14\n" +
@@ -4255,42 +6682,78 @@ const file_tine_v1_host_proto_rawDesc = "" +
 	"checkpoint\x18\x03 \x01(\bR\n" +
 	"checkpoint\x12)\n" +
 	"\x10discard_excluded\x18\x04 \x01(\bR\x0fdiscardExcluded\x12\x18\n" +
-	"\amessage\x18\x05 \x01(\tR\amessage\"\x89\x01\n" +
+	"\amessage\x18\x05 \x01(\tR\amessage\"\xd6\x01\n" +
 	"\x0fUnmountResponse\x123\n" +
 	"\n" +
 	"checkpoint\x18\x01 \x01(\v2\x13.tine.v1.CheckpointR\n" +
 	"checkpoint\x12%\n" +
-	"\x0euploaded_bytes\x18\x02 \x01(\x04R\ruploadedBytes\x12\x1a\n" +
-	"\bwarnings\x18< \x03(\tR\bwarnings\"p\n" +
+	"\x0euploaded_bytes\x18\x02 \x01(\x04R\ruploadedBytes\x12)\n" +
+	"\x05usage\x18\x03 \x01(\v2\x13.tine.v1.MountUsageR\x05usage\x12\x1a\n" +
+	"\bwarnings\x18< \x03(\tR\bwarnings\x12\x17\n" +
+	"\x04host\x18= \x01(\tH\x00R\x04host\x88\x01\x01B\a\n" +
+	"\x05_host\"\xa4\x01\n" +
+	"\x14MoveWorkspaceRequest\x12\x1d\n" +
+	"\n" +
+	"request_id\x18\x01 \x01(\tR\trequestId\x12\x14\n" +
+	"\x05mount\x18\x02 \x01(\tR\x05mount\x12\x12\n" +
+	"\x04host\x18\x03 \x01(\tR\x04host\x12)\n" +
+	"\x10discard_excluded\x18\x04 \x01(\bR\x0fdiscardExcluded\x12\x18\n" +
+	"\amessage\x18\x05 \x01(\tR\amessage\"Y\n" +
+	"\x15MoveWorkspaceResponse\x12$\n" +
+	"\x05mount\x18\x01 \x01(\v2\x0e.tine.v1.MountR\x05mount\x12\x1a\n" +
+	"\bwarnings\x18< \x03(\tR\bwarnings\"\x90\x01\n" +
+	"\x10WriteFileRequest\x12\x1d\n" +
+	"\n" +
+	"request_id\x18\x01 \x01(\tR\trequestId\x12\x14\n" +
+	"\x05mount\x18\x02 \x01(\tR\x05mount\x12\x1b\n" +
+	"\tfile_path\x18\x03 \x01(\tR\bfilePath\x12\x12\n" +
+	"\x04data\x18\x04 \x01(\fR\x04data\x12\x16\n" +
+	"\x06append\x18\x05 \x01(\bR\x06append\"I\n" +
+	"\x11WriteFileResponse\x12\x12\n" +
+	"\x04size\x18\x01 \x01(\x04R\x04size\x12\x17\n" +
+	"\x04host\x18= \x01(\tH\x00R\x04host\x88\x01\x01B\a\n" +
+	"\x05_host\"p\n" +
 	"\x0eDiscardRequest\x12\x1d\n" +
 	"\n" +
 	"request_id\x18\x01 \x01(\tR\trequestId\x12\x14\n" +
 	"\x05mount\x18\x02 \x01(\tR\x05mount\x12)\n" +
-	"\x10delete_workspace\x18\x03 \x01(\bR\x0fdeleteWorkspace\"\x11\n" +
-	"\x0fDiscardResponse\"r\n" +
+	"\x10delete_workspace\x18\x03 \x01(\bR\x0fdeleteWorkspace\"^\n" +
+	"\x0fDiscardResponse\x12)\n" +
+	"\x05usage\x18\x03 \x01(\v2\x13.tine.v1.MountUsageR\x05usage\x12\x17\n" +
+	"\x04host\x18= \x01(\tH\x00R\x04host\x88\x01\x01B\a\n" +
+	"\x05_host\"r\n" +
 	"\rRescueRequest\x12\x1d\n" +
 	"\n" +
 	"request_id\x18\x01 \x01(\tR\trequestId\x12\x14\n" +
 	"\x05mount\x18\x02 \x01(\tR\x05mount\x12\x12\n" +
 	"\x04name\x18\x03 \x01(\tR\x04name\x12\x18\n" +
-	"\amessage\x18\x04 \x01(\tR\amessage\"\x88\x01\n" +
+	"\amessage\x18\x04 \x01(\tR\amessage\"\xaa\x01\n" +
 	"\x0eRescueResponse\x123\n" +
 	"\n" +
 	"checkpoint\x18\x01 \x01(\v2\x13.tine.v1.CheckpointR\n" +
 	"checkpoint\x12%\n" +
 	"\x0euploaded_bytes\x18\x02 \x01(\x04R\ruploadedBytes\x12\x1a\n" +
-	"\bwarnings\x18< \x03(\tR\bwarnings\"q\n" +
+	"\bwarnings\x18< \x03(\tR\bwarnings\x12\x17\n" +
+	"\x04host\x18= \x01(\tH\x00R\x04host\x88\x01\x01B\a\n" +
+	"\x05_host\"\xfd\x01\n" +
 	"\x0eRestoreRequest\x12\x1d\n" +
 	"\n" +
 	"request_id\x18\x01 \x01(\tR\trequestId\x12\x14\n" +
 	"\x05mount\x18\x02 \x01(\tR\x05mount\x12\x10\n" +
 	"\x03ref\x18\x03 \x01(\tR\x03ref\x12\x18\n" +
-	"\amessage\x18\x04 \x01(\tR\amessage\"b\n" +
+	"\amessage\x18\x04 \x01(\tR\amessage\x12\x16\n" +
+	"\x06mtimes\x18\x05 \x01(\tR\x06mtimes\x12)\n" +
+	"\x10discard_excluded\x18\x06 \x01(\bR\x0fdiscardExcluded\x12\x1d\n" +
+	"\n" +
+	"file_paths\x18\a \x03(\tR\tfilePaths\x12(\n" +
+	"\x10file_paths_bytes\x18\b \x03(\fR\x0efilePathsBytes\"\x84\x01\n" +
 	"\x0fRestoreResponse\x123\n" +
 	"\n" +
 	"checkpoint\x18\x01 \x01(\v2\x13.tine.v1.CheckpointR\n" +
 	"checkpoint\x12\x1a\n" +
-	"\bwarnings\x18< \x03(\tR\bwarnings\"\xd4\x01\n" +
+	"\bwarnings\x18< \x03(\tR\bwarnings\x12\x17\n" +
+	"\x04host\x18= \x01(\tH\x00R\x04host\x88\x01\x01B\a\n" +
+	"\x05_host\"\xd4\x01\n" +
 	"\x0eAdvanceRequest\x12\x1d\n" +
 	"\n" +
 	"request_id\x18\x01 \x01(\tR\trequestId\x12\x14\n" +
@@ -4311,17 +6774,20 @@ const file_tine_v1_host_proto_rawDesc = "" +
 	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\x1a<\n" +
 	"\x0eOverridesEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"b\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\x84\x01\n" +
 	"\x0fAdvanceResponse\x123\n" +
 	"\n" +
 	"checkpoint\x18\x01 \x01(\v2\x13.tine.v1.CheckpointR\n" +
 	"checkpoint\x12\x1a\n" +
-	"\bwarnings\x18< \x03(\tR\bwarnings\"h\n" +
+	"\bwarnings\x18< \x03(\tR\bwarnings\x12\x17\n" +
+	"\x04host\x18= \x01(\tH\x00R\x04host\x88\x01\x01B\a\n" +
+	"\x05_host\"\x84\x01\n" +
 	"\x16ListCheckpointsRequest\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1b\n" +
 	"\tpage_size\x18\x02 \x01(\rR\bpageSize\x12\x1d\n" +
 	"\n" +
-	"page_token\x18\x03 \x01(\tR\tpageToken\"x\n" +
+	"page_token\x18\x03 \x01(\tR\tpageToken\x12\x1a\n" +
+	"\bselector\x18\x04 \x01(\tR\bselector\"x\n" +
 	"\x17ListCheckpointsResponse\x125\n" +
 	"\vcheckpoints\x18\x01 \x03(\v2\x13.tine.v1.CheckpointR\vcheckpoints\x12&\n" +
 	"\x0fnext_page_token\x18\x02 \x01(\tR\rnextPageToken\"\xbf\x01\n" +
@@ -4337,22 +6803,77 @@ const file_tine_v1_host_proto_rawDesc = "" +
 	"\n" +
 	"workspaces\x18\x01 \x03(\v2\x12.tine.v1.WorkspaceR\n" +
 	"workspaces\x12&\n" +
-	"\x0fnext_page_token\x18\x02 \x01(\tR\rnextPageToken\"{\n" +
+	"\x0fnext_page_token\x18\x02 \x01(\tR\rnextPageToken\"l\n" +
+	"\x11ListEventsRequest\x12\x16\n" +
+	"\x06cursor\x18\x01 \x01(\tR\x06cursor\x12#\n" +
+	"\rname_patterns\x18\x02 \x03(\tR\fnamePatterns\x12\x1a\n" +
+	"\bselector\x18\x03 \x01(\tR\bselector\"o\n" +
+	"\x12ListEventsResponse\x12&\n" +
+	"\x06events\x18\x01 \x03(\v2\x0e.tine.v1.EventR\x06events\x12\x16\n" +
+	"\x06cursor\x18\x02 \x01(\tR\x06cursor\x12\x19\n" +
+	"\bhas_more\x18\x03 \x01(\bR\ahasMore\"\xf2\x02\n" +
+	"\x05Event\x12\x12\n" +
+	"\x04kind\x18\x01 \x01(\tR\x04kind\x12\x16\n" +
+	"\x06cursor\x18\x02 \x01(\tR\x06cursor\x12.\n" +
+	"\x04time\x18\x03 \x01(\v2\x1a.google.protobuf.TimestampR\x04time\x12\x1c\n" +
+	"\tworkspace\x18\x04 \x01(\tR\tworkspace\x12N\n" +
+	"\x10workspace_labels\x18\x05 \x03(\v2#.tine.v1.Event.WorkspaceLabelsEntryR\x0fworkspaceLabels\x123\n" +
+	"\n" +
+	"checkpoint\x18\x06 \x01(\v2\x13.tine.v1.CheckpointR\n" +
+	"checkpoint\x12\x1b\n" +
+	"\x06holder\x18\a \x01(\tH\x00R\x06holder\x88\x01\x01\x1aB\n" +
+	"\x14WorkspaceLabelsEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01B\t\n" +
+	"\a_holder\"\xd8\x01\n" +
 	"\vDiffRequest\x12\x17\n" +
 	"\aold_ref\x18\x01 \x01(\tR\x06oldRef\x12\x17\n" +
 	"\anew_ref\x18\x02 \x01(\tR\x06newRef\x12\x1b\n" +
 	"\tpage_size\x18\x03 \x01(\rR\bpageSize\x12\x1d\n" +
 	"\n" +
-	"page_token\x18\x04 \x01(\tR\tpageToken\"\x8e\x01\n" +
+	"page_token\x18\x04 \x01(\tR\tpageToken\x12\x1d\n" +
+	"\n" +
+	"file_paths\x18\x05 \x03(\tR\tfilePaths\x12(\n" +
+	"\x10file_paths_bytes\x18\x06 \x03(\fR\x0efilePathsBytes\x12\x12\n" +
+	"\x04stat\x18\a \x01(\bR\x04stat\"\x8e\x01\n" +
 	"\fDiffResponse\x12)\n" +
 	"\achanges\x18\x01 \x03(\v2\x0f.tine.v1.ChangeR\achanges\x12+\n" +
 	"\x11changes_truncated\x18\x02 \x01(\bR\x10changesTruncated\x12&\n" +
-	"\x0fnext_page_token\x18\x03 \x01(\tR\rnextPageToken\"F\n" +
+	"\x0fnext_page_token\x18\x03 \x01(\tR\rnextPageToken\"\xac\x01\n" +
 	"\x12StreamPatchRequest\x12\x17\n" +
 	"\aold_ref\x18\x01 \x01(\tR\x06oldRef\x12\x17\n" +
-	"\anew_ref\x18\x02 \x01(\tR\x06newRef\")\n" +
+	"\anew_ref\x18\x02 \x01(\tR\x06newRef\x12\x1d\n" +
+	"\n" +
+	"file_paths\x18\x05 \x03(\tR\tfilePaths\x12(\n" +
+	"\x10file_paths_bytes\x18\x06 \x03(\fR\x0efilePathsBytes\x12\x1b\n" +
+	"\tmax_bytes\x18\a \x01(\x04R\bmaxBytes\")\n" +
 	"\x13StreamPatchResponse\x12\x12\n" +
-	"\x04data\x18\x01 \x01(\fR\x04data\"T\n" +
+	"\x04data\x18\x01 \x01(\fR\x04data\"\xa9\x01\n" +
+	"\x14ListDirectoryRequest\x12\x10\n" +
+	"\x03ref\x18\x01 \x01(\tR\x03ref\x12\x1b\n" +
+	"\tfile_path\x18\x02 \x01(\tR\bfilePath\x12&\n" +
+	"\x0ffile_path_bytes\x18\x03 \x01(\fR\rfilePathBytes\x12\x1b\n" +
+	"\tpage_size\x18\x04 \x01(\rR\bpageSize\x12\x1d\n" +
+	"\n" +
+	"page_token\x18\x05 \x01(\tR\tpageToken\"\x9e\x01\n" +
+	"\x15ListDirectoryResponse\x123\n" +
+	"\n" +
+	"checkpoint\x18\x01 \x01(\v2\x13.tine.v1.CheckpointR\n" +
+	"checkpoint\x12(\n" +
+	"\aentries\x18\x02 \x03(\v2\x0e.tine.v1.EntryR\aentries\x12&\n" +
+	"\x0fnext_page_token\x18\x03 \x01(\tR\rnextPageToken\"\x9f\x01\n" +
+	"\x11StreamFileRequest\x12\x10\n" +
+	"\x03ref\x18\x01 \x01(\tR\x03ref\x12\x1b\n" +
+	"\tfile_path\x18\x02 \x01(\tR\bfilePath\x12&\n" +
+	"\x0ffile_path_bytes\x18\x03 \x01(\fR\rfilePathBytes\x12\x16\n" +
+	"\x06offset\x18\x04 \x01(\x04R\x06offset\x12\x1b\n" +
+	"\tmax_bytes\x18\x05 \x01(\x04R\bmaxBytes\"\x83\x01\n" +
+	"\x12StreamFileResponse\x123\n" +
+	"\n" +
+	"checkpoint\x18\x01 \x01(\v2\x13.tine.v1.CheckpointR\n" +
+	"checkpoint\x12$\n" +
+	"\x05entry\x18\x02 \x01(\v2\x0e.tine.v1.EntryR\x05entry\x12\x12\n" +
+	"\x04data\x18\x03 \x01(\fR\x04data\"T\n" +
 	"\rExportRequest\x12\x1d\n" +
 	"\n" +
 	"request_id\x18\x01 \x01(\tR\trequestId\x12\x10\n" +
@@ -4431,7 +6952,7 @@ const file_tine_v1_host_proto_rawDesc = "" +
 	"\n" +
 	"byte_count\x18\x02 \x01(\x04R\tbyteCount\x12(\n" +
 	"\x10total_byte_count\x18\x03 \x01(\x04R\x0etotalByteCount\"\x16\n" +
-	"\x14GetHostStatusRequest\"\xee\x03\n" +
+	"\x14GetHostStatusRequest\"\xd4\x04\n" +
 	"\x15GetHostStatusResponse\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x17\n" +
 	"\ahost_id\x18\x02 \x01(\tR\x06hostId\x12\x1d\n" +
@@ -4451,9 +6972,70 @@ const file_tine_v1_host_proto_rawDesc = "" +
 	"\rupgrade_error\x18\v \x01(\tR\fupgradeError\x12.\n" +
 	"\x10connection_error\x18\f \x01(\tH\x00R\x0fconnectionError\x88\x01\x01\x12$\n" +
 	"\vstore_error\x18\r \x01(\tH\x01R\n" +
-	"storeError\x88\x01\x01B\x13\n" +
+	"storeError\x88\x01\x01\x12,\n" +
+	"\x06trunks\x18\x0e \x03(\v2\x14.tine.v1.TrunkStatusR\x06trunks\x126\n" +
+	"\tplacement\x18( \x01(\v2\x18.tine.v1.PlacementStatusR\tplacementB\x13\n" +
 	"\x11_connection_errorB\x0e\n" +
-	"\f_store_error\"i\n" +
+	"\f_store_error\"\xad\x01\n" +
+	"\vTrunkStatus\x12\x1c\n" +
+	"\tworkspace\x18\x01 \x01(\tR\tworkspace\x12\x12\n" +
+	"\x04warm\x18\x02 \x01(\bR\x04warm\x12!\n" +
+	"\faccess_count\x18\x03 \x01(\x04R\vaccessCount\x12!\n" +
+	"\floaded_count\x18\x04 \x01(\x04R\vloadedCount\x12&\n" +
+	"\x06owners\x18\x05 \x03(\v2\x0e.tine.v1.OwnerR\x06owners\"k\n" +
+	"\x10WarmTrunkRequest\x12\x1d\n" +
+	"\n" +
+	"request_id\x18\x01 \x01(\tR\trequestId\x12\x12\n" +
+	"\x04name\x18\x02 \x01(\tR\x04name\x12$\n" +
+	"\x05owner\x18\x03 \x01(\v2\x0e.tine.v1.OwnerR\x05owner\"A\n" +
+	"\x11WarmTrunkResponse\x12,\n" +
+	"\x06trunks\x18\x01 \x03(\v2\x14.tine.v1.TrunkStatusR\x06trunks\"G\n" +
+	"\x12ForgetTrunkRequest\x12\x1d\n" +
+	"\n" +
+	"request_id\x18\x01 \x01(\tR\trequestId\x12\x12\n" +
+	"\x04name\x18\x02 \x01(\tR\x04name\"\x15\n" +
+	"\x13ForgetTrunkResponse\"(\n" +
+	"\n" +
+	"SearchTerm\x12\x1a\n" +
+	"\bliterals\x18\x01 \x03(\tR\bliterals\"\xfa\x01\n" +
+	"\x1bFindSearchCandidatesRequest\x12\x14\n" +
+	"\x05mount\x18\x01 \x01(\tR\x05mount\x12 \n" +
+	"\vdirectories\x18\x02 \x03(\tR\vdirectories\x128\n" +
+	"\rcontent_terms\x18\x03 \x03(\v2\x13.tine.v1.SearchTermR\fcontentTerms\x122\n" +
+	"\n" +
+	"path_terms\x18\x04 \x03(\v2\x13.tine.v1.SearchTermR\tpathTerms\x12\x16\n" +
+	"\x06binary\x18\x05 \x01(\bR\x06binary\x12\x15\n" +
+	"\x03uid\x18\x06 \x01(\rH\x00R\x03uid\x88\x01\x01B\x06\n" +
+	"\x04_uid\"V\n" +
+	"\x1cFindSearchCandidatesResponse\x12\x14\n" +
+	"\x05files\x18\x01 \x03(\tR\x05files\x12 \n" +
+	"\vdirectories\x18\x02 \x03(\tR\vdirectories\"p\n" +
+	"\vSearchIndex\x12\x10\n" +
+	"\x03ref\x18\x01 \x01(\tR\x03ref\x12\x1d\n" +
+	"\n" +
+	"file_count\x18\x02 \x01(\x04R\tfileCount\x12\x14\n" +
+	"\x05bytes\x18\x03 \x01(\x04R\x05bytes\x12\x1a\n" +
+	"\bbuilding\x18\x04 \x01(\bR\bbuilding\"J\n" +
+	"\x17BuildSearchIndexRequest\x12\x1d\n" +
+	"\n" +
+	"request_id\x18\x01 \x01(\tR\trequestId\x12\x10\n" +
+	"\x03ref\x18\x02 \x01(\tR\x03ref\"J\n" +
+	"\x18BuildSearchIndexResponse\x12.\n" +
+	"\aindexes\x18\x01 \x03(\v2\x14.tine.v1.SearchIndexR\aindexes\"\x1a\n" +
+	"\x18ListSearchIndexesRequest\"K\n" +
+	"\x19ListSearchIndexesResponse\x12.\n" +
+	"\aindexes\x18\x01 \x03(\v2\x14.tine.v1.SearchIndexR\aindexes\";\n" +
+	"\x1aDeleteSearchIndexesRequest\x12\x1d\n" +
+	"\n" +
+	"request_id\x18\x01 \x01(\tR\trequestId\"\x1d\n" +
+	"\x1bDeleteSearchIndexesResponse\"\x9d\x01\n" +
+	"\x0fPlacementStatus\x12&\n" +
+	"\x0fmax_mount_count\x18\x01 \x01(\x04R\rmaxMountCount\x12'\n" +
+	"\x0fwarm_workspaces\x18\x02 \x03(\tR\x0ewarmWorkspaces\x129\n" +
+	"\rfenced_mounts\x18\x03 \x03(\v2\x14.tine.v1.FencedMountR\ffencedMounts\"F\n" +
+	"\vFencedMount\x12\x1c\n" +
+	"\tworkspace\x18\x01 \x01(\tR\tworkspace\x12\x19\n" +
+	"\bmount_id\x18\x02 \x01(\tR\amountId\"i\n" +
 	"\x12SetDrainingRequest\x12\x1a\n" +
 	"\bdraining\x18\x01 \x01(\bR\bdraining\x12\x18\n" +
 	"\aunmount\x18\x02 \x01(\bR\aunmount\x12\x1d\n" +
@@ -4466,22 +7048,30 @@ const file_tine_v1_host_proto_rawDesc = "" +
 	"\x0eUpgradeRequest\x12\x1f\n" +
 	"\vbinary_path\x18\x01 \x01(\tR\n" +
 	"binaryPath\"\x11\n" +
-	"\x0fUpgradeResponse2\x98\r\n" +
+	"\x0fUpgradeResponse2\xd3\x14\n" +
 	"\vHostService\x129\n" +
-	"\x06Import\x12\x16.tine.v1.ImportRequest\x1a\x17.tine.v1.ImportResponse\x123\n" +
+	"\x06Import\x12\x16.tine.v1.ImportRequest\x1a\x17.tine.v1.ImportResponse\x12;\n" +
+	"\x06Upload\x12\x16.tine.v1.UploadRequest\x1a\x17.tine.v1.ImportResponse(\x01\x123\n" +
 	"\x04Fork\x12\x14.tine.v1.ForkRequest\x1a\x15.tine.v1.ForkResponse\x12Q\n" +
 	"\x0eMountWorkspace\x12\x1e.tine.v1.MountWorkspaceRequest\x1a\x1f.tine.v1.MountWorkspaceResponse\x12W\n" +
 	"\x10CreateCheckpoint\x12 .tine.v1.CreateCheckpointRequest\x1a!.tine.v1.CreateCheckpointResponse\x12B\n" +
 	"\tGetStatus\x12\x19.tine.v1.GetStatusRequest\x1a\x1a.tine.v1.GetStatusResponse\x12<\n" +
-	"\aUnmount\x12\x17.tine.v1.UnmountRequest\x1a\x18.tine.v1.UnmountResponse\x12<\n" +
+	"\aUnmount\x12\x17.tine.v1.UnmountRequest\x1a\x18.tine.v1.UnmountResponse\x12N\n" +
+	"\rMoveWorkspace\x12\x1d.tine.v1.MoveWorkspaceRequest\x1a\x1e.tine.v1.MoveWorkspaceResponse\x12B\n" +
+	"\tWriteFile\x12\x19.tine.v1.WriteFileRequest\x1a\x1a.tine.v1.WriteFileResponse\x12<\n" +
 	"\aDiscard\x12\x17.tine.v1.DiscardRequest\x1a\x18.tine.v1.DiscardResponse\x129\n" +
 	"\x06Rescue\x12\x16.tine.v1.RescueRequest\x1a\x17.tine.v1.RescueResponse\x12<\n" +
 	"\aRestore\x12\x17.tine.v1.RestoreRequest\x1a\x18.tine.v1.RestoreResponse\x12<\n" +
 	"\aAdvance\x12\x17.tine.v1.AdvanceRequest\x1a\x18.tine.v1.AdvanceResponse\x12T\n" +
 	"\x0fListCheckpoints\x12\x1f.tine.v1.ListCheckpointsRequest\x1a .tine.v1.ListCheckpointsResponse\x12Q\n" +
-	"\x0eListWorkspaces\x12\x1e.tine.v1.ListWorkspacesRequest\x1a\x1f.tine.v1.ListWorkspacesResponse\x123\n" +
+	"\x0eListWorkspaces\x12\x1e.tine.v1.ListWorkspacesRequest\x1a\x1f.tine.v1.ListWorkspacesResponse\x12E\n" +
+	"\n" +
+	"ListEvents\x12\x1a.tine.v1.ListEventsRequest\x1a\x1b.tine.v1.ListEventsResponse\x123\n" +
 	"\x04Diff\x12\x14.tine.v1.DiffRequest\x1a\x15.tine.v1.DiffResponse\x12J\n" +
-	"\vStreamPatch\x12\x1b.tine.v1.StreamPatchRequest\x1a\x1c.tine.v1.StreamPatchResponse0\x01\x129\n" +
+	"\vStreamPatch\x12\x1b.tine.v1.StreamPatchRequest\x1a\x1c.tine.v1.StreamPatchResponse0\x01\x12N\n" +
+	"\rListDirectory\x12\x1d.tine.v1.ListDirectoryRequest\x1a\x1e.tine.v1.ListDirectoryResponse\x12G\n" +
+	"\n" +
+	"StreamFile\x12\x1a.tine.v1.StreamFileRequest\x1a\x1b.tine.v1.StreamFileResponse0\x01\x129\n" +
 	"\x06Export\x12\x16.tine.v1.ExportRequest\x1a\x17.tine.v1.ExportResponse\x12P\n" +
 	"\rStreamArchive\x12\x1d.tine.v1.StreamArchiveRequest\x1a\x1e.tine.v1.StreamArchiveResponse0\x01\x129\n" +
 	"\x06Delete\x12\x16.tine.v1.DeleteRequest\x1a\x17.tine.v1.DeleteResponse\x12T\n" +
@@ -4489,7 +7079,13 @@ const file_tine_v1_host_proto_rawDesc = "" +
 	"\x06Verify\x12\x16.tine.v1.VerifyRequest\x1a\x17.tine.v1.VerifyResponse\x12Q\n" +
 	"\x0eCollectGarbage\x12\x1e.tine.v1.CollectGarbageRequest\x1a\x1f.tine.v1.CollectGarbageResponse\x12H\n" +
 	"\vGetProgress\x12\x1b.tine.v1.GetProgressRequest\x1a\x1c.tine.v1.GetProgressResponse\x12N\n" +
-	"\rGetHostStatus\x12\x1d.tine.v1.GetHostStatusRequest\x1a\x1e.tine.v1.GetHostStatusResponse\x12H\n" +
+	"\rGetHostStatus\x12\x1d.tine.v1.GetHostStatusRequest\x1a\x1e.tine.v1.GetHostStatusResponse\x12B\n" +
+	"\tWarmTrunk\x12\x19.tine.v1.WarmTrunkRequest\x1a\x1a.tine.v1.WarmTrunkResponse\x12H\n" +
+	"\vForgetTrunk\x12\x1b.tine.v1.ForgetTrunkRequest\x1a\x1c.tine.v1.ForgetTrunkResponse\x12c\n" +
+	"\x14FindSearchCandidates\x12$.tine.v1.FindSearchCandidatesRequest\x1a%.tine.v1.FindSearchCandidatesResponse\x12W\n" +
+	"\x10BuildSearchIndex\x12 .tine.v1.BuildSearchIndexRequest\x1a!.tine.v1.BuildSearchIndexResponse\x12Z\n" +
+	"\x11ListSearchIndexes\x12!.tine.v1.ListSearchIndexesRequest\x1a\".tine.v1.ListSearchIndexesResponse\x12`\n" +
+	"\x13DeleteSearchIndexes\x12#.tine.v1.DeleteSearchIndexesRequest\x1a$.tine.v1.DeleteSearchIndexesResponse\x12H\n" +
 	"\vSetDraining\x12\x1b.tine.v1.SetDrainingRequest\x1a\x1c.tine.v1.SetDrainingResponse\x12<\n" +
 	"\aUpgrade\x12\x17.tine.v1.UpgradeRequest\x1a\x18.tine.v1.UpgradeResponseB/Z-github.com/nuvola-labs/tine/api/tinev1;tinev1b\x06proto3"
 
@@ -4505,167 +7101,254 @@ func file_tine_v1_host_proto_rawDescGZIP() []byte {
 	return file_tine_v1_host_proto_rawDescData
 }
 
-var file_tine_v1_host_proto_msgTypes = make([]protoimpl.MessageInfo, 62)
+var file_tine_v1_host_proto_msgTypes = make([]protoimpl.MessageInfo, 97)
 var file_tine_v1_host_proto_goTypes = []any{
-	(*Checkpoint)(nil),               // 0: tine.v1.Checkpoint
-	(*Mount)(nil),                    // 1: tine.v1.Mount
-	(*Workspace)(nil),                // 2: tine.v1.Workspace
-	(*WorkspaceOptions)(nil),         // 3: tine.v1.WorkspaceOptions
-	(*Owner)(nil),                    // 4: tine.v1.Owner
-	(*MountOptions)(nil),             // 5: tine.v1.MountOptions
-	(*Change)(nil),                   // 6: tine.v1.Change
-	(*ImportRequest)(nil),            // 7: tine.v1.ImportRequest
-	(*ImportResponse)(nil),           // 8: tine.v1.ImportResponse
-	(*ForkRequest)(nil),              // 9: tine.v1.ForkRequest
-	(*ForkResponse)(nil),             // 10: tine.v1.ForkResponse
-	(*MountWorkspaceRequest)(nil),    // 11: tine.v1.MountWorkspaceRequest
-	(*MountWorkspaceResponse)(nil),   // 12: tine.v1.MountWorkspaceResponse
-	(*CreateCheckpointRequest)(nil),  // 13: tine.v1.CreateCheckpointRequest
-	(*CreateCheckpointResponse)(nil), // 14: tine.v1.CreateCheckpointResponse
-	(*GetStatusRequest)(nil),         // 15: tine.v1.GetStatusRequest
-	(*GetStatusResponse)(nil),        // 16: tine.v1.GetStatusResponse
-	(*SourceReads)(nil),              // 17: tine.v1.SourceReads
-	(*UnmountRequest)(nil),           // 18: tine.v1.UnmountRequest
-	(*UnmountResponse)(nil),          // 19: tine.v1.UnmountResponse
-	(*DiscardRequest)(nil),           // 20: tine.v1.DiscardRequest
-	(*DiscardResponse)(nil),          // 21: tine.v1.DiscardResponse
-	(*RescueRequest)(nil),            // 22: tine.v1.RescueRequest
-	(*RescueResponse)(nil),           // 23: tine.v1.RescueResponse
-	(*RestoreRequest)(nil),           // 24: tine.v1.RestoreRequest
-	(*RestoreResponse)(nil),          // 25: tine.v1.RestoreResponse
-	(*AdvanceRequest)(nil),           // 26: tine.v1.AdvanceRequest
-	(*GitSettings)(nil),              // 27: tine.v1.GitSettings
-	(*AdvanceResponse)(nil),          // 28: tine.v1.AdvanceResponse
-	(*ListCheckpointsRequest)(nil),   // 29: tine.v1.ListCheckpointsRequest
-	(*ListCheckpointsResponse)(nil),  // 30: tine.v1.ListCheckpointsResponse
-	(*ListWorkspacesRequest)(nil),    // 31: tine.v1.ListWorkspacesRequest
-	(*ListWorkspacesResponse)(nil),   // 32: tine.v1.ListWorkspacesResponse
-	(*DiffRequest)(nil),              // 33: tine.v1.DiffRequest
-	(*DiffResponse)(nil),             // 34: tine.v1.DiffResponse
-	(*StreamPatchRequest)(nil),       // 35: tine.v1.StreamPatchRequest
-	(*StreamPatchResponse)(nil),      // 36: tine.v1.StreamPatchResponse
-	(*ExportRequest)(nil),            // 37: tine.v1.ExportRequest
-	(*ExportResponse)(nil),           // 38: tine.v1.ExportResponse
-	(*StreamArchiveRequest)(nil),     // 39: tine.v1.StreamArchiveRequest
-	(*StreamArchiveResponse)(nil),    // 40: tine.v1.StreamArchiveResponse
-	(*DeleteRequest)(nil),            // 41: tine.v1.DeleteRequest
-	(*DeleteResponse)(nil),           // 42: tine.v1.DeleteResponse
-	(*UpdateWorkspaceRequest)(nil),   // 43: tine.v1.UpdateWorkspaceRequest
-	(*UpdateWorkspaceResponse)(nil),  // 44: tine.v1.UpdateWorkspaceResponse
-	(*VerifyRequest)(nil),            // 45: tine.v1.VerifyRequest
-	(*VerifyResponse)(nil),           // 46: tine.v1.VerifyResponse
-	(*CollectGarbageRequest)(nil),    // 47: tine.v1.CollectGarbageRequest
-	(*CollectGarbageResponse)(nil),   // 48: tine.v1.CollectGarbageResponse
-	(*GetProgressRequest)(nil),       // 49: tine.v1.GetProgressRequest
-	(*GetProgressResponse)(nil),      // 50: tine.v1.GetProgressResponse
-	(*GetHostStatusRequest)(nil),     // 51: tine.v1.GetHostStatusRequest
-	(*GetHostStatusResponse)(nil),    // 52: tine.v1.GetHostStatusResponse
-	(*SetDrainingRequest)(nil),       // 53: tine.v1.SetDrainingRequest
-	(*SetDrainingResponse)(nil),      // 54: tine.v1.SetDrainingResponse
-	(*UpgradeRequest)(nil),           // 55: tine.v1.UpgradeRequest
-	(*UpgradeResponse)(nil),          // 56: tine.v1.UpgradeResponse
-	nil,                              // 57: tine.v1.Workspace.LabelsEntry
-	nil,                              // 58: tine.v1.WorkspaceOptions.LabelsEntry
-	nil,                              // 59: tine.v1.GitSettings.DefaultsEntry
-	nil,                              // 60: tine.v1.GitSettings.OverridesEntry
-	nil,                              // 61: tine.v1.UpdateWorkspaceRequest.LabelsEntry
-	(*timestamppb.Timestamp)(nil),    // 62: google.protobuf.Timestamp
-	(*durationpb.Duration)(nil),      // 63: google.protobuf.Duration
+	(*Checkpoint)(nil),                   // 0: tine.v1.Checkpoint
+	(*Mount)(nil),                        // 1: tine.v1.Mount
+	(*Workspace)(nil),                    // 2: tine.v1.Workspace
+	(*WorkspaceOptions)(nil),             // 3: tine.v1.WorkspaceOptions
+	(*Owner)(nil),                        // 4: tine.v1.Owner
+	(*MountOptions)(nil),                 // 5: tine.v1.MountOptions
+	(*Change)(nil),                       // 6: tine.v1.Change
+	(*ChangeStat)(nil),                   // 7: tine.v1.ChangeStat
+	(*Entry)(nil),                        // 8: tine.v1.Entry
+	(*ImportRequest)(nil),                // 9: tine.v1.ImportRequest
+	(*ImportResponse)(nil),               // 10: tine.v1.ImportResponse
+	(*UploadRequest)(nil),                // 11: tine.v1.UploadRequest
+	(*ForkRequest)(nil),                  // 12: tine.v1.ForkRequest
+	(*ForkResponse)(nil),                 // 13: tine.v1.ForkResponse
+	(*MountWorkspaceRequest)(nil),        // 14: tine.v1.MountWorkspaceRequest
+	(*MountWorkspaceResponse)(nil),       // 15: tine.v1.MountWorkspaceResponse
+	(*CreateCheckpointRequest)(nil),      // 16: tine.v1.CreateCheckpointRequest
+	(*CreateCheckpointResponse)(nil),     // 17: tine.v1.CreateCheckpointResponse
+	(*GetStatusRequest)(nil),             // 18: tine.v1.GetStatusRequest
+	(*GetStatusResponse)(nil),            // 19: tine.v1.GetStatusResponse
+	(*SourceReads)(nil),                  // 20: tine.v1.SourceReads
+	(*MountUsage)(nil),                   // 21: tine.v1.MountUsage
+	(*UnmountRequest)(nil),               // 22: tine.v1.UnmountRequest
+	(*UnmountResponse)(nil),              // 23: tine.v1.UnmountResponse
+	(*MoveWorkspaceRequest)(nil),         // 24: tine.v1.MoveWorkspaceRequest
+	(*MoveWorkspaceResponse)(nil),        // 25: tine.v1.MoveWorkspaceResponse
+	(*WriteFileRequest)(nil),             // 26: tine.v1.WriteFileRequest
+	(*WriteFileResponse)(nil),            // 27: tine.v1.WriteFileResponse
+	(*DiscardRequest)(nil),               // 28: tine.v1.DiscardRequest
+	(*DiscardResponse)(nil),              // 29: tine.v1.DiscardResponse
+	(*RescueRequest)(nil),                // 30: tine.v1.RescueRequest
+	(*RescueResponse)(nil),               // 31: tine.v1.RescueResponse
+	(*RestoreRequest)(nil),               // 32: tine.v1.RestoreRequest
+	(*RestoreResponse)(nil),              // 33: tine.v1.RestoreResponse
+	(*AdvanceRequest)(nil),               // 34: tine.v1.AdvanceRequest
+	(*GitSettings)(nil),                  // 35: tine.v1.GitSettings
+	(*AdvanceResponse)(nil),              // 36: tine.v1.AdvanceResponse
+	(*ListCheckpointsRequest)(nil),       // 37: tine.v1.ListCheckpointsRequest
+	(*ListCheckpointsResponse)(nil),      // 38: tine.v1.ListCheckpointsResponse
+	(*ListWorkspacesRequest)(nil),        // 39: tine.v1.ListWorkspacesRequest
+	(*ListWorkspacesResponse)(nil),       // 40: tine.v1.ListWorkspacesResponse
+	(*ListEventsRequest)(nil),            // 41: tine.v1.ListEventsRequest
+	(*ListEventsResponse)(nil),           // 42: tine.v1.ListEventsResponse
+	(*Event)(nil),                        // 43: tine.v1.Event
+	(*DiffRequest)(nil),                  // 44: tine.v1.DiffRequest
+	(*DiffResponse)(nil),                 // 45: tine.v1.DiffResponse
+	(*StreamPatchRequest)(nil),           // 46: tine.v1.StreamPatchRequest
+	(*StreamPatchResponse)(nil),          // 47: tine.v1.StreamPatchResponse
+	(*ListDirectoryRequest)(nil),         // 48: tine.v1.ListDirectoryRequest
+	(*ListDirectoryResponse)(nil),        // 49: tine.v1.ListDirectoryResponse
+	(*StreamFileRequest)(nil),            // 50: tine.v1.StreamFileRequest
+	(*StreamFileResponse)(nil),           // 51: tine.v1.StreamFileResponse
+	(*ExportRequest)(nil),                // 52: tine.v1.ExportRequest
+	(*ExportResponse)(nil),               // 53: tine.v1.ExportResponse
+	(*StreamArchiveRequest)(nil),         // 54: tine.v1.StreamArchiveRequest
+	(*StreamArchiveResponse)(nil),        // 55: tine.v1.StreamArchiveResponse
+	(*DeleteRequest)(nil),                // 56: tine.v1.DeleteRequest
+	(*DeleteResponse)(nil),               // 57: tine.v1.DeleteResponse
+	(*UpdateWorkspaceRequest)(nil),       // 58: tine.v1.UpdateWorkspaceRequest
+	(*UpdateWorkspaceResponse)(nil),      // 59: tine.v1.UpdateWorkspaceResponse
+	(*VerifyRequest)(nil),                // 60: tine.v1.VerifyRequest
+	(*VerifyResponse)(nil),               // 61: tine.v1.VerifyResponse
+	(*CollectGarbageRequest)(nil),        // 62: tine.v1.CollectGarbageRequest
+	(*CollectGarbageResponse)(nil),       // 63: tine.v1.CollectGarbageResponse
+	(*GetProgressRequest)(nil),           // 64: tine.v1.GetProgressRequest
+	(*GetProgressResponse)(nil),          // 65: tine.v1.GetProgressResponse
+	(*GetHostStatusRequest)(nil),         // 66: tine.v1.GetHostStatusRequest
+	(*GetHostStatusResponse)(nil),        // 67: tine.v1.GetHostStatusResponse
+	(*TrunkStatus)(nil),                  // 68: tine.v1.TrunkStatus
+	(*WarmTrunkRequest)(nil),             // 69: tine.v1.WarmTrunkRequest
+	(*WarmTrunkResponse)(nil),            // 70: tine.v1.WarmTrunkResponse
+	(*ForgetTrunkRequest)(nil),           // 71: tine.v1.ForgetTrunkRequest
+	(*ForgetTrunkResponse)(nil),          // 72: tine.v1.ForgetTrunkResponse
+	(*SearchTerm)(nil),                   // 73: tine.v1.SearchTerm
+	(*FindSearchCandidatesRequest)(nil),  // 74: tine.v1.FindSearchCandidatesRequest
+	(*FindSearchCandidatesResponse)(nil), // 75: tine.v1.FindSearchCandidatesResponse
+	(*SearchIndex)(nil),                  // 76: tine.v1.SearchIndex
+	(*BuildSearchIndexRequest)(nil),      // 77: tine.v1.BuildSearchIndexRequest
+	(*BuildSearchIndexResponse)(nil),     // 78: tine.v1.BuildSearchIndexResponse
+	(*ListSearchIndexesRequest)(nil),     // 79: tine.v1.ListSearchIndexesRequest
+	(*ListSearchIndexesResponse)(nil),    // 80: tine.v1.ListSearchIndexesResponse
+	(*DeleteSearchIndexesRequest)(nil),   // 81: tine.v1.DeleteSearchIndexesRequest
+	(*DeleteSearchIndexesResponse)(nil),  // 82: tine.v1.DeleteSearchIndexesResponse
+	(*PlacementStatus)(nil),              // 83: tine.v1.PlacementStatus
+	(*FencedMount)(nil),                  // 84: tine.v1.FencedMount
+	(*SetDrainingRequest)(nil),           // 85: tine.v1.SetDrainingRequest
+	(*SetDrainingResponse)(nil),          // 86: tine.v1.SetDrainingResponse
+	(*UpgradeRequest)(nil),               // 87: tine.v1.UpgradeRequest
+	(*UpgradeResponse)(nil),              // 88: tine.v1.UpgradeResponse
+	nil,                                  // 89: tine.v1.Checkpoint.LabelsEntry
+	nil,                                  // 90: tine.v1.Workspace.LabelsEntry
+	nil,                                  // 91: tine.v1.WorkspaceOptions.LabelsEntry
+	nil,                                  // 92: tine.v1.CreateCheckpointRequest.LabelsEntry
+	nil,                                  // 93: tine.v1.GitSettings.DefaultsEntry
+	nil,                                  // 94: tine.v1.GitSettings.OverridesEntry
+	nil,                                  // 95: tine.v1.Event.WorkspaceLabelsEntry
+	nil,                                  // 96: tine.v1.UpdateWorkspaceRequest.LabelsEntry
+	(*timestamppb.Timestamp)(nil),        // 97: google.protobuf.Timestamp
+	(*durationpb.Duration)(nil),          // 98: google.protobuf.Duration
 }
 var file_tine_v1_host_proto_depIdxs = []int32{
-	62, // 0: tine.v1.Checkpoint.created_at:type_name -> google.protobuf.Timestamp
-	0,  // 1: tine.v1.Mount.checkpoint:type_name -> tine.v1.Checkpoint
-	0,  // 2: tine.v1.Workspace.head:type_name -> tine.v1.Checkpoint
-	57, // 3: tine.v1.Workspace.labels:type_name -> tine.v1.Workspace.LabelsEntry
-	62, // 4: tine.v1.Workspace.created_at:type_name -> google.protobuf.Timestamp
-	63, // 5: tine.v1.Workspace.ttl:type_name -> google.protobuf.Duration
-	62, // 6: tine.v1.Workspace.mounted_at:type_name -> google.protobuf.Timestamp
-	58, // 7: tine.v1.WorkspaceOptions.labels:type_name -> tine.v1.WorkspaceOptions.LabelsEntry
-	63, // 8: tine.v1.WorkspaceOptions.ttl:type_name -> google.protobuf.Duration
-	4,  // 9: tine.v1.MountOptions.owner:type_name -> tine.v1.Owner
-	63, // 10: tine.v1.MountOptions.autosave:type_name -> google.protobuf.Duration
-	3,  // 11: tine.v1.ImportRequest.workspace_options:type_name -> tine.v1.WorkspaceOptions
-	0,  // 12: tine.v1.ImportResponse.checkpoint:type_name -> tine.v1.Checkpoint
-	3,  // 13: tine.v1.ForkRequest.workspace_options:type_name -> tine.v1.WorkspaceOptions
-	5,  // 14: tine.v1.ForkRequest.mount_options:type_name -> tine.v1.MountOptions
-	27, // 15: tine.v1.ForkRequest.git_settings:type_name -> tine.v1.GitSettings
-	1,  // 16: tine.v1.ForkResponse.mount:type_name -> tine.v1.Mount
-	5,  // 17: tine.v1.MountWorkspaceRequest.mount_options:type_name -> tine.v1.MountOptions
-	1,  // 18: tine.v1.MountWorkspaceResponse.mount:type_name -> tine.v1.Mount
-	0,  // 19: tine.v1.CreateCheckpointResponse.checkpoint:type_name -> tine.v1.Checkpoint
-	1,  // 20: tine.v1.GetStatusResponse.mount:type_name -> tine.v1.Mount
-	6,  // 21: tine.v1.GetStatusResponse.changes:type_name -> tine.v1.Change
-	6,  // 22: tine.v1.GetStatusResponse.excluded_changes:type_name -> tine.v1.Change
-	17, // 23: tine.v1.GetStatusResponse.reads:type_name -> tine.v1.SourceReads
-	0,  // 24: tine.v1.UnmountResponse.checkpoint:type_name -> tine.v1.Checkpoint
-	0,  // 25: tine.v1.RescueResponse.checkpoint:type_name -> tine.v1.Checkpoint
-	0,  // 26: tine.v1.RestoreResponse.checkpoint:type_name -> tine.v1.Checkpoint
-	27, // 27: tine.v1.AdvanceRequest.git_settings:type_name -> tine.v1.GitSettings
-	59, // 28: tine.v1.GitSettings.defaults:type_name -> tine.v1.GitSettings.DefaultsEntry
-	60, // 29: tine.v1.GitSettings.overrides:type_name -> tine.v1.GitSettings.OverridesEntry
-	0,  // 30: tine.v1.AdvanceResponse.checkpoint:type_name -> tine.v1.Checkpoint
-	0,  // 31: tine.v1.ListCheckpointsResponse.checkpoints:type_name -> tine.v1.Checkpoint
-	63, // 32: tine.v1.ListWorkspacesRequest.older_than:type_name -> google.protobuf.Duration
-	2,  // 33: tine.v1.ListWorkspacesResponse.workspaces:type_name -> tine.v1.Workspace
-	6,  // 34: tine.v1.DiffResponse.changes:type_name -> tine.v1.Change
-	0,  // 35: tine.v1.ExportResponse.checkpoint:type_name -> tine.v1.Checkpoint
-	63, // 36: tine.v1.DeleteRequest.older_than:type_name -> google.protobuf.Duration
-	61, // 37: tine.v1.UpdateWorkspaceRequest.labels:type_name -> tine.v1.UpdateWorkspaceRequest.LabelsEntry
-	63, // 38: tine.v1.UpdateWorkspaceRequest.ttl:type_name -> google.protobuf.Duration
-	2,  // 39: tine.v1.UpdateWorkspaceResponse.workspace:type_name -> tine.v1.Workspace
-	7,  // 40: tine.v1.HostService.Import:input_type -> tine.v1.ImportRequest
-	9,  // 41: tine.v1.HostService.Fork:input_type -> tine.v1.ForkRequest
-	11, // 42: tine.v1.HostService.MountWorkspace:input_type -> tine.v1.MountWorkspaceRequest
-	13, // 43: tine.v1.HostService.CreateCheckpoint:input_type -> tine.v1.CreateCheckpointRequest
-	15, // 44: tine.v1.HostService.GetStatus:input_type -> tine.v1.GetStatusRequest
-	18, // 45: tine.v1.HostService.Unmount:input_type -> tine.v1.UnmountRequest
-	20, // 46: tine.v1.HostService.Discard:input_type -> tine.v1.DiscardRequest
-	22, // 47: tine.v1.HostService.Rescue:input_type -> tine.v1.RescueRequest
-	24, // 48: tine.v1.HostService.Restore:input_type -> tine.v1.RestoreRequest
-	26, // 49: tine.v1.HostService.Advance:input_type -> tine.v1.AdvanceRequest
-	29, // 50: tine.v1.HostService.ListCheckpoints:input_type -> tine.v1.ListCheckpointsRequest
-	31, // 51: tine.v1.HostService.ListWorkspaces:input_type -> tine.v1.ListWorkspacesRequest
-	33, // 52: tine.v1.HostService.Diff:input_type -> tine.v1.DiffRequest
-	35, // 53: tine.v1.HostService.StreamPatch:input_type -> tine.v1.StreamPatchRequest
-	37, // 54: tine.v1.HostService.Export:input_type -> tine.v1.ExportRequest
-	39, // 55: tine.v1.HostService.StreamArchive:input_type -> tine.v1.StreamArchiveRequest
-	41, // 56: tine.v1.HostService.Delete:input_type -> tine.v1.DeleteRequest
-	43, // 57: tine.v1.HostService.UpdateWorkspace:input_type -> tine.v1.UpdateWorkspaceRequest
-	45, // 58: tine.v1.HostService.Verify:input_type -> tine.v1.VerifyRequest
-	47, // 59: tine.v1.HostService.CollectGarbage:input_type -> tine.v1.CollectGarbageRequest
-	49, // 60: tine.v1.HostService.GetProgress:input_type -> tine.v1.GetProgressRequest
-	51, // 61: tine.v1.HostService.GetHostStatus:input_type -> tine.v1.GetHostStatusRequest
-	53, // 62: tine.v1.HostService.SetDraining:input_type -> tine.v1.SetDrainingRequest
-	55, // 63: tine.v1.HostService.Upgrade:input_type -> tine.v1.UpgradeRequest
-	8,  // 64: tine.v1.HostService.Import:output_type -> tine.v1.ImportResponse
-	10, // 65: tine.v1.HostService.Fork:output_type -> tine.v1.ForkResponse
-	12, // 66: tine.v1.HostService.MountWorkspace:output_type -> tine.v1.MountWorkspaceResponse
-	14, // 67: tine.v1.HostService.CreateCheckpoint:output_type -> tine.v1.CreateCheckpointResponse
-	16, // 68: tine.v1.HostService.GetStatus:output_type -> tine.v1.GetStatusResponse
-	19, // 69: tine.v1.HostService.Unmount:output_type -> tine.v1.UnmountResponse
-	21, // 70: tine.v1.HostService.Discard:output_type -> tine.v1.DiscardResponse
-	23, // 71: tine.v1.HostService.Rescue:output_type -> tine.v1.RescueResponse
-	25, // 72: tine.v1.HostService.Restore:output_type -> tine.v1.RestoreResponse
-	28, // 73: tine.v1.HostService.Advance:output_type -> tine.v1.AdvanceResponse
-	30, // 74: tine.v1.HostService.ListCheckpoints:output_type -> tine.v1.ListCheckpointsResponse
-	32, // 75: tine.v1.HostService.ListWorkspaces:output_type -> tine.v1.ListWorkspacesResponse
-	34, // 76: tine.v1.HostService.Diff:output_type -> tine.v1.DiffResponse
-	36, // 77: tine.v1.HostService.StreamPatch:output_type -> tine.v1.StreamPatchResponse
-	38, // 78: tine.v1.HostService.Export:output_type -> tine.v1.ExportResponse
-	40, // 79: tine.v1.HostService.StreamArchive:output_type -> tine.v1.StreamArchiveResponse
-	42, // 80: tine.v1.HostService.Delete:output_type -> tine.v1.DeleteResponse
-	44, // 81: tine.v1.HostService.UpdateWorkspace:output_type -> tine.v1.UpdateWorkspaceResponse
-	46, // 82: tine.v1.HostService.Verify:output_type -> tine.v1.VerifyResponse
-	48, // 83: tine.v1.HostService.CollectGarbage:output_type -> tine.v1.CollectGarbageResponse
-	50, // 84: tine.v1.HostService.GetProgress:output_type -> tine.v1.GetProgressResponse
-	52, // 85: tine.v1.HostService.GetHostStatus:output_type -> tine.v1.GetHostStatusResponse
-	54, // 86: tine.v1.HostService.SetDraining:output_type -> tine.v1.SetDrainingResponse
-	56, // 87: tine.v1.HostService.Upgrade:output_type -> tine.v1.UpgradeResponse
-	64, // [64:88] is the sub-list for method output_type
-	40, // [40:64] is the sub-list for method input_type
-	40, // [40:40] is the sub-list for extension type_name
-	40, // [40:40] is the sub-list for extension extendee
-	0,  // [0:40] is the sub-list for field type_name
+	97,  // 0: tine.v1.Checkpoint.created_at:type_name -> google.protobuf.Timestamp
+	89,  // 1: tine.v1.Checkpoint.labels:type_name -> tine.v1.Checkpoint.LabelsEntry
+	0,   // 2: tine.v1.Mount.checkpoint:type_name -> tine.v1.Checkpoint
+	0,   // 3: tine.v1.Workspace.head:type_name -> tine.v1.Checkpoint
+	90,  // 4: tine.v1.Workspace.labels:type_name -> tine.v1.Workspace.LabelsEntry
+	97,  // 5: tine.v1.Workspace.created_at:type_name -> google.protobuf.Timestamp
+	98,  // 6: tine.v1.Workspace.ttl:type_name -> google.protobuf.Duration
+	97,  // 7: tine.v1.Workspace.mounted_at:type_name -> google.protobuf.Timestamp
+	91,  // 8: tine.v1.WorkspaceOptions.labels:type_name -> tine.v1.WorkspaceOptions.LabelsEntry
+	98,  // 9: tine.v1.WorkspaceOptions.ttl:type_name -> google.protobuf.Duration
+	4,   // 10: tine.v1.MountOptions.owner:type_name -> tine.v1.Owner
+	98,  // 11: tine.v1.MountOptions.autosave:type_name -> google.protobuf.Duration
+	7,   // 12: tine.v1.Change.stat:type_name -> tine.v1.ChangeStat
+	97,  // 13: tine.v1.Entry.modified_at:type_name -> google.protobuf.Timestamp
+	3,   // 14: tine.v1.ImportRequest.workspace_options:type_name -> tine.v1.WorkspaceOptions
+	0,   // 15: tine.v1.ImportResponse.checkpoint:type_name -> tine.v1.Checkpoint
+	3,   // 16: tine.v1.UploadRequest.workspace_options:type_name -> tine.v1.WorkspaceOptions
+	3,   // 17: tine.v1.ForkRequest.workspace_options:type_name -> tine.v1.WorkspaceOptions
+	5,   // 18: tine.v1.ForkRequest.mount_options:type_name -> tine.v1.MountOptions
+	35,  // 19: tine.v1.ForkRequest.git_settings:type_name -> tine.v1.GitSettings
+	1,   // 20: tine.v1.ForkResponse.mount:type_name -> tine.v1.Mount
+	5,   // 21: tine.v1.MountWorkspaceRequest.mount_options:type_name -> tine.v1.MountOptions
+	1,   // 22: tine.v1.MountWorkspaceResponse.mount:type_name -> tine.v1.Mount
+	92,  // 23: tine.v1.CreateCheckpointRequest.labels:type_name -> tine.v1.CreateCheckpointRequest.LabelsEntry
+	0,   // 24: tine.v1.CreateCheckpointResponse.checkpoint:type_name -> tine.v1.Checkpoint
+	1,   // 25: tine.v1.GetStatusResponse.mount:type_name -> tine.v1.Mount
+	6,   // 26: tine.v1.GetStatusResponse.changes:type_name -> tine.v1.Change
+	6,   // 27: tine.v1.GetStatusResponse.excluded_changes:type_name -> tine.v1.Change
+	20,  // 28: tine.v1.GetStatusResponse.reads:type_name -> tine.v1.SourceReads
+	5,   // 29: tine.v1.GetStatusResponse.mount_options:type_name -> tine.v1.MountOptions
+	20,  // 30: tine.v1.MountUsage.reads:type_name -> tine.v1.SourceReads
+	0,   // 31: tine.v1.UnmountResponse.checkpoint:type_name -> tine.v1.Checkpoint
+	21,  // 32: tine.v1.UnmountResponse.usage:type_name -> tine.v1.MountUsage
+	1,   // 33: tine.v1.MoveWorkspaceResponse.mount:type_name -> tine.v1.Mount
+	21,  // 34: tine.v1.DiscardResponse.usage:type_name -> tine.v1.MountUsage
+	0,   // 35: tine.v1.RescueResponse.checkpoint:type_name -> tine.v1.Checkpoint
+	0,   // 36: tine.v1.RestoreResponse.checkpoint:type_name -> tine.v1.Checkpoint
+	35,  // 37: tine.v1.AdvanceRequest.git_settings:type_name -> tine.v1.GitSettings
+	93,  // 38: tine.v1.GitSettings.defaults:type_name -> tine.v1.GitSettings.DefaultsEntry
+	94,  // 39: tine.v1.GitSettings.overrides:type_name -> tine.v1.GitSettings.OverridesEntry
+	0,   // 40: tine.v1.AdvanceResponse.checkpoint:type_name -> tine.v1.Checkpoint
+	0,   // 41: tine.v1.ListCheckpointsResponse.checkpoints:type_name -> tine.v1.Checkpoint
+	98,  // 42: tine.v1.ListWorkspacesRequest.older_than:type_name -> google.protobuf.Duration
+	2,   // 43: tine.v1.ListWorkspacesResponse.workspaces:type_name -> tine.v1.Workspace
+	43,  // 44: tine.v1.ListEventsResponse.events:type_name -> tine.v1.Event
+	97,  // 45: tine.v1.Event.time:type_name -> google.protobuf.Timestamp
+	95,  // 46: tine.v1.Event.workspace_labels:type_name -> tine.v1.Event.WorkspaceLabelsEntry
+	0,   // 47: tine.v1.Event.checkpoint:type_name -> tine.v1.Checkpoint
+	6,   // 48: tine.v1.DiffResponse.changes:type_name -> tine.v1.Change
+	0,   // 49: tine.v1.ListDirectoryResponse.checkpoint:type_name -> tine.v1.Checkpoint
+	8,   // 50: tine.v1.ListDirectoryResponse.entries:type_name -> tine.v1.Entry
+	0,   // 51: tine.v1.StreamFileResponse.checkpoint:type_name -> tine.v1.Checkpoint
+	8,   // 52: tine.v1.StreamFileResponse.entry:type_name -> tine.v1.Entry
+	0,   // 53: tine.v1.ExportResponse.checkpoint:type_name -> tine.v1.Checkpoint
+	98,  // 54: tine.v1.DeleteRequest.older_than:type_name -> google.protobuf.Duration
+	96,  // 55: tine.v1.UpdateWorkspaceRequest.labels:type_name -> tine.v1.UpdateWorkspaceRequest.LabelsEntry
+	98,  // 56: tine.v1.UpdateWorkspaceRequest.ttl:type_name -> google.protobuf.Duration
+	2,   // 57: tine.v1.UpdateWorkspaceResponse.workspace:type_name -> tine.v1.Workspace
+	68,  // 58: tine.v1.GetHostStatusResponse.trunks:type_name -> tine.v1.TrunkStatus
+	83,  // 59: tine.v1.GetHostStatusResponse.placement:type_name -> tine.v1.PlacementStatus
+	4,   // 60: tine.v1.TrunkStatus.owners:type_name -> tine.v1.Owner
+	4,   // 61: tine.v1.WarmTrunkRequest.owner:type_name -> tine.v1.Owner
+	68,  // 62: tine.v1.WarmTrunkResponse.trunks:type_name -> tine.v1.TrunkStatus
+	73,  // 63: tine.v1.FindSearchCandidatesRequest.content_terms:type_name -> tine.v1.SearchTerm
+	73,  // 64: tine.v1.FindSearchCandidatesRequest.path_terms:type_name -> tine.v1.SearchTerm
+	76,  // 65: tine.v1.BuildSearchIndexResponse.indexes:type_name -> tine.v1.SearchIndex
+	76,  // 66: tine.v1.ListSearchIndexesResponse.indexes:type_name -> tine.v1.SearchIndex
+	84,  // 67: tine.v1.PlacementStatus.fenced_mounts:type_name -> tine.v1.FencedMount
+	9,   // 68: tine.v1.HostService.Import:input_type -> tine.v1.ImportRequest
+	11,  // 69: tine.v1.HostService.Upload:input_type -> tine.v1.UploadRequest
+	12,  // 70: tine.v1.HostService.Fork:input_type -> tine.v1.ForkRequest
+	14,  // 71: tine.v1.HostService.MountWorkspace:input_type -> tine.v1.MountWorkspaceRequest
+	16,  // 72: tine.v1.HostService.CreateCheckpoint:input_type -> tine.v1.CreateCheckpointRequest
+	18,  // 73: tine.v1.HostService.GetStatus:input_type -> tine.v1.GetStatusRequest
+	22,  // 74: tine.v1.HostService.Unmount:input_type -> tine.v1.UnmountRequest
+	24,  // 75: tine.v1.HostService.MoveWorkspace:input_type -> tine.v1.MoveWorkspaceRequest
+	26,  // 76: tine.v1.HostService.WriteFile:input_type -> tine.v1.WriteFileRequest
+	28,  // 77: tine.v1.HostService.Discard:input_type -> tine.v1.DiscardRequest
+	30,  // 78: tine.v1.HostService.Rescue:input_type -> tine.v1.RescueRequest
+	32,  // 79: tine.v1.HostService.Restore:input_type -> tine.v1.RestoreRequest
+	34,  // 80: tine.v1.HostService.Advance:input_type -> tine.v1.AdvanceRequest
+	37,  // 81: tine.v1.HostService.ListCheckpoints:input_type -> tine.v1.ListCheckpointsRequest
+	39,  // 82: tine.v1.HostService.ListWorkspaces:input_type -> tine.v1.ListWorkspacesRequest
+	41,  // 83: tine.v1.HostService.ListEvents:input_type -> tine.v1.ListEventsRequest
+	44,  // 84: tine.v1.HostService.Diff:input_type -> tine.v1.DiffRequest
+	46,  // 85: tine.v1.HostService.StreamPatch:input_type -> tine.v1.StreamPatchRequest
+	48,  // 86: tine.v1.HostService.ListDirectory:input_type -> tine.v1.ListDirectoryRequest
+	50,  // 87: tine.v1.HostService.StreamFile:input_type -> tine.v1.StreamFileRequest
+	52,  // 88: tine.v1.HostService.Export:input_type -> tine.v1.ExportRequest
+	54,  // 89: tine.v1.HostService.StreamArchive:input_type -> tine.v1.StreamArchiveRequest
+	56,  // 90: tine.v1.HostService.Delete:input_type -> tine.v1.DeleteRequest
+	58,  // 91: tine.v1.HostService.UpdateWorkspace:input_type -> tine.v1.UpdateWorkspaceRequest
+	60,  // 92: tine.v1.HostService.Verify:input_type -> tine.v1.VerifyRequest
+	62,  // 93: tine.v1.HostService.CollectGarbage:input_type -> tine.v1.CollectGarbageRequest
+	64,  // 94: tine.v1.HostService.GetProgress:input_type -> tine.v1.GetProgressRequest
+	66,  // 95: tine.v1.HostService.GetHostStatus:input_type -> tine.v1.GetHostStatusRequest
+	69,  // 96: tine.v1.HostService.WarmTrunk:input_type -> tine.v1.WarmTrunkRequest
+	71,  // 97: tine.v1.HostService.ForgetTrunk:input_type -> tine.v1.ForgetTrunkRequest
+	74,  // 98: tine.v1.HostService.FindSearchCandidates:input_type -> tine.v1.FindSearchCandidatesRequest
+	77,  // 99: tine.v1.HostService.BuildSearchIndex:input_type -> tine.v1.BuildSearchIndexRequest
+	79,  // 100: tine.v1.HostService.ListSearchIndexes:input_type -> tine.v1.ListSearchIndexesRequest
+	81,  // 101: tine.v1.HostService.DeleteSearchIndexes:input_type -> tine.v1.DeleteSearchIndexesRequest
+	85,  // 102: tine.v1.HostService.SetDraining:input_type -> tine.v1.SetDrainingRequest
+	87,  // 103: tine.v1.HostService.Upgrade:input_type -> tine.v1.UpgradeRequest
+	10,  // 104: tine.v1.HostService.Import:output_type -> tine.v1.ImportResponse
+	10,  // 105: tine.v1.HostService.Upload:output_type -> tine.v1.ImportResponse
+	13,  // 106: tine.v1.HostService.Fork:output_type -> tine.v1.ForkResponse
+	15,  // 107: tine.v1.HostService.MountWorkspace:output_type -> tine.v1.MountWorkspaceResponse
+	17,  // 108: tine.v1.HostService.CreateCheckpoint:output_type -> tine.v1.CreateCheckpointResponse
+	19,  // 109: tine.v1.HostService.GetStatus:output_type -> tine.v1.GetStatusResponse
+	23,  // 110: tine.v1.HostService.Unmount:output_type -> tine.v1.UnmountResponse
+	25,  // 111: tine.v1.HostService.MoveWorkspace:output_type -> tine.v1.MoveWorkspaceResponse
+	27,  // 112: tine.v1.HostService.WriteFile:output_type -> tine.v1.WriteFileResponse
+	29,  // 113: tine.v1.HostService.Discard:output_type -> tine.v1.DiscardResponse
+	31,  // 114: tine.v1.HostService.Rescue:output_type -> tine.v1.RescueResponse
+	33,  // 115: tine.v1.HostService.Restore:output_type -> tine.v1.RestoreResponse
+	36,  // 116: tine.v1.HostService.Advance:output_type -> tine.v1.AdvanceResponse
+	38,  // 117: tine.v1.HostService.ListCheckpoints:output_type -> tine.v1.ListCheckpointsResponse
+	40,  // 118: tine.v1.HostService.ListWorkspaces:output_type -> tine.v1.ListWorkspacesResponse
+	42,  // 119: tine.v1.HostService.ListEvents:output_type -> tine.v1.ListEventsResponse
+	45,  // 120: tine.v1.HostService.Diff:output_type -> tine.v1.DiffResponse
+	47,  // 121: tine.v1.HostService.StreamPatch:output_type -> tine.v1.StreamPatchResponse
+	49,  // 122: tine.v1.HostService.ListDirectory:output_type -> tine.v1.ListDirectoryResponse
+	51,  // 123: tine.v1.HostService.StreamFile:output_type -> tine.v1.StreamFileResponse
+	53,  // 124: tine.v1.HostService.Export:output_type -> tine.v1.ExportResponse
+	55,  // 125: tine.v1.HostService.StreamArchive:output_type -> tine.v1.StreamArchiveResponse
+	57,  // 126: tine.v1.HostService.Delete:output_type -> tine.v1.DeleteResponse
+	59,  // 127: tine.v1.HostService.UpdateWorkspace:output_type -> tine.v1.UpdateWorkspaceResponse
+	61,  // 128: tine.v1.HostService.Verify:output_type -> tine.v1.VerifyResponse
+	63,  // 129: tine.v1.HostService.CollectGarbage:output_type -> tine.v1.CollectGarbageResponse
+	65,  // 130: tine.v1.HostService.GetProgress:output_type -> tine.v1.GetProgressResponse
+	67,  // 131: tine.v1.HostService.GetHostStatus:output_type -> tine.v1.GetHostStatusResponse
+	70,  // 132: tine.v1.HostService.WarmTrunk:output_type -> tine.v1.WarmTrunkResponse
+	72,  // 133: tine.v1.HostService.ForgetTrunk:output_type -> tine.v1.ForgetTrunkResponse
+	75,  // 134: tine.v1.HostService.FindSearchCandidates:output_type -> tine.v1.FindSearchCandidatesResponse
+	78,  // 135: tine.v1.HostService.BuildSearchIndex:output_type -> tine.v1.BuildSearchIndexResponse
+	80,  // 136: tine.v1.HostService.ListSearchIndexes:output_type -> tine.v1.ListSearchIndexesResponse
+	82,  // 137: tine.v1.HostService.DeleteSearchIndexes:output_type -> tine.v1.DeleteSearchIndexesResponse
+	86,  // 138: tine.v1.HostService.SetDraining:output_type -> tine.v1.SetDrainingResponse
+	88,  // 139: tine.v1.HostService.Upgrade:output_type -> tine.v1.UpgradeResponse
+	104, // [104:140] is the sub-list for method output_type
+	68,  // [68:104] is the sub-list for method input_type
+	68,  // [68:68] is the sub-list for extension type_name
+	68,  // [68:68] is the sub-list for extension extendee
+	0,   // [0:68] is the sub-list for field type_name
 }
 
 func init() { file_tine_v1_host_proto_init() }
@@ -4677,17 +7360,29 @@ func file_tine_v1_host_proto_init() {
 	file_tine_v1_host_proto_msgTypes[1].OneofWrappers = []any{}
 	file_tine_v1_host_proto_msgTypes[2].OneofWrappers = []any{}
 	file_tine_v1_host_proto_msgTypes[6].OneofWrappers = []any{}
+	file_tine_v1_host_proto_msgTypes[8].OneofWrappers = []any{}
+	file_tine_v1_host_proto_msgTypes[10].OneofWrappers = []any{}
+	file_tine_v1_host_proto_msgTypes[17].OneofWrappers = []any{}
+	file_tine_v1_host_proto_msgTypes[21].OneofWrappers = []any{}
+	file_tine_v1_host_proto_msgTypes[23].OneofWrappers = []any{}
+	file_tine_v1_host_proto_msgTypes[27].OneofWrappers = []any{}
+	file_tine_v1_host_proto_msgTypes[29].OneofWrappers = []any{}
+	file_tine_v1_host_proto_msgTypes[31].OneofWrappers = []any{}
+	file_tine_v1_host_proto_msgTypes[33].OneofWrappers = []any{}
+	file_tine_v1_host_proto_msgTypes[36].OneofWrappers = []any{}
 	file_tine_v1_host_proto_msgTypes[43].OneofWrappers = []any{}
-	file_tine_v1_host_proto_msgTypes[46].OneofWrappers = []any{}
-	file_tine_v1_host_proto_msgTypes[48].OneofWrappers = []any{}
-	file_tine_v1_host_proto_msgTypes[52].OneofWrappers = []any{}
+	file_tine_v1_host_proto_msgTypes[58].OneofWrappers = []any{}
+	file_tine_v1_host_proto_msgTypes[61].OneofWrappers = []any{}
+	file_tine_v1_host_proto_msgTypes[63].OneofWrappers = []any{}
+	file_tine_v1_host_proto_msgTypes[67].OneofWrappers = []any{}
+	file_tine_v1_host_proto_msgTypes[74].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_tine_v1_host_proto_rawDesc), len(file_tine_v1_host_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   62,
+			NumMessages:   97,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -8,7 +8,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/nuvola-labs/tine/internal/errcode"
+	"github.com/nuvola-labs/tine/internal/base/errcode"
 )
 
 func TestFlagsReachRequest(t *testing.T) {
@@ -46,6 +46,8 @@ func TestFlagsReachRequest(t *testing.T) {
 		"delete --older-than 2h --older-than 1h": `Delete {"older_than":"7200s"}`,
 		"set main --protect=false --keep-last 0": `UpdateWorkspace {"keep_last":"0","name":"main","protected":false}`,
 		"verify --all":                           `Verify {"all":true}`,
+		"warm main --owner 1:2":                  `WarmTrunk {"name":"main","owner":{"gid":2,"uid":1}}`,
+		"warm main --forget":                     `ForgetTrunk {"name":"main"}`,
 		"gc --dry-run":                           `CollectGarbage {"dry_run":true}`,
 	} {
 		host := startFakeHost(t, nil)

@@ -30,13 +30,29 @@ groups:
         annotations:
           summary: "Calls wait for admission, or the catalog is near saturation."
           runbook_url: https://github.com/nuvola-labs/tine/blob/main/docs/operations.md#forks-or-checkpoints-are-slow
+      - alert: TineServerDiskFilling
+        expr: >-
+          tine_server_disk_free_bytes < 5e9
+          or (predict_linear(tine_server_disk_free_bytes[1d], 7 * 86400) < 0 and tine_server_disk_free_bytes offset 6h)
+        for: 30m
+        labels: { severity: warning }
+        annotations:
+          summary: "The disk of {{ $labels.instance }} is nearly full, or will be within a week. A server stops when it is."
+          runbook_url: https://github.com/nuvola-labs/tine/blob/main/docs/operations.md#a-disk-is-full
       - alert: TineBackupStale
         expr: time() - max(tine_server_last_backup_timestamp_seconds) > 3 * 3600
         for: 90m
         labels: { severity: warning }
         annotations:
           summary: "The newest backup of the catalog is over three hours old."
-          runbook_url: https://github.com/nuvola-labs/tine/blob/main/docs/operations.md#the-catalog-is-lost
+          runbook_url: https://github.com/nuvola-labs/tine/blob/main/docs/operations.md#backups-are-behind
+      - alert: TineBackupBehind
+        expr: max(tine_server_backup_lag_seconds) > 10
+        for: 2m
+        labels: { severity: warning }
+        annotations:
+          summary: "A restore of the catalog would lose the last {{ $value | humanizeDuration }} of changes."
+          runbook_url: https://github.com/nuvola-labs/tine/blob/main/docs/operations.md#backups-are-behind
       - alert: TineLapsedHostsHoldMounts
         expr: max(tine_catalog_oldest_lapsed_mount_seconds) > 3600
         labels: { severity: warning }
@@ -141,6 +157,39 @@ groups:
         annotations:
           summary: "The p90 of checkpoint is {{ $value | humanizeDuration }}."
           runbook_url: https://github.com/nuvola-labs/tine/blob/main/docs/operations.md#forks-or-checkpoints-are-slow
+  - name: tine-gateways
+    rules:
+      - alert: TineGatewayDown
+        expr: up{job="tine-gateway"} == 0
+        for: 2m
+        labels: { severity: warning }
+        annotations:
+          summary: "{{ $labels.instance }} is down."
+          runbook_url: https://github.com/nuvola-labs/tine/blob/main/docs/operations.md#a-gateway-fails
+      - alert: TineGatewayCutOff
+        expr: tine_gateway_control_contact_age_seconds > 30
+        for: 30s
+        labels: { severity: critical }
+        annotations:
+          summary: "{{ $labels.instance }} cannot reach the servers. After 2 minutes of that it rejects every call."
+          runbook_url: https://github.com/nuvola-labs/tine/blob/main/docs/operations.md#a-gateway-fails
+      - alert: TineGatewayCannotPlaceMounts
+        expr: tine_gateway_hosts{state="accepting"} == 0
+        for: 2m
+        labels: { severity: critical }
+        annotations:
+          summary: "{{ $labels.instance }} reaches no host that accepts a mount, so its forks fail."
+          runbook_url: https://github.com/nuvola-labs/tine/blob/main/docs/operations.md#a-gateway-fails
+      - alert: TineGatewayCallsFailing
+        expr: >-
+          sum by (instance) (rate(tine_gateway_call_duration_seconds_count{code=~"unavailable|outcome_unknown|internal"}[5m]))
+          / sum by (instance) (rate(tine_gateway_call_duration_seconds_count[5m])) > 0.05
+        for: 10m
+        labels: { severity: warning }
+        annotations:
+          summary: "{{ $value | humanizePercentage }} of the calls to {{ $labels.instance }} fail through no fault of their callers."
+          runbook_url: https://github.com/nuvola-labs/tine/blob/main/docs/operations.md#a-gateway-fails
+
   - name: tine-data
     rules:
       - alert: TineReadsFailing
@@ -196,6 +245,12 @@ groups:
         annotations:
           summary: "Nodes avoid the store endpoint {{ $labels.endpoint }}."
           runbook_url: https://github.com/nuvola-labs/tine/blob/main/docs/operations.md#the-store-fails
+      - alert: TineStoreEndpointCorrupts
+        expr: sum by (endpoint) (increase(tine_store_corrupt_replies_total[1h])) > 0
+        labels: { severity: warning }
+        annotations:
+          summary: "The store endpoint {{ $labels.endpoint }} has returned wrong bytes of intact objects."
+          runbook_url: https://github.com/nuvola-labs/tine/blob/main/docs/operations.md#an-endpoint-corrupts-replies
       - alert: TineCacheCorrupt
         expr: increase(tine_cache_corrupt_blocks_total[1h]) > 10
         labels: { severity: warning }
@@ -209,6 +264,26 @@ groups:
         annotations:
           summary: "Collection cannot read the trees of {{ $value }} workspaces."
           runbook_url: https://github.com/nuvola-labs/tine/blob/main/docs/operations.md#data-is-corrupt
+      - alert: TineStoreLostData
+        expr: sum(increase(tine_scrub_marked_checkpoints_total[1d])) > 0 and max(tine_scrub_corrupt_checkpoints) > 0
+        labels: { severity: critical }
+        annotations:
+          summary: "The scrub has found checkpoints whose data the store has lost or changed."
+          runbook_url: https://github.com/nuvola-labs/tine/blob/main/docs/operations.md#the-scrub-has-found-a-loss
+      - alert: TinePacksSuspect
+        expr: max(tine_scrub_suspect_packs) > 0
+        for: 1h
+        labels: { severity: warning }
+        annotations:
+          summary: "{{ $value }} packs are missing, changed or unreadable in the store."
+          runbook_url: https://github.com/nuvola-labs/tine/blob/main/docs/operations.md#the-scrub-has-found-a-loss
+      - alert: TineScrubLate
+        expr: min(tine_scrub_last_pass_age_seconds) > 30 * 86400
+        for: 1h
+        labels: { severity: warning }
+        annotations:
+          summary: "A loss of the last {{ $value | humanizeDuration }} may not have been found yet."
+          runbook_url: https://github.com/nuvola-labs/tine/blob/main/docs/operations.md#the-scrub-is-late
       - alert: TineCollectionSkipping
         expr: sum(increase(tine_gc_failures_total[1d])) > 0
         for: 25h

@@ -24,6 +24,28 @@ tests:
         expr: count(ALERTS{alertname="TineBackupStale", alertstate="firing"})
         exp_samples: [{ value: 1 }]
 
+  - name: a lag of the backups' log alerts only if it lasts
+    interval: 1m
+    input_series:
+      - { series: 'tine_server_backup_lag_seconds{instance="server1"}', values: "0x10" }
+      - { series: 'tine_server_backup_lag_seconds{instance="server2"}', values: "2 30 2 2 60+60x6" }
+    promql_expr_test:
+      - { eval_time: 3m, expr: 'ALERTS{alertname="TineBackupBehind"}', exp_samples: [] }
+      - eval_time: 7m
+        expr: count(ALERTS{alertname="TineBackupBehind", alertstate="firing"})
+        exp_samples: [{ value: 1 }]
+
+  - name: a disk that fills within a week alerts, and one that lasts for months does not
+    interval: 5m
+    input_series:
+      - { series: 'tine_server_disk_free_bytes{instance="server1"}', values: "60000000000-40000000x144" }
+      - { series: 'tine_server_disk_free_bytes{instance="server2"}', values: "900000000000-40000000x144" }
+    promql_expr_test:
+      - { eval_time: 5h, expr: 'ALERTS{alertname="TineServerDiskFilling"}', exp_samples: [] }
+      - eval_time: 12h
+        expr: count by (instance) (ALERTS{alertname="TineServerDiskFilling", alertstate="firing"})
+        exp_samples: [{ labels: '{instance="server1"}', value: 1 }]
+
   - name: a suspended collection is not a stalled one
     interval: 1m
     input_series:
@@ -77,3 +99,17 @@ tests:
       - { eval_time: 5m, expr: 'count(ALERTS{alertname="TineCheckpointsNotStored"})', exp_samples: [{ value: 1 }] }
       - { eval_time: 5m, expr: 'ALERTS{alertname="TineStagingNearlyFull"}', exp_samples: [] }
       - { eval_time: 12m, expr: 'count(ALERTS{alertname="TineStagingNearlyFull"})', exp_samples: [{ value: 1 }] }
+
+  - name: each fault of a gateway alerts, and a caller's own errors do not
+    interval: 1m
+    input_series:
+      - { series: 'up{job="tine-gateway", instance="a"}', values: "1x20 0x20" }
+      - { series: 'tine_gateway_control_contact_age_seconds{instance="b"}', values: "0x20 60+60x20" }
+      - { series: 'tine_gateway_hosts{instance="b", state="accepting"}', values: "3x20 0x20" }
+      - { series: 'tine_gateway_call_duration_seconds_count{instance="b", code="limit_exceeded"}', values: "0+100x41" }
+      - { series: 'tine_gateway_call_duration_seconds_count{instance="b", code="unavailable"}', values: "0x20 50+50x20" }
+    promql_expr_test:
+      - { eval_time: 20m, expr: 'ALERTS{alertname=~"TineGateway.*"}', exp_samples: [] }
+      - eval_time: 40m
+        expr: count(ALERTS{alertname=~"TineGateway.*", alertstate="firing"})
+        exp_samples: [{ value: 4 }]

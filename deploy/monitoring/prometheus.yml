@@ -10,3 +10,6 @@ scrape_configs:
   - job_name: tine-host
     static_configs:
       - targets: ["host1:7411", "host2:7411"]
+  - job_name: tine-gateway
+    static_configs:
+      - targets: ["gateway1:7421", "gateway2:7421"]

@@ -6,12 +6,13 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"os"
 	"time"
 
 	"github.com/nuvola-labs/tine/client"
+	"github.com/nuvola-labs/tine/internal/base/errcode"
 	"github.com/nuvola-labs/tine/internal/cli/output"
-	"github.com/nuvola-labs/tine/internal/config"
-	"github.com/nuvola-labs/tine/internal/errcode"
+	"github.com/nuvola-labs/tine/internal/node/config"
 )
 
 // application holds what all commands share: the global flags and the output streams.
@@ -19,7 +20,9 @@ type application struct {
 	stdout, stderr io.Writer
 	printsJSON     bool
 	socket         string
-	timeout        config.Duration
+	// endpoint is TINE_ENDPOINT, unless --socket is given. getSocket sets it.
+	endpoint string
+	timeout  config.Duration
 	// exitStatus is that of a command that returns no error.
 	exitStatus int
 
@@ -29,6 +32,7 @@ type application struct {
 // getSocket returns the path of the host daemon's socket. The first call fixes it, as an absolute path if possible.
 func (a *application) getSocket() string {
 	if a.socket == "" {
+		a.endpoint = os.Getenv("TINE_ENDPOINT")
 		a.socket = client.FindSocket()
 	}
 	if absolute, err := makeAbsolute(a.socket); err == nil {
@@ -37,10 +41,11 @@ func (a *application) getSocket() string {
 	return a.socket
 }
 
-// getClient returns the client of the host daemon that the global flags name.
+// getClient returns the client of the host daemon or the gateway that the global flags and the environment name.
 func (a *application) getClient() *client.Client {
 	if a.client == nil {
-		a.client = client.New(client.Config{Socket: a.getSocket(), Timeout: time.Duration(a.timeout)})
+		socket := a.getSocket()
+		a.client = client.New(client.Config{Socket: socket, Endpoint: a.endpoint, Timeout: time.Duration(a.timeout)})
 	}
 	return a.client
 }

@@ -14,7 +14,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/nuvola-labs/tine/api/tinev1"
-	"github.com/nuvola-labs/tine/internal/errcode"
+	"github.com/nuvola-labs/tine/internal/base/errcode"
 )
 
 // expectArguments also rejects an empty argument, which is usually an unset shell variable:
@@ -107,6 +107,10 @@ func callOnSelectedMount[Response any](
 	a *application, argument string, field *string, acceptsPath func(resolved string) bool,
 	call func() (Response, error),
 ) (response Response, err error) {
+	if a.getClient().UsesGateway() {
+		*field = argument // No path of this machine selects a mount there.
+		return call()
+	}
 	if argument == "" {
 		argument = "."
 	}
@@ -159,7 +163,7 @@ func (a *application) expandRefs(ctx context.Context, mount string, refs ...*str
 			continue
 		}
 		if name == "" {
-			status, err := a.getClient().GetStatus(ctx, &tinev1.GetStatusRequest{Mount: mount})
+			status, err := a.getClient().GetStatus(ctx, &tinev1.GetStatusRequest{Mount: mount, PageSize: 1})
 			if err != nil {
 				return fmt.Errorf("no workspace was named, and %w", err)
 			}
@@ -173,7 +177,7 @@ func (a *application) expandRefs(ctx context.Context, mount string, refs ...*str
 // expandRefsInCurrentMount is expandRefs for the mount that holds the current directory.
 func (a *application) expandRefsInCurrentMount(ctx context.Context, refs ...*string) error {
 	var mount string
-	if directory, err := makeAbsolute("."); err == nil {
+	if directory, err := makeAbsolute("."); err == nil && !a.getClient().UsesGateway() {
 		mount = directory
 	}
 	return a.expandRefs(ctx, mount, refs...)

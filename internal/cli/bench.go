@@ -8,17 +8,16 @@ import (
 	"github.com/spf13/cobra"
 	"github.com/spf13/pflag"
 
-	"github.com/nuvola-labs/tine/internal/bench"
-	"github.com/nuvola-labs/tine/internal/bench/measure"
-	"github.com/nuvola-labs/tine/internal/errcode"
+	"github.com/nuvola-labs/tine/internal/base/errcode"
+	"github.com/nuvola-labs/tine/internal/dev/bench"
+	"github.com/nuvola-labs/tine/internal/dev/bench/measure"
 )
 
 // machineFlags may differ between the shards of a run, or do not affect its figures, so a report does not list them.
 var machineFlags = []string{
 	"json", "socket", "help", "dir", "hosts", "host-config", "server-metrics", "work-dir", "shard", "tree", "manifest",
 	"fault", "keep", "samples", "plot", "series", "allow-errors", "git-jobs", "faulty-hosts", "clear-caches",
-	"wipe-host",
-	"start-host", "skip-needed-bytes", "skip-live-bytes",
+	"wipe-host", "start-host", "skip-needed-bytes", "skip-live-bytes", "ledger",
 }
 
 func newBenchCommand(a *application) *cobra.Command {
@@ -33,11 +32,12 @@ the workspaces and mounts that it created.`
 	command.AddCommand(newReadBenchmarks(a)...)
 	command.AddCommand(newWriteBenchmarks(a)...)
 	command.AddCommand(newFleetBenchmarks(a)...)
-	command.AddCommand(newGitBenchmark(a), newStoreBenchmark(a))
-	command.AddCommand(newLayersBenchmark(a), newNeighboursBenchmark(a))
+	command.AddCommand(newGitBenchmark(a), newStoreBenchmark(a), newGatewayBenchmark(a))
+	command.AddCommand(newLayersBenchmark(a), newNeighboursBenchmark(a), newReadBackBenchmark(a))
 	command.AddCommand(
 		newBenchGenerateCommand(a), newBenchManifestCommand(a), newBenchRecordCommand(a), newBenchMergeCommand(a),
 	)
+	command.AddCommand(newBenchMonitorCommand(a), newBenchBreakdownCommand(a))
 	return command
 }
 

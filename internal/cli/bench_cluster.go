@@ -4,11 +4,13 @@ import (
 	"cmp"
 
 	"github.com/nuvola-labs/tine/client"
-	"github.com/nuvola-labs/tine/internal/bench"
-	"github.com/nuvola-labs/tine/internal/config"
-	"github.com/nuvola-labs/tine/internal/devcluster"
-	"github.com/nuvola-labs/tine/internal/pki"
+	"github.com/nuvola-labs/tine/internal/dev/bench"
+	"github.com/nuvola-labs/tine/internal/dev/devcluster"
+	"github.com/nuvola-labs/tine/internal/node/config"
+	"github.com/nuvola-labs/tine/internal/protocol/pki"
+	"github.com/nuvola-labs/tine/internal/store"
 	"github.com/nuvola-labs/tine/internal/store/backend"
+	"github.com/nuvola-labs/tine/internal/store/limit"
 )
 
 // benchCluster holds the flags that say which cluster a benchmark runs against.
@@ -58,6 +60,11 @@ func (c *benchCluster) apply(a *application, benchmark *bench.Config) error {
 	benchmark.Backend.Servers, serversErr = node.GetServerAddresses()
 	benchmark.Backend.Store, err = backend.Open(node.Store)
 	benchmark.Backend.UnlimitedStore, unlimitedErr = backend.OpenUnlimited(node.Store)
+	benchmark.Backend.OpenStore = func(limiter *limit.Limiter) (store.Store, error) {
+		storeConfig := node.Store
+		storeConfig.Limiter = limiter
+		return backend.Open(storeConfig)
+	}
 	return cmp.Or(credentialsErr, serversErr, err, unlimitedErr)
 }
 

@@ -9,7 +9,7 @@ import (
 
 	"github.com/spf13/pflag"
 
-	"github.com/nuvola-labs/tine/internal/bench"
+	"github.com/nuvola-labs/tine/internal/dev/bench"
 )
 
 // benchFlags adds flags that reject values out of range.

@@ -7,11 +7,11 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/nuvola-labs/tine/api/tinev1"
-	"github.com/nuvola-labs/tine/internal/bench"
-	"github.com/nuvola-labs/tine/internal/bench/treegen"
-	"github.com/nuvola-labs/tine/internal/bench/workload"
+	"github.com/nuvola-labs/tine/internal/base/errcode"
 	"github.com/nuvola-labs/tine/internal/cli/output"
-	"github.com/nuvola-labs/tine/internal/errcode"
+	"github.com/nuvola-labs/tine/internal/dev/bench"
+	"github.com/nuvola-labs/tine/internal/dev/bench/treegen"
+	"github.com/nuvola-labs/tine/internal/dev/bench/workload"
 )
 
 func newBenchGenerateCommand(a *application) *cobra.Command {

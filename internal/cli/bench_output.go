@@ -9,8 +9,8 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/nuvola-labs/tine/internal/bench/measure"
 	"github.com/nuvola-labs/tine/internal/cli/output"
+	"github.com/nuvola-labs/tine/internal/dev/bench/measure"
 )
 
 // benchOutput holds the flags that say what becomes of a report.

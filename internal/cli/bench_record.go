@@ -3,9 +3,9 @@ package cli
 import (
 	"github.com/spf13/cobra"
 
-	"github.com/nuvola-labs/tine/internal/bench"
-	"github.com/nuvola-labs/tine/internal/bench/workload"
 	"github.com/nuvola-labs/tine/internal/cli/output"
+	"github.com/nuvola-labs/tine/internal/dev/bench"
+	"github.com/nuvola-labs/tine/internal/dev/bench/workload"
 )
 
 func newBenchRecordCommand(a *application) *cobra.Command {

@@ -5,9 +5,9 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/nuvola-labs/tine/internal/bench"
-	"github.com/nuvola-labs/tine/internal/bench/simulated"
-	"github.com/nuvola-labs/tine/internal/config"
+	"github.com/nuvola-labs/tine/internal/dev/bench"
+	"github.com/nuvola-labs/tine/internal/dev/bench/simulated"
+	"github.com/nuvola-labs/tine/internal/node/config"
 )
 
 const viaUsage = "how the trunk gets each commit: `git` import, directory import, checkpoint of one mount, " +
@@ -119,6 +119,7 @@ func newWriteBenchmarks(a *application) []*cobra.Command {
 	flags.addDuration(&checkpoint.Burst.Offset, "burst-at", 5*time.Second, "when the burst begins")
 	flags.addDuration(&checkpoint.Burst.Duration, "burst-duration", 3*time.Second, "time within which it arrives")
 	checkpointCommand.addTimelineFlags()
+	checkpointCommand.addLedgerFlag()
 
 	stallCommand := newScenarioCommand(
 		a, stall, "stall", "How long a checkpoint delays a busy writer", "  tine bench stall",
@@ -236,6 +237,7 @@ func newMixedCommand(a *application) *cobra.Command {
 		&mixed.Outage.BacklogCount, "backlog", 0, 0,
 		"mounts, over all shards, that checkpoint as soon as they are writable again",
 	)
+	c.addLedgerFlag()
 	c.addTimelineFlags()
 	return c.Command
 }

@@ -7,9 +7,9 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/nuvola-labs/tine/internal/bench"
-	"github.com/nuvola-labs/tine/internal/devcluster"
-	"github.com/nuvola-labs/tine/internal/errcode"
+	"github.com/nuvola-labs/tine/internal/base/errcode"
+	"github.com/nuvola-labs/tine/internal/dev/bench"
+	"github.com/nuvola-labs/tine/internal/dev/devcluster"
 )
 
 func addStormFlags(c *scenarioCommand, storm *bench.Storm) {
@@ -33,12 +33,15 @@ func newStormCommand(a *application) *cobra.Command {
 	addRecordingsFlag(c, storm)
 	c.addTimelineFlags()
 	flags := c.flags
-	flags.StringVar(&storm.State, "state", bench.StateFresh, "the starting `state`: fresh, wiped, joining or moving")
+	flags.StringVar(
+		&storm.State, "state", bench.StateFresh, "the starting `state`: fresh, wiped, known, joining or moving",
+	)
 	flags.addDuration(
 		&storm.Moving.CommitInterval, "commit-interval", 2*time.Second, "time between the commits of a moving trunk",
 	)
 	flags.addDuration(
-		&storm.Moving.WarmUp, "warm-up", 10*time.Second, "how long jobs fork a moving trunk before the storm",
+		&storm.Moving.WarmUp, "warm-up", 10*time.Second,
+		"how long jobs fork a moving or known trunk before the storm",
 	)
 	flags.StringVar(
 		&storm.Moving.WarmUpRecordingDirectory, "warm-up-recordings", "",

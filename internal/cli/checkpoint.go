@@ -13,7 +13,8 @@ func newCheckpointCommand(a *application) *cobra.Command {
 		Use:   "checkpoint [MOUNT]",
 		Short: "Save a mount durably",
 		Long: "Saves every write that finished before the call. " +
-			"With no changes it confirms the lease and returns the head.",
+			"With no changes it confirms the lease and returns the head.\n" +
+			"With a label it always appends a checkpoint, so that each label has one.",
 		Example:           "  tine checkpoint\n  tine checkpoint job -m \"Tests pass\"",
 		Args:              expectArguments(0, 1),
 		ValidArgsFunction: a.completeArguments(mountArgument),
@@ -32,6 +33,8 @@ func newCheckpointCommand(a *application) *cobra.Command {
 		},
 	}
 	command.Flags().BoolVarP(&printsOnlyRef, "quiet", "q", false, "print only the checkpoint's NAME@SEQUENCE")
+	addLabelFlag(command, &request.Labels)
+	command.Flags().Lookup("label").Usage = "`KEY=VALUE` to store with the checkpoint; repeatable"
 	addMessageFlag(command, &request.Message)
 	addRequestIDFlag(command, &request.RequestId)
 	return command

@@ -10,9 +10,9 @@ import (
 	"google.golang.org/protobuf/types/known/durationpb"
 
 	"github.com/nuvola-labs/tine/api/controlv1"
+	"github.com/nuvola-labs/tine/internal/base/errcode"
 	"github.com/nuvola-labs/tine/internal/cli/output"
-	"github.com/nuvola-labs/tine/internal/config"
-	"github.com/nuvola-labs/tine/internal/errcode"
+	"github.com/nuvola-labs/tine/internal/node/config"
 )
 
 func newClusterCommand(a *application) *cobra.Command {
@@ -33,8 +33,9 @@ func newClusterCommand(a *application) *cobra.Command {
 		newAddServerCommand(a),
 		newRemoveServerCommand(a),
 		newBackupCommand(a),
+		newRetentionCommand(a),
 		newSetCollectionCommand(
-			a, &cobra.Command{Use: "suspend-gc", Short: "Stop deleting packs and expiring workspaces"}, true,
+			a, &cobra.Command{Use: "suspend-gc", Short: "Stop deleting packs, expiry and retention"}, true,
 		),
 		newSetCollectionCommand(
 			a, &cobra.Command{Use: "resume-gc", Short: "Resume collection after suspend-gc, recover or restore"}, false,
@@ -123,7 +124,7 @@ func newBackupCommand(a *application) *cobra.Command {
 	return bindControlAction(a, &cobra.Command{
 		Use:   "backup",
 		Short: "Write the catalog to the object store now",
-		Long: "Writes the catalog to the object store, as the service also does on a schedule. " +
+		Long: "Writes a full copy of the catalog to the object store. The service backs up its changes by itself. " +
 			"--timeout limits the whole backup.",
 		Example: "  tine cluster backup --timeout 30m",
 	}, call, func(ctx context.Context) (*controlv1.BackupResponse, error) {

@@ -3,13 +3,14 @@ package cli
 import (
 	"context"
 	"log/slog"
+	"time"
 
 	"github.com/spf13/cobra"
 
-	"github.com/nuvola-labs/tine/internal/config"
-	"github.com/nuvola-labs/tine/internal/consensus"
-	"github.com/nuvola-labs/tine/internal/pki"
+	"github.com/nuvola-labs/tine/internal/node/config"
+	"github.com/nuvola-labs/tine/internal/protocol/pki"
 	"github.com/nuvola-labs/tine/internal/server"
+	"github.com/nuvola-labs/tine/internal/server/consensus"
 )
 
 const afterRecoveryHelp = `Every epoch is fenced and garbage collection is suspended. ` +
@@ -31,7 +32,7 @@ their first start. Never run it for a server that lost its disk or joins later: 
 }
 
 func newClusterRecoverCommand(a *application) *cobra.Command {
-	return a.bindOfflineAction(&cobra.Command{
+	return a.bindRecoveryAction(&cobra.Command{
 		Use:   "recover",
 		Short: "Rebuild the cluster from this stopped server, when too few are left",
 		Long: "Makes this server's data the whole catalog. Checkpoints that only other servers held are lost.\n" +
@@ -43,17 +44,36 @@ func newClusterRecoverCommand(a *application) *cobra.Command {
 
 func newClusterRestoreCommand(a *application) *cobra.Command {
 	var backupName string
-	command := a.bindOfflineAction(&cobra.Command{
+	var stopsAtGap bool
+	command := a.bindRecoveryAction(&cobra.Command{
 		Use:   "restore",
 		Short: "Rebuild the cluster from a backup in the object store",
-		Long: "Restores the catalog into this server's empty data directory. Stop all servers first.\n\n" +
-			afterRecoveryHelp,
+		Long: "Restores the catalog into this server's empty data directory, by default with the last change\n" +
+			"that reached the store. Stop all servers first.\n\n" + afterRecoveryHelp,
 	}, func(ctx context.Context, settings server.Config, members []consensus.Member) error {
+		settings.StopsAtGap = stopsAtGap
 		return server.Restore(ctx, settings, backupName, members)
 	})
 	command.Flags().StringVar(
-		&backupName, "backup", "", "`name` that tine cluster backup printed (default: the newest)",
+		&backupName, "backup", "", "`name` of the backup to return to (default: the last change in the store)",
 	)
+	command.Flags().BoolVar(&stopsAtGap, "stop-at-gap", false,
+		"restore the state before a missing or corrupt segment of the backups' log, and lose the later changes")
+	return command
+}
+
+// bindRecoveryAction is bindOfflineAction for an action that replaces the cluster's catalog.
+func (a *application) bindRecoveryAction(
+	command *cobra.Command, action func(context.Context, server.Config, []consensus.Member) error,
+) *cobra.Command {
+	var assumesStopped bool
+	command = a.bindOfflineAction(command,
+		func(ctx context.Context, settings server.Config, members []consensus.Member) error {
+			settings.AssumesStopped = assumesStopped
+			return action(ctx, settings, members)
+		})
+	command.Flags().BoolVar(&assumesStopped, "confirm-stopped", false,
+		"confirm that the old servers which this machine cannot reach are stopped or destroyed")
 	return command
 }
 
@@ -66,16 +86,30 @@ func (a *application) bindOfflineAction(
 		if err != nil {
 			return err
 		}
+		var restored server.RestoredState
+		settings.ReportRestore = func(state server.RestoredState) { restored = state }
 		if err := action(command.Context(), settings, members); err != nil {
 			return err
 		}
 		identity := settings.Credentials.Identity()
-		result := map[string]string{
+		result := map[string]any{
 			"cluster_id": identity.ClusterID,
 			"server":     identity.Name,
 			"data_dir":   settings.Directory,
 		}
+		if restored.BackupName != "" {
+			result["backup"] = restored.BackupName
+			result["newest_change_at"] = restored.ChangedAt.UTC()
+			result["warnings"] = append([]string{}, restored.Warnings...)
+		}
+		for _, warning := range restored.Warnings {
+			logger.Warn("the restored catalog is not the newest", "reason", warning)
+		}
 		return a.printResult(result, func() {
+			if restored.BackupName != "" {
+				a.printLine("Restored the catalog as of %s, from backup %s",
+					restored.ChangedAt.UTC().Format(time.RFC3339), restored.BackupName)
+			}
 			a.printLine("Server %s of cluster %s is ready to start", identity.Name, identity.ClusterID)
 		})
 	}

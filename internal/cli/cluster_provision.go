@@ -10,12 +10,12 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/nuvola-labs/tine/internal/base/errcode"
 	"github.com/nuvola-labs/tine/internal/cli/output"
-	"github.com/nuvola-labs/tine/internal/config"
-	"github.com/nuvola-labs/tine/internal/consensus"
-	"github.com/nuvola-labs/tine/internal/errcode"
-	"github.com/nuvola-labs/tine/internal/pki"
-	"github.com/nuvola-labs/tine/internal/provision"
+	"github.com/nuvola-labs/tine/internal/node/config"
+	"github.com/nuvola-labs/tine/internal/node/provision"
+	"github.com/nuvola-labs/tine/internal/protocol/pki"
+	"github.com/nuvola-labs/tine/internal/server/consensus"
 	"github.com/nuvola-labs/tine/internal/store/backend"
 )
 
@@ -23,6 +23,8 @@ import (
 type provisionFlags struct {
 	directory config.Path
 	validity  config.Duration
+	// addresses are those of a gateway's certificate.
+	addresses []string
 }
 
 func addProvisionFlags(command *cobra.Command) *provisionFlags {
@@ -136,12 +138,16 @@ func newClusterIssueCommand(a *application) *cobra.Command {
 			"A running node uses a new certificate within a second of its arrival in /etc/tine.",
 		Example: `  tine cluster issue --dir prod host{1..600}
   tine cluster issue --dir prod --role server server6
+  tine cluster issue --dir prod --role gateway --address tine.example.com gateway1 gateway2
   tine cluster issue --dir prod --all`,
 	}
 	flags := addProvisionFlags(command)
-	command.Flags().StringVar(&role, "role", string(pki.RoleHost), "`role` of the nodes: host or server")
+	command.Flags().StringVar(&role, "role", string(pki.RoleHost), "`role` of the nodes: host, server or gateway")
+	command.Flags().StringSliceVar(&flags.addresses, "address", nil,
+		"DNS `name` or IP address at which callers reach a gateway; repeatable (default: the earlier ones, or NAME)")
 	command.Flags().BoolVar(&renewsAll, "all", false, "renew every node's certificate")
 	command.MarkFlagsMutuallyExclusive("all", "role")
+	command.MarkFlagsMutuallyExclusive("all", "address")
 	command.RunE = func(_ *cobra.Command, names []string) error {
 		if renewsAll == (len(names) > 0) {
 			return errcode.InvalidArgument.Errorf("expected either node names or --all")
@@ -172,7 +178,7 @@ func (a *application) issueCertificates(
 	}
 	var nodes []provision.Node
 	for _, name := range names {
-		node, err := directory.Issue(role, name, time.Duration(flags.validity))
+		node, err := directory.Issue(role, name, time.Duration(flags.validity), flags.addresses...)
 		if err != nil {
 			return err
 		}

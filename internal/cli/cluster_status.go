@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"strings"
+	"time"
 
 	"github.com/spf13/cobra"
 
@@ -31,10 +32,15 @@ func (a *application) printClusterStatus(status *controlv1.GetClusterStatusRespo
 		"Catalog",
 		fmt.Sprintf("%d workspaces, %d checkpoints", status.GetWorkspaceCount(), status.GetCheckpointCount()),
 	)
+	summary.AddRow("Catalog size", formatCatalogSize(status))
 	summary.AddRow(
 		"Store", fmt.Sprintf("%d packs, %s", status.GetPackCount(), output.FormatBytes(status.GetPackBytes())),
 	)
 	summary.AddRow("Collection", formatCollectionState(status.GetCollectionSuspended()))
+	if backup := status.GetBackup(); backup != nil {
+		summary.AddRow("Backup", formatBackupState(backup))
+	}
+	summary.AddRow("Scrub", formatScrubState(status.GetScrub()))
 	if status.GetStoreError() != "" {
 		summary.AddRow("Store error", status.GetStoreError())
 	}
@@ -70,6 +76,31 @@ func (a *application) printClusterStatus(status *controlv1.GetClusterStatusRespo
 	hosts.Flush()
 }
 
+func formatCatalogSize(status *controlv1.GetClusterStatusResponse) string {
+	text := fmt.Sprintf("%s, with %s free on the leader's disk", output.FormatBytes(status.GetCatalogBytes()),
+		output.FormatBytes(status.GetDiskFreeBytes()))
+	if growth := status.GetCatalogGrowthBytesPerDay(); growth >= 1 {
+		text += fmt.Sprintf("; growing by %s a day, which fills that in %.0f days", output.FormatBytes(uint64(growth)),
+			float64(status.GetDiskFreeBytes())/growth)
+	}
+	return text
+}
+
+func formatBackupState(status *controlv1.BackupStatus) string {
+	parts := []string{"up to date"}
+	if status.GetLagSeconds() > 0 {
+		parts[0] = formatSeconds(status.GetLagSeconds()) + " behind"
+	}
+	if changedAt := status.GetNewestChangeAt(); changedAt != nil {
+		age := max(time.Since(changedAt.AsTime()), 0)
+		parts = append(parts, "its newest change was "+formatSeconds(age.Seconds())+" ago")
+	}
+	if status.GetError() != "" {
+		parts = append(parts, status.GetError())
+	}
+	return strings.Join(parts, "; ")
+}
+
 func addStagingRows(summary *output.Table, staging *controlv1.StagingStatus, servers []*controlv1.ServerStatus) {
 	if staging == nil {
 		return
@@ -96,4 +127,26 @@ func addStagingRows(summary *output.Table, staging *controlv1.StagingStatus, ser
 	if refs := staging.GetRolledBackRefs(); len(refs) > 0 {
 		summary.AddRow("Rolled back", strings.Join(refs, " "))
 	}
+}
+
+func formatScrubState(status *controlv1.ScrubStatus) string {
+	var parts []string
+	if !status.GetEnabled() {
+		parts = append(parts, "off")
+	} else if status.GetRunning() {
+		parts = append(parts, fmt.Sprintf("running, %d packs checked", status.GetCheckedPackCount()))
+	}
+	if age := status.GetLastPassAgeSeconds(); age != 0 {
+		parts = append(parts, fmt.Sprintf("the last pass began %s ago and took %s",
+			formatSeconds(age), formatSeconds(status.GetLastPassSeconds())))
+	} else {
+		parts = append(parts, "no pass has ended")
+	}
+	if count := status.GetSuspectPackCount(); count > 0 {
+		parts = append(parts, fmt.Sprintf("%d suspect packs", count))
+	}
+	if status.GetSearching() {
+		parts = append(parts, "searching for corrupt checkpoints")
+	}
+	return strings.Join(parts, "; ")
 }

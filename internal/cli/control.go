@@ -12,11 +12,11 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/nuvola-labs/tine/client"
-	"github.com/nuvola-labs/tine/internal/config"
-	"github.com/nuvola-labs/tine/internal/control"
-	"github.com/nuvola-labs/tine/internal/errcode"
-	"github.com/nuvola-labs/tine/internal/pki"
-	"github.com/nuvola-labs/tine/internal/provision"
+	"github.com/nuvola-labs/tine/internal/base/errcode"
+	"github.com/nuvola-labs/tine/internal/node/config"
+	"github.com/nuvola-labs/tine/internal/node/provision"
+	"github.com/nuvola-labs/tine/internal/protocol/control"
+	"github.com/nuvola-labs/tine/internal/protocol/pki"
 )
 
 // controlCall is the state of one command that calls the control service.

@@ -8,10 +8,10 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/nuvola-labs/tine/client"
+	"github.com/nuvola-labs/tine/internal/base/errcode"
 	"github.com/nuvola-labs/tine/internal/cli/output"
-	"github.com/nuvola-labs/tine/internal/config"
-	"github.com/nuvola-labs/tine/internal/devcluster"
-	"github.com/nuvola-labs/tine/internal/errcode"
+	"github.com/nuvola-labs/tine/internal/dev/devcluster"
+	"github.com/nuvola-labs/tine/internal/node/config"
 )
 
 type devCommands struct {
@@ -45,6 +45,7 @@ func newDevCommand(a *application) *cobra.Command {
 
 func (d *devCommands) newUpCommand() *cobra.Command {
 	var options devcluster.Options
+	var hasGateway bool
 	command := &cobra.Command{
 		Use:   "up",
 		Short: "Start or restart every node, and return when the cluster is ready",
@@ -58,6 +59,9 @@ func (d *devCommands) newUpCommand() *cobra.Command {
 				if count == 0 && command.Flags().Changed(name) {
 					return errcode.InvalidArgument.Errorf("--%s 0: expected at least 1", name)
 				}
+			}
+			if hasGateway {
+				options.MinGatewayCount = max(options.MinGatewayCount, 1)
 			}
 			options.Binary, err = os.Executable()
 			if err != nil {
@@ -76,14 +80,22 @@ func (d *devCommands) newUpCommand() *cobra.Command {
 			if !d.printsJSON && socket != client.FindSocket() {
 				d.printNotice("\nTo use this cluster, set TINE_SOCKET to %s", output.Quote(socket))
 			}
+			if gateways := cluster.ListNodes(devcluster.RoleGateway); !d.printsJSON && len(gateways) > 0 {
+				d.printNotice("To use its gateway, set TINE_ENDPOINT to %s, and TINE_TOKEN to the output of "+
+					"`tine token create --dir %s --write '*'`", gateways[0].GetURL(), output.Quote(cluster.Directory()))
+			}
 			return nil
 		},
 	}
 	flags := command.Flags()
 	flags.IntVar(&options.ServerCount, "servers", 0, "`count` of control servers (default 3)")
 	flags.IntVar(&options.HostCount, "hosts", 0, "`count` of hosts, which may grow later (default 2)")
+	flags.BoolVar(&hasGateway, "gateway", false, "also start a gateway")
+	flags.IntVar(&options.MinGatewayCount, "gateways", 0, "`count` of gateways, which may grow later")
 	flags.StringVar(&options.Store, "store", "", "`kind` of object store: dir is embedded, garage and minio run those "+
-		"programs from PATH, and limited simulates the capacity of a few nodes (default dir)")
+		"programs from PATH, minio4 is four MinIO nodes, and limited simulates the capacity of a few (default dir)")
+	flags.StringVar(&options.StoreIP, "store-ip", "", "`address` of this machine for a new MinIO or limited store; "+
+		"in a container minio4 needs one that is not loopback (default 127.0.0.1)")
 	flags.Var(
 		(*config.Duration)(&options.Grace), "grace",
 		"how long mounts stay writable without the control service (default 2m)",
@@ -166,7 +178,7 @@ func (d *devCommands) printNodes(cluster *devcluster.Cluster) error {
 		return err
 	}
 	return d.printResult(map[string]any{"nodes": nodes}, func() {
-		table := output.NewTable(d.stdout, "NAME", "PID", "METRICS", "SOCKET OR DATA")
+		table := output.NewTable(d.stdout, "NAME", "PID", "METRICS", "SOCKET, URL OR DATA")
 		for _, node := range nodes {
 			var process any = "embedded"
 			if node.PID != nil {
@@ -175,7 +187,7 @@ func (d *devCommands) printNodes(cluster *devcluster.Cluster) error {
 					process = "down"
 				}
 			}
-			table.AddRow(node.Name, process, node.MetricsURL, cmp.Or(node.Socket, node.DataDirectory))
+			table.AddRow(node.Name, process, node.MetricsURL, cmp.Or(node.Socket, node.URL, node.DataDirectory))
 		}
 		table.Flush()
 	})

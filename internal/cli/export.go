@@ -1,11 +1,19 @@
 package cli
 
 import (
+	"bufio"
+	"cmp"
+	"context"
+	"errors"
+	"io"
+	"os"
+
 	"github.com/spf13/cobra"
 
 	"github.com/nuvola-labs/tine/api/tinev1"
+	"github.com/nuvola-labs/tine/internal/base/errcode"
 	"github.com/nuvola-labs/tine/internal/cli/output"
-	"github.com/nuvola-labs/tine/internal/errcode"
+	"github.com/nuvola-labs/tine/internal/protocol/archive"
 )
 
 func newExportCommand(a *application) *cobra.Command {
@@ -34,6 +42,9 @@ func newExportCommand(a *application) *cobra.Command {
 			if err != nil {
 				return err
 			}
+			if a.getClient().UsesGateway() {
+				return a.exportThroughGateway(command.Context(), request)
+			}
 			response, err := callWithProgress(command.Context(), a, "Exporting", a.getClient().Export, request)
 			if err != nil {
 				return err
@@ -45,4 +56,46 @@ func newExportCommand(a *application) *cobra.Command {
 	}
 	addRequestIDFlag(command, &request.RequestId)
 	return command
+}
+
+// exportThroughGateway extracts the snapshot's archive into request.Path, which is a path of this machine.
+func (a *application) exportThroughGateway(ctx context.Context, request *tinev1.ExportRequest) error {
+	if entries, _ := os.ReadDir(request.GetPath()); len(entries) > 0 { // MkdirAll reports any other cause.
+		return errcode.AlreadyExists.Errorf("%q is not empty: choose a new or empty directory", request.GetPath())
+	}
+	reader, writer := io.Pipe()
+	streamErr := make(chan error, 1)
+	go func() {
+		err := a.getClient().WriteArchive(ctx, &tinev1.StreamArchiveRequest{Ref: request.GetRef()}, writer)
+		writer.CloseWithError(err)
+		streamErr <- err
+	}()
+	err := extractArchive(request.GetPath(), bufio.NewReader(reader))
+	reader.CloseWithError(err)
+	if err := cmp.Or(<-streamErr, err); err != nil {
+		return err
+	}
+	return a.printResult(map[string]any{"path": request.GetPath()}, func() {
+		a.printLine("Exported %s to %s", request.GetRef(), output.Quote(request.GetPath()))
+	})
+}
+
+// extractArchive creates directory only once input has data, so that a rejected call leaves nothing.
+func extractArchive(directory string, input *bufio.Reader) error {
+	if _, err := input.Peek(1); err != nil {
+		return err
+	}
+	if err := os.MkdirAll(directory, 0o755); err != nil {
+		return err
+	}
+	root, err := os.OpenRoot(directory)
+	if err != nil {
+		return err
+	}
+	acceptAnySize := func(int64) error { return nil }
+	if err := errors.Join(archive.Extract(root, input, acceptAnySize), root.Close()); err != nil {
+		return err
+	}
+	_, err = io.Copy(io.Discard, input)
+	return err
 }

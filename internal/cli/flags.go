@@ -12,7 +12,7 @@ import (
 	"google.golang.org/protobuf/types/known/durationpb"
 
 	"github.com/nuvola-labs/tine/api/tinev1"
-	"github.com/nuvola-labs/tine/internal/config"
+	"github.com/nuvola-labs/tine/internal/node/config"
 )
 
 // The functions here bind flags straight to the fields of a request.
@@ -37,6 +37,15 @@ func addDurationFlag(command *cobra.Command, field **durationpb.Duration, name, 
 	})
 }
 
+func addSizeFlag(command *cobra.Command, field *uint64, name, usage string) {
+	command.Flags().Func(name, usage, func(text string) error {
+		var size config.ByteSize
+		err := size.Set(text)
+		*field = uint64(size)
+		return err
+	})
+}
+
 func addLabelFlag(command *cobra.Command, labels *map[string]string) {
 	*labels = map[string]string{}
 	command.Flags().Func("label", "`KEY=VALUE` to store with the workspace; repeatable", func(text string) error {
@@ -49,15 +58,20 @@ func addLabelFlag(command *cobra.Command, labels *map[string]string) {
 	})
 }
 
-// addSelectionFlags makes each repetition of a flag narrow the selection. If the last value won, it could widen it.
-func addSelectionFlags(command *cobra.Command, selector *string, olderThan **durationpb.Duration) {
+// addSelectorFlag makes each repetition of the flag narrow the selection. If the last value won, it could widen it.
+func addSelectorFlag(command *cobra.Command, selector *string, subject string) {
 	var selectors []string
-	const selectorUsage = "only workspaces with all of these `KEY=VALUE,...` labels; repeatable"
+	selectorUsage := "only " + subject + " with all of these `KEY=VALUE,...` labels; repeatable"
 	command.Flags().FuncP("selector", "l", selectorUsage, func(text string) error {
 		selectors = append(selectors, text)
 		*selector = strings.Join(selectors, ",")
 		return nil
 	})
+}
+
+// addSelectionFlags adds a selector and an age, which a repetition also only narrows.
+func addSelectionFlags(command *cobra.Command, selector *string, olderThan **durationpb.Duration) {
+	addSelectorFlag(command, selector, "workspaces")
 	const olderThanUsage = "only workspaces older than this `duration`, such as 12h or 7d"
 	command.Flags().Func("older-than", olderThanUsage, func(text string) error {
 		var age config.Duration
@@ -93,17 +107,12 @@ func addMountFlags(command *cobra.Command) *tinev1.MountOptions {
 		options.Owner, err = parseOwner(text)
 		return err
 	})
-	flags.Func("max-bytes", "limit the local changes to this `size`, such as 10GiB", func(text string) error {
-		var size config.ByteSize
-		err := size.Set(text)
-		options.MaxBytes = uint64(size)
-		return err
-	})
+	addSizeFlag(command, &options.MaxBytes, "max-bytes", "limit the local changes to this `size`, such as 10GiB")
 	addDurationFlag(command, &options.Autosave, "autosave", "checkpoint about once in this `duration`, such as 60s")
-	// This is off by default, because the mount's checkpoints then fail in a store outage. Turn it on for the writer of
-	// a trunk that is forked too rarely to be resident. See journal/staging-and-the-control-path.md.
+	// This is off by default, because the mount's checkpoints then fail in a store outage. Turn it on for checkpoints
+	// that `cluster recover` must not be able to lose. See journal/staged-heads.md.
 	flags.BoolVar(&options.NoStaging, "no-staging", false,
-		"make checkpoints wait for the store, so that a trunk's head can be forked in a store outage")
+		"make checkpoints wait for the store, instead of staging them on the servers")
 	flags.Func("at", "`path` at which the job sees the mount; its checkpoints record it",
 		newPathSetter(&options.JobPath))
 	flags.Func("default-at", "like --at `path`, unless REF has recorded a path", func(text string) error {
@@ -112,6 +121,10 @@ func addMountFlags(command *cobra.Command) *tinev1.MountOptions {
 	})
 	flags.StringArrayVar(&options.Prefetch, "prefetch", nil,
 		"load this file or directory, a `path` relative to the mount's root, in the background; repeatable")
+	// This is off by default, because every open in the mount then waits for the daemon. Use it for a program that maps
+	// a file read-only while another writes to it. See journal/bugs/read-only-mapping-keeps-old-bytes.md.
+	flags.StringArrayVar(&options.CopyUp, "copy-up", nil,
+		"copy files of this gitignore `pattern` at their first open, so that read-only mappings see writes; repeatable")
 	command.MarkFlagsMutuallyExclusive("at", "default-at")
 	flags.Func("control-socket", "create a socket at this `path`, through which the job reaches this workspace alone",
 		newPathSetter(&options.ControlSocket))

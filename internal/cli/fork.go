@@ -8,7 +8,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/nuvola-labs/tine/api/tinev1"
-	"github.com/nuvola-labs/tine/internal/errcode"
+	"github.com/nuvola-labs/tine/internal/base/errcode"
 )
 
 const waitNoticeDelay = 2 * time.Second
@@ -43,6 +43,7 @@ func newForkCommand(a *application) *cobra.Command {
 		},
 	}
 	addForkFlags(command, request)
+	addHostFlag(command, &request.Host)
 	command.Flags().BoolVar(&request.NoMount, "no-mount", false, "only create the workspace")
 	return command
 }

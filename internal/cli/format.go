@@ -44,10 +44,11 @@ func (a *application) printMount(response interface{ GetMount() *tinev1.Mount })
 		if mount.GetPath() == "" {
 			a.printLine("Created %s", formatRef(mount.GetCheckpoint()))
 		} else {
-			a.printLine(
-				"Mounted %s at %s (%s)",
-				formatRef(mount.GetCheckpoint()), output.Quote(mount.GetPath()), mount.GetState(),
-			)
+			location := "at " + output.Quote(mount.GetPath())
+			if mount.GetHost() != "" {
+				location = "on " + mount.GetHost() + " " + location
+			}
+			a.printLine("Mounted %s %s (%s)", formatRef(mount.GetCheckpoint()), location, mount.GetState())
 		}
 	})
 }
@@ -61,10 +62,8 @@ func (a *application) printChanges(changes []*tinev1.Change, isTruncated bool) {
 			gitChangeCount++
 			continue
 		}
-		if change.PathBytes != nil {
-			path = string(change.GetPathBytes())
-		}
-		a.printLine("%-8s  %s", change.GetKind(), output.Quote(path))
+		name := quoteName(path, change.GetPathBytes())
+		a.printLine("%-8s  %s%s", change.GetKind(), name, formatStat(change.GetStat()))
 	}
 	if gitChangeCount > 0 {
 		a.printLine("modified  .git (changed paths: %d; --json lists them)", gitChangeCount)

@@ -4,8 +4,8 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/nuvola-labs/tine/api/tinev1"
+	"github.com/nuvola-labs/tine/internal/base/errcode"
 	"github.com/nuvola-labs/tine/internal/cli/output"
-	"github.com/nuvola-labs/tine/internal/errcode"
 )
 
 func newGCCommand(a *application) *cobra.Command {
@@ -50,7 +50,7 @@ func newGCCommand(a *application) *cobra.Command {
 	command.Flags().BoolVar(&request.DryRun, "dry-run", false, "only report what would be deleted")
 	command.Flags().BoolVar(
 		&request.FullScan, "full-scan", false,
-		"list the whole store for orphaned packs, instead of the next 10,000 keys",
+		"list the whole store for orphans, instead of the next 10,000 keys, and erase all dead packs from bundles",
 	)
 	addRequestIDFlag(command, &request.RequestId)
 	return command

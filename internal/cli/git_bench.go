@@ -3,7 +3,7 @@ package cli
 import (
 	"github.com/spf13/cobra"
 
-	"github.com/nuvola-labs/tine/internal/bench"
+	"github.com/nuvola-labs/tine/internal/dev/bench"
 )
 
 func newGitBenchmark(a *application) *cobra.Command {

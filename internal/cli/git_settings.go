@@ -9,9 +9,9 @@ import (
 	"github.com/moby/sys/mountinfo"
 
 	"github.com/nuvola-labs/tine/api/tinev1"
-	"github.com/nuvola-labs/tine/internal/errcode"
-	"github.com/nuvola-labs/tine/internal/gitrepo/gitconfig"
-	"github.com/nuvola-labs/tine/internal/gitrepo/gitmount"
+	"github.com/nuvola-labs/tine/internal/base/errcode"
+	"github.com/nuvola-labs/tine/internal/git/gitconfig"
+	"github.com/nuvola-labs/tine/internal/git/gitmount"
 )
 
 // readGitSettings returns what the caller's `git checkout` in directory would depend on, or nil.
@@ -32,6 +32,9 @@ func (a *application) readGitSettings(ctx context.Context, directory string) (*t
 // findGitDirectory returns the root of the mount that selector names. If this process cannot enter that, it returns
 // the root directory, where git has no repository's settings.
 func (a *application) findGitDirectory(ctx context.Context, selector string) (string, error) {
+	if a.getClient().UsesGateway() {
+		return "/", nil
+	}
 	candidates := []string{selector}
 	if !filepath.IsAbs(selector) {
 		listing, err := a.getClient().ListWorkspaces(ctx, &tinev1.ListWorkspacesRequest{Local: true})

@@ -6,10 +6,10 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/nuvola-labs/tine/internal/config"
+	"github.com/nuvola-labs/tine/internal/base/version"
 	"github.com/nuvola-labs/tine/internal/host"
-	"github.com/nuvola-labs/tine/internal/pki"
-	"github.com/nuvola-labs/tine/internal/version"
+	"github.com/nuvola-labs/tine/internal/node/config"
+	"github.com/nuvola-labs/tine/internal/protocol/pki"
 )
 
 func newHostCommand(a *application) *cobra.Command {

@@ -7,10 +7,10 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/nuvola-labs/tine/api/tinev1"
+	"github.com/nuvola-labs/tine/internal/base/errcode"
 	"github.com/nuvola-labs/tine/internal/cli/output"
-	"github.com/nuvola-labs/tine/internal/config"
-	"github.com/nuvola-labs/tine/internal/errcode"
-	"github.com/nuvola-labs/tine/internal/pki"
+	"github.com/nuvola-labs/tine/internal/node/config"
+	"github.com/nuvola-labs/tine/internal/protocol/pki"
 )
 
 const upgradePollInterval = 20 * time.Millisecond
@@ -28,7 +28,12 @@ func newHostStatusCommand(a *application) *cobra.Command {
 			return a.printResult(status, func() {
 				table := output.NewTable(a.stdout)
 				for _, field := range output.ConvertMessage(status) {
-					table.AddRow(field.Name, field.Value)
+					if field.Name != "trunks" {
+						table.AddRow(field.Name, field.Value)
+					}
+				}
+				for _, trunk := range status.GetTrunks() {
+					table.AddRow("trunk", formatTrunk(trunk))
 				}
 				table.Flush()
 			})

@@ -4,8 +4,8 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/nuvola-labs/tine/api/tinev1"
+	"github.com/nuvola-labs/tine/internal/base/errcode"
 	"github.com/nuvola-labs/tine/internal/cli/output"
-	"github.com/nuvola-labs/tine/internal/errcode"
 )
 
 func newImportCommand(a *application) *cobra.Command {
@@ -24,8 +24,8 @@ commit is accepted, and importing a commit again changes nothing.`,
 		Args:              expectArguments(2, 2),
 		ValidArgsFunction: a.completeArguments(directoryArgument, workspaceArgument),
 		RunE: func(command *cobra.Command, arguments []string) (err error) {
-			if !request.Git && (request.Revision != "" || request.Force || request.Detached) {
-				return errcode.InvalidArgument.Errorf("--rev, --force and --detached need --git")
+			if !request.Git && (request.Revision != "" || request.Detached) {
+				return errcode.InvalidArgument.Errorf("--rev and --detached need --git")
 			}
 			request.Path, err = makeLogical(arguments[0])
 			if err != nil {
@@ -43,10 +43,10 @@ commit is accepted, and importing a commit again changes nothing.`,
 	flags := command.Flags()
 	flags.BoolVar(&request.Git, "git", false, "import a commit of a git repository")
 	flags.StringVar(&request.Revision, "rev", "", "git `revision` to import (default: HEAD)")
-	flags.BoolVar(&request.Force, "force", false, "accept a commit that does not descend from the last imported one")
+	flags.BoolVar(&request.Force, "force", false,
+		"read back all stored data that the import reuses, and accept a commit that does not descend from the last one")
 	flags.BoolVar(&request.Detached, "detached", false,
 		"leave NAME's head, and only let NAME@git:COMMIT be forked, for --ttl (default: 7d)")
-	flags.BoolVar(&request.Warm, "warm", false, "no effect: every import leaves its data in the hosts' shared cache")
 	flags.StringVar(&request.Base, "base", "", "share unchanged data with this `REF`")
 	addMessageFlag(command, &request.Message)
 	addRequestIDFlag(command, &request.RequestId)

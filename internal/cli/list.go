@@ -16,7 +16,6 @@ func newListCommand(a *application) *cobra.Command {
 	request := &tinev1.ListWorkspacesRequest{}
 	command := &cobra.Command{
 		Use:     "list",
-		Aliases: []string{"ls"},
 		Short:   "List workspaces",
 		Example: "  tine list --selector team=search --older-than 7d\n  tine list --local",
 		Args:    cobra.NoArgs,

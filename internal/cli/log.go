@@ -2,6 +2,7 @@ package cli
 
 import (
 	"fmt"
+	"slices"
 
 	"github.com/spf13/cobra"
 
@@ -23,13 +24,15 @@ func newLogCommand(a *application) *cobra.Command {
 		ValidArgsFunction: a.completeArguments(workspaceArgument),
 	}
 	pages := addPagingFlags(command)
+	var selector string
+	addSelectorFlag(command, &selector, "checkpoints")
 	command.RunE = func(command *cobra.Command, arguments []string) error {
 		name := getArgument(arguments, 0)
 		if err := a.expandRefsInCurrentMount(command.Context(), &name); err != nil {
 			return err
 		}
 		checkpoints, err := collectRows(pages, func(size uint32, token string) ([]*tinev1.Checkpoint, string, error) {
-			request := &tinev1.ListCheckpointsRequest{Name: name, PageSize: size, PageToken: token}
+			request := &tinev1.ListCheckpointsRequest{Name: name, PageSize: size, PageToken: token, Selector: selector}
 			page, err := a.getClient().ListCheckpoints(command.Context(), request)
 			return page.GetCheckpoints(), page.GetNextPageToken(), err
 		})
@@ -38,15 +41,23 @@ func newLogCommand(a *application) *cobra.Command {
 		}
 		result := &tinev1.ListCheckpointsResponse{Checkpoints: checkpoints, NextPageToken: pages.token}
 		return a.printResult(result, func() {
-			table := output.NewTable(a.stdout, "REF", "CREATED", "DIGEST", "SOURCE", "MESSAGE")
+			header := []any{"REF", "CREATED", "DIGEST", "SOURCE", "MESSAGE"}
+			if slices.ContainsFunc(checkpoints, hasLabels) {
+				header = append(header, "LABELS")
+			}
+			table := output.NewTable(a.stdout, header...)
 			for _, checkpoint := range checkpoints {
 				source := checkpoint.GetForkedFrom()
 				if checkpoint.GitCommit != nil && source == "" {
 					source = fmt.Sprintf("git:%.12s", checkpoint.GetGitCommit())
 				}
 				ref := formatRef(checkpoint) + formatCorruption(checkpoint)
-				table.AddRow(ref, output.FormatTime(checkpoint.GetCreatedAt().AsTime()),
-					fmt.Sprintf("%.*s", shortDigestLength, checkpoint.GetDigest()), source, checkpoint.GetMessage())
+				row := []any{
+					ref, output.FormatTime(checkpoint.GetCreatedAt().AsTime()),
+					fmt.Sprintf("%.*s", shortDigestLength, checkpoint.GetDigest()), source, checkpoint.GetMessage(),
+					formatLabels(checkpoint.GetLabels()),
+				}
+				table.AddRow(row[:len(header)]...)
 			}
 			table.Flush()
 			a.printNextPage(pages)
@@ -54,3 +65,5 @@ func newLogCommand(a *application) *cobra.Command {
 	}
 	return command
 }
+
+func hasLabels(checkpoint *tinev1.Checkpoint) bool { return len(checkpoint.GetLabels()) > 0 }

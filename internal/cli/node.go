@@ -8,15 +8,15 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/nuvola-labs/tine/internal/config"
-	"github.com/nuvola-labs/tine/internal/pki"
+	"github.com/nuvola-labs/tine/internal/node/config"
+	"github.com/nuvola-labs/tine/internal/protocol/pki"
 )
 
 const settingsHelp = `Each flag is also a key of the configuration file and a variable: ` +
 	`--data-dir is data_dir and TINE_DATA_DIR.
 A flag overrides a variable, which overrides the file.`
 
-// nodeAction is the body of a command that acts as a server or a host.
+// nodeAction is the body of a command that acts as a server, a host or a gateway.
 type nodeAction func(command *cobra.Command, node *config.Node, logger *slog.Logger) error
 
 // bindNodeSettings gives command the settings of role as flags, and makes it run action with them.

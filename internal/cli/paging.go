@@ -1,6 +1,10 @@
 package cli
 
-import "github.com/spf13/cobra"
+import (
+	"cmp"
+
+	"github.com/spf13/cobra"
+)
 
 const (
 	defaultRowLimit = 1000
@@ -14,32 +18,47 @@ type paging struct {
 }
 
 func addPagingFlags(command *cobra.Command) *paging {
+	return addPagingFlagsWithLimit(command, defaultRowLimit)
+}
+
+func addPagingFlagsWithLimit(command *cobra.Command, rowLimit uint32) *paging {
 	p := &paging{}
-	command.Flags().Uint32VarP(
-		&p.rowLimit, "limit", "n", defaultRowLimit, "print at most this `count` of rows; 0 prints all",
-	)
+	command.Flags().Uint32VarP(&p.rowLimit, "limit", "n", rowLimit, "print at most this `count` of rows; 0 prints all")
 	command.Flags().StringVar(&p.token, "page-token", "", "continue the listing that printed this `token`")
 	return p
 }
 
-// collectRows fetches pages up to the limit, and leaves the token of the rest in p.
-func collectRows[Row any](p *paging, fetchPage func(size uint32, token string) ([]Row, string, error)) ([]Row, error) {
-	var rows []Row
-	for {
-		size := uint32(maxPageSize)
+// visitPages calls visit for each page up to the limit, and leaves the token of the rest in p.
+// A pageSize of 0 leaves the choice to the daemon.
+func (p *paging) visitPages(
+	pageSize uint32, visit func(size uint32, token string) (rowCount int, nextToken string, err error),
+) error {
+	for totalCount := 0; ; {
+		size := pageSize
 		if p.rowLimit > 0 {
-			size = min(size, p.rowLimit-uint32(len(rows)))
+			size = min(cmp.Or(size, p.rowLimit), p.rowLimit-uint32(totalCount))
 		}
-		page, token, err := fetchPage(size, p.token)
+		rowCount, token, err := visit(size, p.token)
 		if err != nil {
-			return nil, err
+			return err
 		}
-		rows = append(rows, page...)
+		totalCount += rowCount
 		p.token = token
-		if token == "" || p.rowLimit > 0 && len(rows) >= int(p.rowLimit) {
-			return rows, nil
+		if token == "" || p.rowLimit > 0 && totalCount >= int(p.rowLimit) {
+			return nil
 		}
 	}
+}
+
+// collectRows returns the rows of the pages that visitPages visits.
+func collectRows[Row any](p *paging, fetchPage func(size uint32, token string) ([]Row, string, error)) ([]Row, error) {
+	var rows []Row
+	err := p.visitPages(maxPageSize, func(size uint32, token string) (int, string, error) {
+		page, nextToken, err := fetchPage(size, token)
+		rows = append(rows, page...)
+		return len(page), nextToken, err
+	})
+	return rows, err
 }
 
 func (a *application) printNextPage(p *paging) {

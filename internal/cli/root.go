@@ -12,13 +12,17 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/nuvola-labs/tine/client"
-	"github.com/nuvola-labs/tine/internal/config"
-	"github.com/nuvola-labs/tine/internal/errcode"
-	"github.com/nuvola-labs/tine/internal/version"
+	"github.com/nuvola-labs/tine/internal/base/errcode"
+	"github.com/nuvola-labs/tine/internal/base/version"
+	"github.com/nuvola-labs/tine/internal/cli/job"
+	"github.com/nuvola-labs/tine/internal/node/config"
 )
 
 // Run executes a command line, given without the program's name, and returns the exit status.
 func Run(arguments []string, stdout, stderr io.Writer) int {
+	if len(arguments) > 0 && arguments[0] == "rg" { // No flag or signal handler of this program applies.
+		return RunRipgrep(arguments[1:], stderr)
+	}
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
 	defer stop()
 	context.AfterFunc(ctx, stop) // A second signal ends the process at once.
@@ -57,8 +61,9 @@ func newRootCommand(a *application, arguments ...string) *cobra.Command {
 		Short: "Private, writable forks of a large repository, with durable checkpoints",
 		Long: `Tine gives jobs private, writable forks of a large repository, and durable checkpoints.
 
-REF is NAME (its head), NAME@SEQUENCE, NAME@git:COMMIT or sha256:HEX.
+REF is NAME (its head), NAME@SEQUENCE, NAME@start, NAME@git:COMMIT or sha256:HEX.
 MOUNT is a workspace name or a path inside its mount; it defaults to the current directory.
+With TINE_ENDPOINT and TINE_TOKEN, commands go to a gateway, and MOUNT is a name or a mount id.
 
 Exit status: 1 error, 2 usage, 3 unavailable (nothing changed, safe to retry), 4 another writer has the
 workspace, 5 outcome unknown (repeat with --request-id), 6 unsaved changes or mount in use.`,
@@ -82,10 +87,12 @@ workspace, 5 outcome unknown (repeat with --request-id), 6 unsaved changes or mo
 
 	addGroup(root, "Jobs", newForkCommand(a), newMountCommand(a), newCheckpointCommand(a), newStatusCommand(a),
 		newUnmountCommand(a), newDiscardCommand(a), newRescueCommand(a), newRestoreCommand(a), newAdvanceCommand(a),
-		newRunCommand(a))
+		newWriteCommand(a), newMoveCommand(a), newRipgrepCommand(), newMCPCommand(a), newRunCommand(a))
 	isSelected := func(command *cobra.Command) bool { return len(arguments) > 0 && command.Name() == arguments[0] }
 	if !slices.ContainsFunc(root.Commands(), isSelected) {
 		addNonJobCommands(root, a)
+	} else {
+		job.DelayFirstCollection()
 	}
 	rejectEmptyFlags(root)
 	return root
@@ -93,9 +100,11 @@ workspace, 5 outcome unknown (repeat with --request-id), 6 unsaved changes or mo
 
 func addNonJobCommands(root *cobra.Command, a *application) {
 	addGroup(root, "Workspaces", newImportCommand(a), newFollowCommand(a), newExportCommand(a), newLogCommand(a),
-		newDiffCommand(a), newListCommand(a), newSetCommand(a), newDeleteCommand(a))
+		newDiffCommand(a), newLsCommand(a), newCatCommand(a), newListCommand(a), newWatchCommand(a),
+		newSetCommand(a), newDeleteCommand(a))
 	addGroup(root, "Operations", newDevCommand(a), newClusterCommand(a), newServerCommand(a), newHostCommand(a),
-		newVerifyCommand(a), newGCCommand(a), newBenchCommand(a))
+		newGatewayCommand(a), newTokenCommand(a), newWarmCommand(a), newIndexCommand(a), newVerifyCommand(a),
+		newGCCommand(a), newBenchCommand(a))
 	root.AddCommand(newVersionCommand(a))
 }
 

@@ -16,11 +16,11 @@ import (
 
 	"github.com/nuvola-labs/tine/api/tinev1"
 	"github.com/nuvola-labs/tine/client"
-	"github.com/nuvola-labs/tine/internal/catalog"
+	"github.com/nuvola-labs/tine/internal/base/errcode"
 	"github.com/nuvola-labs/tine/internal/cli/job"
 	"github.com/nuvola-labs/tine/internal/cli/output"
-	"github.com/nuvola-labs/tine/internal/config"
-	"github.com/nuvola-labs/tine/internal/errcode"
+	"github.com/nuvola-labs/tine/internal/node/config"
+	"github.com/nuvola-labs/tine/internal/protocol/limits"
 )
 
 // runFailureStatus tells Tine's own failure from the exit status of the command.
@@ -32,6 +32,7 @@ type runCommand struct {
 	unmount          *tinev1.UnmountRequest
 	removesWorkspace bool
 	hasNoNamespace   bool
+	isolation        isolationFlags
 	resultPath       string
 	killTimeout      config.Duration
 }
@@ -49,6 +50,10 @@ func newRunCommand(a *application) *cobra.Command {
 The command sees the fork at the path where REF was saved, or at --at, in a private mount namespace that hides the
 other workspaces. So virtualenvs, CMake directories and build caches work, and cannot reach the parent.
 
+Such a job is also isolated, so that no build daemon serves two trees at one path. It has its own loopback interface
+and processes, and a private view of HOME and of the temporary directories. Its changes there are written back when it
+ends, except those in the hidden entries of HOME, which are named and discarded.
+
 It exits with the command's status, or with 125 if Tine itself fails; a mount that could not be saved then stays.
 Signals are forwarded, and processes that outlive the command are terminated. With --owner the command runs as
 that user. It finds its workspace in TINE_WORKSPACE, and the --control-socket in TINE_SOCKET.`,
@@ -62,10 +67,14 @@ that user. It finds its workspace in TINE_WORKSPACE, and the --control-socket in
 			if !utf8.ValidString(r.unmount.GetMessage()) {
 				return errors.New("--message is not UTF-8")
 			}
-			return catalog.CheckMessage(r.unmount.GetMessage())
+			return limits.CheckMessage(r.unmount.GetMessage())
 		},
 		ValidArgsFunction: a.completeArguments(workspaceArgument),
 		RunE: func(command *cobra.Command, arguments []string) error {
+			if a.getClient().UsesGateway() {
+				return errcode.Unsupported.Errorf("run starts its command on this machine, so it needs a host's " +
+					"socket: unset TINE_ENDPOINT, or give --socket")
+			}
 			r.fork.Ref = arguments[0]
 			options := r.fork.GetMountOptions()
 			options.InheritJobPath = options.GetInheritJobPath() || (options.GetJobPath() == "" && !r.hasNoNamespace)
@@ -81,10 +90,10 @@ that user. It finds its workspace in TINE_WORKSPACE, and the --control-socket in
 		"discard the changes and delete the workspace afterwards; nothing is uploaded",
 	)
 	command.Flags().StringVar(&r.resultPath, "result-file", "", "write the JSON result to this `path`")
-	command.Flags().Var(
-		&r.killTimeout, "kill-timeout", "time from SIGTERM to SIGKILL for processes that outlive the command",
-	)
+	command.Flags().Var(&r.killTimeout, "kill-timeout",
+		"time that a process which outlives the command has after SIGTERM; its children get theirs after that")
 	command.Flags().BoolVar(&r.hasNoNamespace, "no-namespace", false, "run the command at the fork's own path")
+	r.isolation.addFlags(command)
 	command.MarkFlagsMutuallyExclusive("at", "default-at", "no-namespace")
 	command.MarkFlagsMutuallyExclusive("rm", "autosave")
 	return command
@@ -124,7 +133,10 @@ func (r *runCommand) runInFork(
 	if r.fork.Wait {
 		forkContext = interruptible
 	}
-	forked, err := r.createFork(forkContext)
+	if r.removesWorkspace {
+		r.fork.OwnerPid = uint32(os.Getpid())
+	}
+	forked, err := r.callFork(forkContext, r.fork)
 	if err != nil {
 		return nil, err
 	}
@@ -135,13 +147,16 @@ func (r *runCommand) runInFork(
 	}
 	r.printWarnings(forked)
 	r.warnOfSharedOutputs(mount)
-	var runErr error
-	r.exitStatus, runErr = command.Run(signals)
-	exitCode := output.Field{Name: "exit_code", Value: r.exitStatus}
+	result, runErr := command.Run(signals)
+	r.exitStatus = result.ExitStatus
+	fields := output.Object{{Name: "exit_code", Value: r.exitStatus}}
+	fields = append(fields, r.reportPrivateFiles(result, mount.GetMountId())...)
 	saved := &tinev1.UnmountResponse{Checkpoint: mount.GetCheckpoint()}
 	if r.removesWorkspace {
-		err = r.removeFork(ctx, mount)
+		saved.Usage, err = r.removeFork(ctx, mount) // Unlike an unmount, a discard takes a mount that is busy.
+		result.WaitForRelease()
 	} else {
+		result.WaitForRelease()
 		saved, err = r.saveFork(ctx, mount)
 	}
 	if errors.Is(err, client.NotFound) {
@@ -149,9 +164,9 @@ func (r *runCommand) runInFork(
 			r.exitStatus, mount.GetPath())
 	}
 	if err != nil {
-		return append(output.ConvertMessage(mount), exitCode), errors.Join(err, runErr)
+		return append(output.ConvertMessage(mount), fields...), errors.Join(err, runErr)
 	}
-	return append(output.ConvertMessage(saved), exitCode), runErr
+	return append(output.ConvertMessage(saved), fields...), runErr
 }
 
 // warnOfSharedOutputs reports an output directory of cargo that jobs with one path and different files would share.
@@ -167,29 +182,11 @@ func (r *runCommand) warnOfSharedOutputs(mount *tinev1.Mount) {
 	}
 }
 
-// createFork ties a fork for --rm to this process, if the daemon can see that.
-func (r *runCommand) createFork(ctx context.Context) (*tinev1.ForkResponse, error) {
-	if !r.removesWorkspace {
-		return r.callFork(ctx, r.fork)
-	}
-	r.fork.OwnerPid = uint32(os.Getpid())
-	forked, err := r.callFork(ctx, r.fork)
-	if !errors.Is(err, client.Unsupported) {
-		return forked, err
-	}
-	r.fork.OwnerPid = 0
-	forked, err = r.callFork(ctx, r.fork)
-	if err == nil {
-		r.printNotice("tine: the daemon cannot see this process, so the fork stays if this process is killed")
-	}
-	return forked, err
-}
-
 func (r *runCommand) newJob(arguments []string, mount *tinev1.Mount) job.Job {
 	created := job.Job{
 		Arguments: arguments, Owner: r.fork.GetMountOptions().GetOwner(),
 		Directory: cmp.Or(mount.GetJobPath(), mount.GetPath()), MountPath: mount.GetPath(), HostSocket: r.getSocket(),
-		MountID: mount.GetMountId(),
+		MountID: mount.GetMountId(), Isolation: r.isolation.getIsolation(),
 		Environment: []string{
 			"TINE_WORKSPACE=" + mount.GetCheckpoint().GetWorkspace(),
 			"TINE_SOCKET=" + cmp.Or(r.fork.GetMountOptions().GetControlSocket(), r.getSocket()),
@@ -229,13 +226,15 @@ func (r *runCommand) saveFork(ctx context.Context, mount *tinev1.Mount) (*tinev1
 	return saved, nil
 }
 
-func (r *runCommand) removeFork(ctx context.Context, mount *tinev1.Mount) error {
+func (r *runCommand) removeFork(ctx context.Context, mount *tinev1.Mount) (*tinev1.MountUsage, error) {
 	request := &tinev1.DiscardRequest{Mount: getSelector(mount), DeleteWorkspace: true}
-	if _, err := r.getClient().Discard(ctx, request); err != nil {
-		return fmt.Errorf("the command exited with status %d; finish with `tine discard %s` and `tine delete %s`: %w",
+	discarded, err := r.getClient().Discard(ctx, request)
+	if err != nil {
+		return nil, fmt.Errorf(
+			"the command exited with status %d; finish with `tine discard %s` and `tine delete %s`: %w",
 			r.exitStatus, request.GetMount(), mount.GetCheckpoint().GetWorkspace(), err)
 	}
-	return nil
+	return discarded.GetUsage(), nil
 }
 
 // getSelector prefers the mount's id, because another job may have its name and path by the time the command ends.

@@ -7,9 +7,10 @@ import (
 
 	"github.com/nuvola-labs/tine/api/tinev1"
 	"github.com/nuvola-labs/tine/client"
-	"github.com/nuvola-labs/tine/internal/catalog"
+	"github.com/nuvola-labs/tine/internal/base/errcode"
 	"github.com/nuvola-labs/tine/internal/cli/job"
-	"github.com/nuvola-labs/tine/internal/errcode"
+	"github.com/nuvola-labs/tine/internal/protocol/contract"
+	"github.com/nuvola-labs/tine/internal/protocol/naming"
 )
 
 // checkStart fails if the command must not start in mount, and then gives the mount up.
@@ -48,12 +49,12 @@ func (r *runCommand) claimRequestID(ctx context.Context, command job.Job, head *
 		return err
 	}
 	_, err := r.getClient().UpdateWorkspace(ctx, &tinev1.UpdateWorkspaceRequest{
-		RequestId: catalog.GetRunClaimID(id), Name: head.GetWorkspace(),
+		RequestId: naming.GetRunClaimID(id), Name: head.GetWorkspace(),
 		RemoveLabels: []string{rand.Text()},
 	})
 	switch {
 	case errors.Is(err, client.InvalidArgument) || head.GetSequence() > 0 && head.ForkedFrom == nil:
-		return catalog.NewRunStartedError(id, head.GetWorkspace())
+		return contract.NewRunStartedError(id, head.GetWorkspace())
 	case errors.Is(err, client.OutcomeUnknown):
 		// Its request id is not one that the user could repeat.
 		return errcode.Unavailable.Errorf("the command has not started, but request id %q may count as used: %s",

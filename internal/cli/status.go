@@ -41,6 +41,9 @@ func (a *application) printStatus(status *tinev1.GetStatusResponse) {
 	if mount.GetCheckpoint().GetStaged() {
 		table.AddRow("Staged", "saved on the servers, not yet known to be in the store")
 	}
+	if mount.GetHost() != "" {
+		table.AddRow("Host", mount.GetHost())
+	}
 	table.AddRow("Path", mount.GetPath())
 	table.AddRow("State", mount.GetState())
 	if status.GetReason() != "" {

@@ -6,8 +6,8 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/nuvola-labs/tine/api/tinev1"
+	"github.com/nuvola-labs/tine/internal/base/errcode"
 	"github.com/nuvola-labs/tine/internal/cli/output"
-	"github.com/nuvola-labs/tine/internal/errcode"
 )
 
 func newVerifyCommand(a *application) *cobra.Command {
@@ -32,7 +32,7 @@ func newVerifyCommand(a *application) *cobra.Command {
 			if response.GetErrorCount() > 0 {
 				return resultError{result: output.ConvertMessage(response), error: errcode.Corrupt.Errorf(
 					"%d errors in %d objects; restore the packs from the store's backup, or import the content "+
-						"again, from git with --force:\n%s",
+						"again:\n%s",
 					response.GetErrorCount(), response.GetObjectCount(), strings.Join(response.GetErrors(), "\n"))}
 			}
 			return a.printResult(response, func() {

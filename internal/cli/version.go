@@ -5,7 +5,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/nuvola-labs/tine/internal/version"
+	"github.com/nuvola-labs/tine/internal/base/version"
 )
 
 func newVersionCommand(a *application) *cobra.Command {

@@ -1,19 +1,19 @@
-// Package host is the host daemon: it serves the public API, and ties mounts to their leases.
 package host
 
 import (
 	"log/slog"
 	"path/filepath"
 
-	"github.com/nuvola-labs/tine/internal/layer"
+	"github.com/nuvola-labs/tine/internal/host/layer"
 	"github.com/nuvola-labs/tine/internal/store/backend"
 )
 
 // Defaults of Config.
 const (
-	DefaultCacheBytes    = 20 << 30
-	DefaultMaxLayerBytes = 64 << 30
-	DefaultMaxMountCount = 1000
+	DefaultCacheBytes       = 20 << 30
+	DefaultMaxFollowedBytes = DefaultCacheBytes / 2
+	DefaultMaxLayerBytes    = 64 << 30
+	DefaultMaxMountCount    = 1000
 )
 
 // Config configures a host daemon. Its paths are absolute. The supervisor and the worker get the same Config.
@@ -46,7 +46,9 @@ type Config struct {
 	// mounts. 0 selects the default.
 	CacheBytes, MaxLayerBytes int64
 	MaxMountCount             int
-	// UsesBPFDeadline lets the kernel hold the grace deadline, where it can load the programs.
+	// MaxFollowedBytes bounds the resident packs that the host copies whole. With 0 it copies none.
+	MaxFollowedBytes int64
+	// UsesBPFDeadline makes the kernel hold the grace deadline. The daemon then exits if it cannot load the programs.
 	UsesBPFDeadline bool
 	// MaxLayerInodeCount is layer.Config.InodeCount.
 	MaxLayerInodeCount int64
@@ -61,6 +63,13 @@ type Config struct {
 
 func (c *Config) getLayerDirectory() string { return filepath.Join(c.DataDirectory, "layers") }
 
-func (c *Config) getOverlayDevices() layer.OverlayDevices {
-	return layer.OverlayDevices(c.getRuntimePath("overlays"))
+func (c *Config) getRegistryDirectory() string { return c.getRuntimePath("registry") }
+
+func (c *Config) getDeadlineDirectory() string { return c.getRuntimePath("bpf") }
+
+func (c *Config) newEnforcer() *layer.Enforcer {
+	return &layer.Enforcer{
+		Directory: c.getLayerDirectory(), RegistryDirectory: c.getRegistryDirectory(),
+		DeadlineDirectory: c.getDeadlineDirectory(),
+	}
 }

@@ -16,10 +16,10 @@ import (
 
 	"github.com/prometheus/procfs"
 
-	"github.com/nuvola-labs/tine/internal/host/call"
+	"github.com/nuvola-labs/tine/internal/base/tick"
+	"github.com/nuvola-labs/tine/internal/host/layer/overlay"
+	"github.com/nuvola-labs/tine/internal/host/read/lowerfs/fusedev"
 	"github.com/nuvola-labs/tine/internal/host/record"
-	"github.com/nuvola-labs/tine/internal/layer"
-	"github.com/nuvola-labs/tine/internal/lowerfs/fusedev"
 )
 
 const (
@@ -37,8 +37,7 @@ type connectionKeeper struct {
 func (k connectionKeeper) Adopt(ctx context.Context, mountPoint string) *fusedev.Connection {
 	saved, loadErr := record.LoadWatchdog(k.config.getRuntimePath(connectionFileName))
 	instanceID, instanceErr := getInstanceID(k.config.DataDirectory)
-	sealer := layer.Sealer{Directory: k.config.getLayerDirectory()}
-	if loadErr != nil || instanceErr != nil || saved.InstanceID != instanceID || !sealer.HasMounts() {
+	if loadErr != nil || instanceErr != nil || saved.InstanceID != instanceID || !k.config.newEnforcer().HasOverlays() {
 		return nil
 	}
 	connection, err := fusedev.Adopt(mountPoint, saved.Holder)
@@ -66,7 +65,7 @@ func waitForSupervisorExit(ctx context.Context, saved record.Watchdog) error {
 		if err != nil || stat.PPID != saved.SupervisorPID {
 			return err
 		}
-		if !call.Sleep(ctx, time.Millisecond) {
+		if !tick.Sleep(ctx, time.Millisecond) {
 			return fmt.Errorf("supervisor %d has not exited: %w", saved.SupervisorPID, ctx.Err())
 		}
 	}
@@ -95,7 +94,7 @@ func (k connectionKeeper) Start(connection *fusedev.Connection, isAdopted bool) 
 	wait := watchdog.startProcess(ctx)
 	var background sync.WaitGroup
 	background.Go(func() {
-		for err := wait(); call.Sleep(ctx, watchdogRestartDelay); err = watchdog.startProcess(ctx)() {
+		for err := wait(); tick.Sleep(ctx, watchdogRestartDelay); err = watchdog.startProcess(ctx)() {
 			k.config.Logger.Warn("replacing the watchdog process", "cause", err)
 		}
 	})
@@ -104,6 +103,10 @@ func (k connectionKeeper) Start(connection *fusedev.Connection, isAdopted bool) 
 		background.Wait()
 		watchdog.closeFiles()
 		_ = os.Remove(k.config.getRuntimePath(connectionFileName)) // Adopt rejects a stale one.
+		// The overlays are read-only and have lost their connection, so they may end with their last user.
+		if err := overlay.UnpinRegistry(k.config.getRegistryDirectory()); err != nil {
+			k.config.Logger.Warn("the overlays stay in the registry until the next start", "error", err)
+		}
 	}, nil
 }
 
@@ -156,7 +159,7 @@ func (l *watchdogLauncher) startProcess(ctx context.Context) (wait func() error)
 	return func() error {
 		// The kill also ends a write to the full pipe of a watchdog that is stopped.
 		defer context.AfterFunc(ctx, func() { _ = command.Process.Kill() })() // It may have exited.
-		for err == nil && call.Sleep(ctx, watchdogInterval) {
+		for err == nil && tick.Sleep(ctx, watchdogInterval) {
 			_, err = input.Write([]byte{0})
 		}
 		return command.Wait()

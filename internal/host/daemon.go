@@ -13,22 +13,28 @@ import (
 	"github.com/prometheus/client_golang/prometheus/collectors"
 
 	"github.com/nuvola-labs/tine/api/controlv1"
-	"github.com/nuvola-labs/tine/internal/control"
+	"github.com/nuvola-labs/tine/internal/base/processors"
+	"github.com/nuvola-labs/tine/internal/format/tree"
 	"github.com/nuvola-labs/tine/internal/host/api"
 	"github.com/nuvola-labs/tine/internal/host/call"
 	"github.com/nuvola-labs/tine/internal/host/checkpoint"
-	"github.com/nuvola-labs/tine/internal/host/datapath"
 	"github.com/nuvola-labs/tine/internal/host/importer"
+	"github.com/nuvola-labs/tine/internal/host/layer"
+	"github.com/nuvola-labs/tine/internal/host/layer/writers/deadline"
+	"github.com/nuvola-labs/tine/internal/host/lease"
 	"github.com/nuvola-labs/tine/internal/host/mount"
+	"github.com/nuvola-labs/tine/internal/host/read/datapath"
 	"github.com/nuvola-labs/tine/internal/host/record"
+	"github.com/nuvola-labs/tine/internal/host/requestlog"
+	"github.com/nuvola-labs/tine/internal/host/search"
+	"github.com/nuvola-labs/tine/internal/host/stagedcopy"
+	"github.com/nuvola-labs/tine/internal/host/supervisor"
 	"github.com/nuvola-labs/tine/internal/host/unconfirmed"
 	"github.com/nuvola-labs/tine/internal/host/verify"
-	"github.com/nuvola-labs/tine/internal/layer"
-	"github.com/nuvola-labs/tine/internal/lease"
-	"github.com/nuvola-labs/tine/internal/pki"
-	"github.com/nuvola-labs/tine/internal/requestlog"
-	"github.com/nuvola-labs/tine/internal/staging"
-	"github.com/nuvola-labs/tine/internal/supervisor"
+	"github.com/nuvola-labs/tine/internal/protocol/audit"
+	"github.com/nuvola-labs/tine/internal/protocol/control"
+	"github.com/nuvola-labs/tine/internal/protocol/pki"
+	"github.com/nuvola-labs/tine/internal/protocol/staging"
 )
 
 // daemon holds the parts of a worker process, and connects them.
@@ -41,6 +47,7 @@ type daemon struct {
 	lifetime    context.Context // It ends when the worker stops.
 	stop        context.CancelCauseFunc
 
+	backlog checkpoint.Backlog
 	// missingPacks passes a renewal's list to runMissingPackStaging.
 	missingPacks chan []*controlv1.Pack
 
@@ -49,6 +56,7 @@ type daemon struct {
 	host    *record.HostState
 	data    *datapath.Path
 	staging *staging.Client
+	copies  *stagedcopy.Directory
 
 	// openState sets these. The heartbeat reads mounts meanwhile.
 	requests, jobRequests *requestlog.Log
@@ -56,6 +64,8 @@ type daemon struct {
 	control               *control.Client
 	unconfirmed           *unconfirmed.Packs
 	hedger                *staging.Hedger
+	copier                *stagedcopy.Copier
+	search                *search.Service
 	layers                *layer.Manager
 	service               *api.Service
 	mounts                atomic.Pointer[mount.Manager]
@@ -74,11 +84,16 @@ func (d *daemon) openDataPath() error {
 		d.credentials.NewExpiryCollector(),
 	)
 	d.staging = d.newStagingClient()
+	d.copies, err = stagedcopy.OpenDirectory(filepath.Join(d.config.DataDirectory, "staged-packs"))
+	if err != nil {
+		return err
+	}
 	d.data, err = datapath.Open(datapath.Config{
 		HostID: host.ID, Credentials: d.credentials, Store: d.config.Store,
 		CacheDirectory: filepath.Join(d.config.DataDirectory, "cache"), CacheBytes: d.config.CacheBytes,
-		Views:      records.GetViews(),
-		FlushBases: host.FlushBases, MayBeStaged: d.mayBeStaged, GetStaged: d.staging.Get,
+		MaxFollowedBytes: d.config.MaxFollowedBytes,
+		Views:            records.GetViews(),
+		FlushBases:       host.FlushBases, AddStagedPacks: d.addStagedPacks,
 		Connection: d.worker.Connection, PeerListener: d.worker.Listeners[peerListenerName],
 		Logger: d.logger, Registerer: d.registry,
 	})
@@ -98,6 +113,10 @@ func (d *daemon) openState(ctx context.Context) error {
 	if err := d.openUnconfirmedPacks(); err != nil {
 		return err
 	}
+	d.search = search.NewService(ctx, search.Config{
+		Directory: filepath.Join(d.config.DataDirectory, "search"), MaxBytes: d.config.CacheBytes / 4,
+		Reader: d.data.Reader, IsIdle: new(processors.IdleMeter).IsIdle, Logger: d.logger,
+	})
 	d.layers, err = d.openLayers(ctx)
 	if err != nil {
 		return err
@@ -105,10 +124,11 @@ func (d *daemon) openState(ctx context.Context) error {
 	builds := checkpoint.NewBuildBudget(d.data.GetStoreProgress)
 	d.registerMetrics(builds)
 	d.hedger = staging.NewHedger(staging.HedgerConfig{
-		Stager: d.staging, RecordStored: d.control.RecordStored, Registerer: d.registry,
+		GetBundlePlan: d.staging.GetBundlePlan,
+		Stager:        d.staging, RecordStored: d.control.RecordStored, Registerer: d.registry,
 	})
 	publisher := d.newPublisher(builds)
-	reuseChecker := verify.NewReuseChecker(d.data, d.logger)
+	reuseChecker := verify.NewReuseChecker(d.data, d.control.FindSuspectPacks, d.logger)
 	hostName := d.credentials.Identity().Name
 	imports := importer.New(importer.Config{
 		HostID: d.host.Get().ID, Catalog: catalog, Publisher: publisher, Budget: builds,
@@ -121,7 +141,8 @@ func (d *daemon) openState(ctx context.Context) error {
 		MaxLayerBytes:  d.config.MaxLayerBytes,
 		MaxMountCount:  d.config.MaxMountCount,
 		Records:        d.records,
-		Leases:         mount.NewLeases(d.keeper),
+		Notes:          d.requests,
+		Leases:         d.keeper,
 		Catalog:        catalog,
 		Publisher:      verify.NewReferenceCheckingPublisher(publisher, reuseChecker),
 		Importer:       imports,
@@ -130,7 +151,7 @@ func (d *daemon) openState(ctx context.Context) error {
 		Reader:         d.data.Reader,
 		LossChecker:    d.newLossChecker(),
 		ProbeStore:     d.data.Store.Verify,
-		ObserveMount:   d.data.ObserveMount,
+		ObserveMount:   d.observeMount,
 		StartJob:       d.data.Profiles.StartJob,
 		Worker:         d.worker,
 		IsDraining:     func() bool { return d.host.Get().IsDraining },
@@ -147,7 +168,8 @@ func (d *daemon) openState(ctx context.Context) error {
 		WorkerPath: cmp.Or(d.worker.InstalledPath, d.config.WorkerCommand[0]),
 		Host:       d.host, Worker: d.worker, Keeper: d.keeper, Catalog: catalog,
 		Requests: d.requests, JobRequests: d.jobRequests, Staging: d.staging,
-		Data: d.data, Mounts: mounts, Importer: imports, Logger: d.logger, Registerer: d.registry,
+		Audit: audit.New(filepath.Join(d.config.DataDirectory, audit.FileName), d.logger),
+		Data:  d.data, Mounts: mounts, Importer: imports, Search: d.search, Logger: d.logger, Registerer: d.registry,
 	})
 	defer d.worker.ReleaseUntakenListeners()
 	return mounts.Recover(ctx)
@@ -171,7 +193,7 @@ func (d *daemon) openRequestLogs() error {
 	if err != nil {
 		return err
 	}
-	if err := d.requests.CancelRemovals(func(id string) bool { return stages[id] == record.Mounted }); err != nil {
+	if err := d.requests.CancelRemovals(func(id string) bool { return stages[id].HasPath() }); err != nil {
 		d.logger.Warn("cannot record that an interrupted unmount has not committed", "error", err)
 	}
 	d.jobRequests, err = requestlog.Open(requestlog.Config{
@@ -190,8 +212,12 @@ func (d *daemon) newPublisher(builds *checkpoint.Budget) checkpoint.Publisher {
 	uploader = checkpoint.NewCachingUploader(uploader, d.data.Disk)
 	uploader = checkpoint.NewWriteThroughUploader(uploader, d.data.Peers)
 	builder := checkpoint.NewBuilder(d.data.Reader, builds, uploader, d.hedger.IsStoreLate)
+	builder = checkpoint.NewBundlingBuilder(builder, d.hedger.ChooseBundle, d.data.Peers.IsResident)
+	builder = checkpoint.NewMergeSkippingBuilder(builder, d.data.Peers.IsResident)
 	builder = checkpoint.NewClaimingBuilder(builder, d.control.ClaimStore)
-	return checkpoint.NewPublisher(builder, d.data.Reader, d.keeper)
+	d.backlog.IsOverloaded = d.staging.IsOverloaded
+	publisher := checkpoint.NewSheddingPublisher(checkpoint.NewPublisher(builder, d.data.Reader, d.keeper), &d.backlog)
+	return announcingPublisher{publisher, d.data.Profiles}
 }
 
 func (d *daemon) openCatalog() (*checkpoint.Catalog, error) {
@@ -216,20 +242,21 @@ func (d *daemon) openCatalog() (*checkpoint.Catalog, error) {
 	keeper := lease.NewKeeper(lease.Config{
 		Service: client, HostID: d.host.Get().ID, InstanceID: instanceID, PeerAddress: peerAddress,
 		Deadline: lease.Instant(saved.SinceBoot), Grace: saved.Grace, CallTimeout: call.ControlTimeout,
-		OnChange: func() { d.mounts.Load().SignalEnforcer() },
+		OnChange: func() { d.mounts.Load().ReportLeaseChange() },
 		OnPeers: func(peers []*controlv1.Peer, removedNames []string) {
 			client.SetHostCount(len(peers))
 			d.data.SetPeers(peers, removedNames)
 		},
 		OnStoreState: d.setStoreState, OnStagingServers: d.staging.SetServers, SaveFlushBases: d.setFlushBases,
-		OnMissingPacks: d.queueMissingPacks,
-		OnRenewal: func(deadline lease.Instant, grace time.Duration) {
+		OnMissingPacks: d.queueMissingPacks, ListLastMountIDs: d.records.ListLastMountIDs,
+		OnRenewal: func(extended lease.Instant, grace time.Duration) {
 			// If this fails, the next worker only turns mounts read-only sooner than it must.
-			_ = record.SaveDeadline(deadlinePath, record.Deadline{SinceBoot: time.Duration(deadline), Grace: grace})
+			_ = record.SaveDeadline(deadlinePath, record.Deadline{SinceBoot: time.Duration(extended), Grace: grace})
 		},
 		Logger: d.logger,
 	})
-	return &checkpoint.Catalog{Keeper: keeper, Control: client}, nil
+	d.copier = d.newCopier(keeper)
+	return &checkpoint.Catalog{Keeper: keeper, Control: client, CopyPacks: d.copier.CopyPacks}, nil
 }
 
 func (d *daemon) openLayers(ctx context.Context) (*layer.Manager, error) {
@@ -237,16 +264,32 @@ func (d *daemon) openLayers(ctx context.Context) (*layer.Manager, error) {
 	if err != nil {
 		return nil, err
 	}
-	deadlineDirectory := ""
-	if d.config.UsesBPFDeadline {
-		deadlineDirectory = d.config.getRuntimePath("bpf")
+	deadlineDirectory := d.config.getDeadlineDirectory()
+	if !d.config.UsesBPFDeadline {
+		// No renewal would extend the deadlines that a crashed daemon with the other setting has left.
+		if err := deadline.Uninstall(deadlineDirectory); err != nil {
+			return nil, err
+		}
+		deadlineDirectory = ""
 	}
 	return layer.NewManager(ctx, layer.Config{
 		Directory: d.config.getLayerDirectory(), MustExist: hasMounts, CapacityBytes: d.config.MaxLayerBytes,
 		MaxHeadroomBytes: d.config.MaxLayerHeadroomBytes, InodeCount: d.config.MaxLayerInodeCount,
-		DeadlineDirectory: deadlineDirectory, OverlayDevices: d.config.getOverlayDevices(),
+		DeadlineDirectory: deadlineDirectory, RegistryDirectory: d.config.getRegistryDirectory(),
 		ReportFailure: d.stop, // The next worker recovers the filesystem.
-		ReclaimSpace:  func(byteCount int64) { d.data.Disk.Free(byteCount) },
+		ReclaimSpace:  d.reclaimSpace,
 		Logger:        d.logger, Registerer: d.registry,
 	})
+}
+
+func (d *daemon) observeMount(root tree.Entry, isFork bool) {
+	d.search.ObserveMount()
+	d.data.ObserveMount(root, isFork)
+}
+
+// reclaimSpace evicts the cache first, since a search index costs more to replace.
+func (d *daemon) reclaimSpace(byteCount int64) {
+	if missingBytes := byteCount - d.data.Disk.Free(byteCount); missingBytes > 0 {
+		d.search.Free(missingBytes)
+	}
 }

@@ -10,9 +10,9 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/nuvola-labs/tine/api/controlv1"
+	"github.com/nuvola-labs/tine/internal/format/object"
 	"github.com/nuvola-labs/tine/internal/host/unconfirmed"
-	"github.com/nuvola-labs/tine/internal/object"
-	"github.com/nuvola-labs/tine/internal/storeid"
+	"github.com/nuvola-labs/tine/internal/store/storeid"
 )
 
 const (

@@ -4,8 +4,8 @@ import (
 	"context"
 
 	"github.com/nuvola-labs/tine/api/controlv1"
-	"github.com/nuvola-labs/tine/internal/catalog"
-	"github.com/nuvola-labs/tine/internal/pack"
+	"github.com/nuvola-labs/tine/internal/format/pack"
+	"github.com/nuvola-labs/tine/internal/protocol/contract"
 )
 
 // queueMissingPacks does not block. The next renewal repeats a list that it drops.
@@ -22,7 +22,7 @@ func (d *daemon) runMissingPackStaging(ctx context.Context) {
 		select {
 		case packs := <-d.missingPacks:
 			for _, missing := range packs {
-				d.stageCachedPack(ctx, catalog.DecodePackID(missing.GetId()), uint32(missing.GetSize()))
+				d.stageCachedPack(ctx, contract.DecodePackID(missing.GetId()), uint32(missing.GetSize()))
 			}
 		case <-ctx.Done():
 			return
@@ -32,9 +32,12 @@ func (d *daemon) runMissingPackStaging(ctx context.Context) {
 
 func (d *daemon) stageCachedPack(ctx context.Context, id pack.ID, size uint32) {
 	data, isHit := d.data.Disk.Read(pack.Extent{Pack: id, Length: size}, make([]byte, size))
-	if !isHit || len(data) != int(size) {
-		return
+	if isHit && len(data) == int(size) {
+		d.stageAgain(ctx, id, data)
 	}
+}
+
+func (d *daemon) stageAgain(ctx context.Context, id pack.ID, data []byte) {
 	if _, err := d.staging.Stage(ctx, id, data, true); err != nil {
 		d.logger.Warn("cannot stage a pack that the servers have lost", "pack", id.String(), "error", err)
 	}

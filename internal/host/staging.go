@@ -3,16 +3,19 @@ package host
 import (
 	"slices"
 
+	"github.com/nuvola-labs/tine/internal/format/pack"
+	"github.com/nuvola-labs/tine/internal/host/lease"
+	"github.com/nuvola-labs/tine/internal/host/stagedcopy"
 	"github.com/nuvola-labs/tine/internal/host/verify"
-	"github.com/nuvola-labs/tine/internal/pack"
-	"github.com/nuvola-labs/tine/internal/pki"
-	"github.com/nuvola-labs/tine/internal/staging"
+	"github.com/nuvola-labs/tine/internal/protocol/pki"
+	"github.com/nuvola-labs/tine/internal/protocol/staging"
+	"github.com/nuvola-labs/tine/internal/store/cache"
 )
 
 func (d *daemon) newStagingClient() *staging.Client {
 	return staging.NewClient(staging.ClientConfig{
 		TLS:          d.credentials.NewClientConfig(pki.RoleServer),
-		GetHostCount: func() uint64 { return d.data.GetPeerCount() },
+		GetHostCount: func() uint64 { return d.data.GetPeerCount() }, GetPublicationCount: d.backlog.GetRunningCount,
 	})
 }
 
@@ -21,9 +24,26 @@ func (d *daemon) mayBeStaged(id pack.ID) bool {
 	return d.mounts.Load() != nil && d.keeper.MayBeStaged(id)
 }
 
+// addStagedPacks returns an upstream that reads this host's copies first, and the servers for a pack that has none.
+func (d *daemon) addStagedPacks(stored cache.Upstream) cache.Upstream {
+	recent := staging.NewRecentUpstream(stored, d.staging.GetRecent, func() uint64 { return d.data.GetStoreProgress() })
+	return d.copies.NewUpstream(
+		staging.Upstream{Base: recent, MayBeStaged: d.mayBeStaged, GetStaged: d.staging.GetStaged})
+}
+
+func (d *daemon) newCopier(keeper *lease.Keeper) *stagedcopy.Copier {
+	source := staging.Upstream{Base: d.data.Peers, GetStaged: d.staging.GetRecent}
+	return stagedcopy.NewCopier(stagedcopy.Config{
+		Directory: d.copies, Cache: d.data.Disk, FetchStaged: source.FetchWhole, CheckCopies: d.control.CheckCopies,
+		FetchRecent: d.staging.GetRecent, StageAgain: d.stageAgain, HasFencedMount: keeper.HasFencedLease,
+		Logger: d.logger,
+	})
+}
+
 // newLossChecker returns a checker that accepts a pack on the servers or in the store.
 func (d *daemon) newLossChecker() *verify.LossChecker {
-	stored := staging.Upstream{Base: d.data.StoreUpstream, MayBeStaged: d.mayBeStaged, GetStaged: d.staging.Get}
+	mayBeStaged := func(id pack.ID) bool { return d.copies.HasCopy(id) || d.mayBeStaged(id) }
+	stored := staging.Upstream{Base: d.data.StoreUpstream, MayBeStaged: mayBeStaged, GetStaged: d.staging.GetStaged}
 	return verify.NewLossChecker(d.data.Reader, stored, d.data.GetStoreProgress)
 }
 

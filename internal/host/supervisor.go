@@ -10,12 +10,12 @@ import (
 	"path/filepath"
 	"strconv"
 
-	"github.com/nuvola-labs/tine/internal/caller"
-	"github.com/nuvola-labs/tine/internal/errcode"
+	"github.com/nuvola-labs/tine/internal/base/errcode"
+	"github.com/nuvola-labs/tine/internal/base/processors"
 	"github.com/nuvola-labs/tine/internal/host/socket"
-	"github.com/nuvola-labs/tine/internal/layer"
-	"github.com/nuvola-labs/tine/internal/localdir"
-	"github.com/nuvola-labs/tine/internal/supervisor"
+	"github.com/nuvola-labs/tine/internal/host/supervisor"
+	"github.com/nuvola-labs/tine/internal/linux/caller"
+	"github.com/nuvola-labs/tine/internal/snapshot/localdir"
 )
 
 // The names of the listeners that the supervisor passes to each worker.
@@ -27,7 +27,11 @@ const (
 
 // Files in Config.RuntimeDirectory. They describe the workers of one FUSE connection; see connectionKeeper.Start.
 const (
-	deadlineFileName = "deadline"
+	// lowerDirectoryName is the connection's mount point.
+	lowerDirectoryName = "lower"
+	deadlineFileName   = "deadline"
+	// enforcedFileName has the last result of mount.Manager.GetEnforcedUntil, as a record.Deadline.
+	enforcedFileName = "enforced"
 	// sealedFileName exists once no overlay of an earlier connection is mounted.
 	sealedFileName = "sealed"
 	// stoppingFileName tells a worker that no other will follow it.
@@ -65,25 +69,31 @@ func RunSupervisor(ctx context.Context, config Config) error {
 	if config.PeerListenAddress == "" {
 		return errcode.InvalidArgument.Errorf("the host needs an address on which to listen for peers")
 	}
+	warnOfSmallHashTables(config.Logger)
 	runCtx, stop := context.WithCancel(context.WithoutCancel(ctx))
 	defer stop()
+	go processors.RunSysmonSlack(runCtx)
 	defer context.AfterFunc(ctx, func() {
 		if err := os.WriteFile(config.getRuntimePath(stoppingFileName), nil, 0o600); err != nil {
 			config.Logger.Error("the worker will leave its mounts attached", "error", err)
 		}
 		stop()
 	})()
-	watchdog := &graceWatchdog{config: &config, sealer: layer.Sealer{
-		Directory: config.getLayerDirectory(), OverlayDevices: config.getOverlayDevices(),
-	}}
-	defer watchdog.sealer.Close()
+	enforcer := &supervisorEnforcer{config: &config, layers: config.newEnforcer()}
+	defer enforcer.layers.Close()
+	releaseMountDirectory := func() {}
+	defer func() { releaseMountDirectory() }()
+	listen := func() (map[string]net.Listener, error) {
+		releaseMountDirectory = config.prepareMountDirectory()
+		return openListeners(ctx, &config)
+	}
 	return supervisor.Run(runCtx, supervisor.Config{
 		DataDirectory: config.DataDirectory,
-		MountPoint:    config.getRuntimePath("lower"),
+		MountPoint:    config.getRuntimePath(lowerDirectoryName),
 		WorkerCommand: config.WorkerCommand,
-		Listen:        func() (map[string]net.Listener, error) { return openListeners(ctx, &config) },
+		Listen:        listen,
 		Keeper:        connectionKeeper{&config},
-		Watchdog:      watchdog,
+		Enforcer:      enforcer,
 		Logger:        config.Logger,
 	})
 }

@@ -7,20 +7,22 @@ import (
 	"os"
 	"os/signal"
 	"strconv"
+	"sync"
 	"sync/atomic"
 	"time"
 
 	"golang.org/x/sys/unix"
 
-	"github.com/nuvola-labs/tine/internal/failpoint"
-	"github.com/nuvola-labs/tine/internal/host/call"
+	"github.com/nuvola-labs/tine/internal/base/failpoint"
+	"github.com/nuvola-labs/tine/internal/base/tick"
+	"github.com/nuvola-labs/tine/internal/host/layer"
+	"github.com/nuvola-labs/tine/internal/host/layer/overlay"
+	"github.com/nuvola-labs/tine/internal/host/layer/writers/deadline"
+	"github.com/nuvola-labs/tine/internal/host/lease"
 	"github.com/nuvola-labs/tine/internal/host/mount"
+	"github.com/nuvola-labs/tine/internal/host/read/lowerfs/fusedev"
 	"github.com/nuvola-labs/tine/internal/host/record"
-	"github.com/nuvola-labs/tine/internal/layer"
-	"github.com/nuvola-labs/tine/internal/layer/volume"
-	"github.com/nuvola-labs/tine/internal/lease"
-	"github.com/nuvola-labs/tine/internal/lowerfs/fusedev"
-	"github.com/nuvola-labs/tine/internal/supervisor"
+	"github.com/nuvola-labs/tine/internal/host/supervisor"
 )
 
 const (
@@ -43,8 +45,8 @@ type watchdogProcess struct {
 	// token is the content of watchdogFileName until another supervisor starts.
 	token         string
 	supervisorPID int
-	// sealed is the last deadline that it has kept, or nil.
-	sealed *record.Deadline
+	// enforced is the last deadline that it has kept, or nil.
+	enforced *record.Deadline
 }
 
 // The watchdog is this program again, which must act as one whatever its main function is.
@@ -58,8 +60,8 @@ func init() {
 	}
 }
 
-// run returns once the supervisor is dead, and its mounts are gone, in the care of another supervisor, or sealed and
-// without their connection. SIGTERM, as from a shutdown, makes it seal those of a dead supervisor at once.
+// run returns once the supervisor is dead, and its mounts are gone, in the care of another supervisor, or read-only and
+// without their connection. SIGTERM, as from a shutdown, makes those of a dead supervisor read-only at once.
 func (w *watchdogProcess) run() {
 	signal.Ignore(unix.SIGHUP, unix.SIGINT, unix.SIGPIPE)
 	termination, stop := signal.NotifyContext(context.Background(), unix.SIGTERM)
@@ -70,37 +72,46 @@ func (w *watchdogProcess) run() {
 		}
 	}()
 	_ = unix.SetNonblock(unix.Stdin, true) // It is a pipe.
-	// A seal can wait for a job that waits for the connection, so the timeout has its own goroutine.
+	// A switch can wait for a job that waits for the connection, so the timeout has its own goroutine.
 	var isReleased atomic.Bool
+	releaseConnection := sync.OnceFunc(func() {
+		fusedev.ReleaseHeldConnection(w.config.getRuntimePath(lowerDirectoryName), w.hasSuccessor)
+	})
+	defer releaseConnection()
 	go func() {
 		waitForHangup(unix.Stdin, -1)
 		if !failpoint.Enabled("zero-connection-timeout") {
-			call.Sleep(termination, connectionTimeout)
+			tick.Sleep(termination, connectionTimeout)
 		}
 		failpoint.Pause("connection-timeout")
-		fusedev.CloseHeldFiles()
+		releaseConnection()
 		isReleased.Store(true)
 	}()
-	sealer := &layer.Sealer{Directory: w.config.getLayerDirectory(), OverlayDevices: w.config.getOverlayDevices()}
-	w.watchSupervisor(sealer)
-	var warnings *layer.WarningRecorder
-	for ; w.isResponsible(sealer); time.Sleep(watchdogInterval) {
-		if warnings == nil {
-			warnings = w.openWarningRecorder(sealer)
-		} else {
-			warnings.Record()
-		}
-		if w.sealIfDue(sealer, termination.Err() != nil) && isReleased.Load() {
+	enforcer := w.config.newEnforcer()
+	w.watchSupervisor(enforcer)
+	for ; w.isResponsible(enforcer); time.Sleep(watchdogInterval) {
+		failpoint.Pause("watchdog-after-crash")
+		if w.enforceIfDue(enforcer, termination.Err() != nil) && isReleased.Load() {
+			w.releaseOverlays(enforcer)
 			break
 		}
 	}
-	if warnings != nil {
-		warnings.Close()
+}
+
+// releaseOverlays lets the overlays end with their last user, once they are read-only and have no connection.
+// Otherwise the registry would keep the data directory's disk busy.
+func (w *watchdogProcess) releaseOverlays(enforcer *layer.Enforcer) {
+	isDue := func() bool { return w.isResponsible(enforcer) }
+	err := supervisor.RunWithoutWorker(w.config.DataDirectory, w.supervisorPID, isDue, func() error {
+		return overlay.UnpinRegistry(enforcer.RegistryDirectory)
+	})
+	if err != nil {
+		slog.Warn("the overlays stay in the registry until the next start", "error", err)
 	}
 }
 
 // watchSupervisor keeps the deadline whenever the supervisor is silent, and returns once that is dead.
-func (w *watchdogProcess) watchSupervisor(sealer *layer.Sealer) {
+func (w *watchdogProcess) watchSupervisor(enforcer *layer.Enforcer) {
 	buffer := make([]byte, os.Getpagesize())
 	// Time is counted in checks, so that a pause of the whole machine is not held against the supervisor.
 	for missedCount := 0; !waitForHangup(unix.Stdin, watchdogInterval); {
@@ -108,30 +119,10 @@ func (w *watchdogProcess) watchSupervisor(sealer *layer.Sealer) {
 		if length, _ := unix.Read(unix.Stdin, buffer); length > 0 { // It is -1 without a heartbeat.
 			missedCount = 0
 		}
-		if missedCount == maxMissedHeartbeatCount+1 {
-			sealer.TrackOverlays() // An overlay may be unmounted before the seal is due.
-		}
 		if missedCount > maxMissedHeartbeatCount {
-			w.sealIfDue(sealer, false)
+			w.enforceIfDue(enforcer, false)
 		}
 	}
-}
-
-// openWarningRecorder returns nil if a Manager may be running or starting.
-func (w *watchdogProcess) openWarningRecorder(sealer *layer.Sealer) (warnings *layer.WarningRecorder) {
-	defer failpoint.Pause("watchdog-after-crash")
-	if volume.CanAbortOnDataError() {
-		return &layer.WarningRecorder{} // An open volume would only keep its disk from being unmounted.
-	}
-	isDue := func() bool { return w.isResponsible(sealer) }
-	err := supervisor.SealFromOutside(w.config.DataDirectory, w.supervisorPID, isDue, func() (err error) {
-		warnings, err = layer.OpenWarningRecorder(context.Background(), sealer.Directory)
-		return err
-	})
-	if warnings != nil && err != nil {
-		slog.Error("a failed write to the layers' disk may leave no record", "error", err)
-	}
-	return warnings
 }
 
 // waitForHangup reports whether pipe has lost its last writer within timeout, which is unlimited if it is negative.
@@ -147,37 +138,65 @@ func waitForHangup(pipe int, timeout time.Duration) bool {
 	}
 }
 
-func (w *watchdogProcess) isResponsible(sealer *layer.Sealer) bool {
-	token, _ := os.ReadFile(w.config.getRuntimePath(watchdogFileName)) // No token is empty.
-	return string(token) == w.token && sealer.TrackOverlays()
+func (w *watchdogProcess) isResponsible(enforcer *layer.Enforcer) bool {
+	return w.hasToken() && enforcer.HasOverlays()
 }
 
-// sealIfDue reports whether the latest deadline has been kept. isForced makes it due at once.
-func (w *watchdogProcess) sealIfDue(sealer *layer.Sealer, isForced bool) bool {
+// hasSuccessor reports whether another supervisor runs, or has run, since the death of this process's own.
+func (w *watchdogProcess) hasSuccessor() bool {
+	// The dead supervisor's lock can outlast its pipe, but not its role as the parent.
+	deadline := time.Now().Add(supervisorExitTimeout)
+	for unix.Getppid() == w.supervisorPID && time.Now().Before(deadline) {
+		time.Sleep(time.Millisecond)
+	}
+	return supervisor.IsRunning(w.config.DataDirectory) || !w.hasToken()
+}
+
+func (w *watchdogProcess) hasToken() bool {
+	token, _ := os.ReadFile(w.config.getRuntimePath(watchdogFileName)) // No token is empty.
+	return string(token) == w.token
+}
+
+// isWorkerOverdue reports whether the worker has let the time pass for which it had promised to make the mounts
+// read-only.
+func (w *watchdogProcess) isWorkerOverdue() bool {
+	enforced := record.LoadDeadline(w.config.getRuntimePath(enforcedFileName))
+	if enforced == (record.Deadline{}) { // The read may have overlapped a write.
+		time.Sleep(time.Millisecond)
+		enforced = record.LoadDeadline(w.config.getRuntimePath(enforcedFileName))
+	}
+	return lease.Instant(enforced.SinceBoot).GetRemaining() <= 0
+}
+
+// enforceIfDue reports whether the latest deadline has been kept. isForced makes it due at once.
+func (w *watchdogProcess) enforceIfDue(enforcer *layer.Enforcer, isForced bool) bool {
 	saved := record.LoadDeadline(w.config.getRuntimePath(deadlineFileName))
-	if w.sealed != nil && *w.sealed == saved {
+	if w.enforced != nil && *w.enforced == saved {
 		return true
 	}
 	lead := mount.GetMaxOverdueLead(saved.Grace)
-	// The BPF programs keep the deadline itself, and leave only stores through mappings to the seal.
-	if pinned, _ := os.ReadDir(w.config.getRuntimePath("bpf")); len(pinned) > 0 {
+	// The BPF programs keep the deadline itself, and leave only stores through mappings to the switch.
+	if deadline.IsInstalled(enforcer.DeadlineDirectory) {
 		lead = 0
 	}
-	if !isForced && lease.Instant(saved.SinceBoot).GetRemaining() > lead || !w.isResponsible(sealer) {
+	if !isForced && lease.Instant(saved.SinceBoot).GetRemaining() > lead || !w.isResponsible(enforcer) {
 		return false
 	}
-	isDue := func() bool { return w.isResponsible(sealer) }
-	err := supervisor.SealFromOutside(w.config.DataDirectory, w.supervisorPID, isDue, func() error {
+	if !w.isWorkerOverdue() && supervisor.HasRunningWorker(w.config.DataDirectory, w.supervisorPID) {
+		return false // No process could start another worker to serve reads.
+	}
+	isDue := func() bool { return w.isResponsible(enforcer) }
+	err := supervisor.RunWithoutWorker(w.config.DataDirectory, w.supervisorPID, isDue, func() error {
 		defer slog.Warn("the grace window has ended while the host daemon is dead or stopped; its mounts are read-only",
 			"is_forced", isForced)
-		defer sealer.Close()
-		return sealer.Seal(context.Background())
+		defer enforcer.Close()
+		return enforcer.SetAllReadOnly(context.Background())
 	})
 	if errors.Is(err, unix.EWOULDBLOCK) {
 		return false
 	} else if err != nil {
 		slog.Error("mounts may stay writable past the grace window", "error", err)
 	}
-	w.sealed = &saved
+	w.enforced = &saved
 	return true
 }

@@ -9,15 +9,16 @@ import (
 	"net/http"
 	"net/http/pprof"
 	"os"
+	"runtime"
 	"sync"
 
 	"github.com/prometheus/client_golang/prometheus"
 
 	"github.com/nuvola-labs/tine/api/controlv1"
-	"github.com/nuvola-labs/tine/internal/control"
-	"github.com/nuvola-labs/tine/internal/failpoint"
-	"github.com/nuvola-labs/tine/internal/pki"
-	"github.com/nuvola-labs/tine/internal/supervisor"
+	"github.com/nuvola-labs/tine/internal/base/failpoint"
+	"github.com/nuvola-labs/tine/internal/host/supervisor"
+	"github.com/nuvola-labs/tine/internal/protocol/control"
+	"github.com/nuvola-labs/tine/internal/protocol/pki"
 )
 
 // These files, in the runtime directory, hold the last usable certificates and key, and those for the store.
@@ -38,6 +39,7 @@ func RunWorker(ctx context.Context, config Config) error {
 	config.CacheBytes = cmp.Or(config.CacheBytes, DefaultCacheBytes)
 	config.MaxLayerBytes = cmp.Or(config.MaxLayerBytes, DefaultMaxLayerBytes)
 	config.MaxMountCount = cmp.Or(config.MaxMountCount, DefaultMaxMountCount)
+	defer runtime.KeepAlive(allocateBallast())
 	worker, err := supervisor.Inherit()
 	if err != nil {
 		return err
@@ -79,11 +81,15 @@ func RunWorker(ctx context.Context, config Config) error {
 	d.control.SetState(d.records.LoadControlState(d.host.Get().ClusterID))
 	background.Go(func() { d.keeper.Run(lifetime) })
 	background.Go(func() { d.control.RunStateSaver(lifetime, d.saveControlState) })
+	background.Go(func() { d.data.ReplicateHints(lifetime, d.control.ListHintServers) })
+	background.Go(func() { d.runHeadVerifier(lifetime) })
 	background.Go(func() { d.runStoreVerifier(lifetime) })
 	background.Go(func() { d.unconfirmed.Run(lifetime) })
 	background.Go(func() { d.staging.Run(lifetime) })
 	background.Go(func() { d.runMissingPackStaging(lifetime) })
+	background.Go(func() { d.copier.Run(lifetime) })
 	background.Go(func() { d.hedger.Run(lifetime) })
+	background.Go(func() { d.runEnforcementRecorder(lifetime) })
 	err = d.serveAPI(ctx)
 	d.service.ShutDown(untilExit)
 	if _, statErr := os.Stat(config.getRuntimePath(stoppingFileName)); statErr == nil {
@@ -94,6 +100,7 @@ func RunWorker(ctx context.Context, config Config) error {
 	stop(nil)
 	background.Wait()
 	d.service.Mounts.Wait()
+	d.search.Wait()
 	return errors.Join(err, d.layers.Close(), d.requests.Close(), d.jobRequests.Close())
 }
 
@@ -121,6 +128,7 @@ func (d *daemon) serveAPI(ctx context.Context) error {
 	mux := d.newMonitoringMux()
 	mux.Handle(d.service.NewOperatorHandler(operatorGID))
 	mux.HandleFunc("/debug/pprof/", pprof.Index)
+	d.serveJobResources(mux)
 	mux.HandleFunc("/debug/pprof/profile", pprof.Profile)
 	mux.HandleFunc("/debug/pprof/trace", pprof.Trace)
 	servers := map[*http.ServeMux]net.Listener{mux: d.worker.Listeners[apiListenerName]}
@@ -135,7 +143,8 @@ func (d *daemon) serveAPI(ctx context.Context) error {
 	if err := d.host.RaiseFormatVersion(); err != nil {
 		d.logger.Error("an older release could still open the data directory, until the next start", "error", err)
 	}
-	failures := make(chan error, len(servers))
+	failures := make(chan error, len(servers)+1)
+	go func() { failures <- fmt.Errorf("serve gateways: %w", d.service.ServeGateways(d.data.Gateways)) }()
 	for handler, listener := range servers {
 		go func() { failures <- fmt.Errorf("serve %s: %w", listener.Addr(), d.service.Serve(handler, listener)) }()
 	}

@@ -1,6 +1,7 @@
 package server
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"path"
@@ -10,16 +11,18 @@ import (
 
 	"connectrpc.com/connect"
 
-	"github.com/nuvola-labs/tine/internal/catalog"
-	"github.com/nuvola-labs/tine/internal/consensus"
-	"github.com/nuvola-labs/tine/internal/control"
-	"github.com/nuvola-labs/tine/internal/errcode"
-	"github.com/nuvola-labs/tine/internal/storeid"
+	"github.com/nuvola-labs/tine/internal/base/errcode"
+	"github.com/nuvola-labs/tine/internal/protocol/access"
+	"github.com/nuvola-labs/tine/internal/protocol/contract"
+	"github.com/nuvola-labs/tine/internal/protocol/control"
+	"github.com/nuvola-labs/tine/internal/server/consensus"
+	"github.com/nuvola-labs/tine/internal/store/storeid"
 )
 
 const (
 	// A renewal waits for every admitted command to be applied, so this limit also bounds its latency.
 	defaultMaxConcurrentCommands = 512
+	maxConcurrentListings        = 1024
 	// queueFactor is the length of a queue in multiples of its limit on concurrent calls.
 	queueFactor = 8
 	// maxQueueDelay is how long a call may queue. It is well below the client's timeout for a try.
@@ -34,6 +37,8 @@ type limiter struct {
 	slots          chan struct{}
 	queueLength    atomic.Int64
 	maxQueueLength int64
+	// fullAt is when a call last found no free slot, or nil.
+	fullAt atomic.Pointer[time.Time]
 }
 
 func newLimiter(concurrency, maxQueueLength int) *limiter {
@@ -50,6 +55,7 @@ func (l *limiter) acquireSlot(ctx context.Context) error {
 		return nil
 	default:
 	}
+	l.fullAt.Store(new(time.Now()))
 	defer l.queueLength.Add(-1)
 	if l.queueLength.Add(1) > l.maxQueueLength {
 		return errOverloaded
@@ -67,9 +73,15 @@ func (l *limiter) acquireSlot(ctx context.Context) error {
 
 func (l *limiter) releaseSlot() { <-l.slots }
 
+// isSaturated reports whether calls queue, or one has found no free slot within retryAfter.
+func (l *limiter) isSaturated() bool {
+	fullAt := l.fullAt.Load()
+	return l.queueLength.Load() > 0 || (fullAt != nil && time.Since(*fullAt) < retryAfter)
+}
+
 // admission gives each class of calls its own capacity, so that no class can starve another.
 type admission struct {
-	renewals, reconciliations, commands, reads, confirmations, waits, operations *limiter
+	renewals, reconciliations, commands, reads, listings, confirmations, waits, events, operations *limiter
 }
 
 func newAdmission(maxConcurrentCommands int) *admission {
@@ -80,26 +92,35 @@ func newAdmission(maxConcurrentCommands int) *admission {
 		reconciliations: newLimiter(128, 8192),
 		commands:        newLimiter(maxConcurrentCommands, queueFactor*maxConcurrentCommands),
 		reads:           newLimiter(256, queueFactor*256),
-		operations:      newLimiter(16, queueFactor*16),
+		// These wait for one of the few slots of listings.scanSlots.
+		listings:   newLimiter(maxConcurrentListings, 2*maxConcurrentListings),
+		operations: newLimiter(16, queueFactor*16),
 		// These wait for the store, and must not delay the reads of the catalog.
 		confirmations: newLimiter(256, queueFactor*256),
 		waits:         newLimiter(256, queueFactor*256),
+		// A reader of events has one call in flight, which mostly waits.
+		events: newLimiter(4096, 4096),
 	}
 }
 
 func (a *admission) getLimiter(method string) *limiter {
 	switch method {
-	case "Renew":
+	case "Renew", "GetFleet":
 		return a.renewals
+	case "ListEvents":
+		return a.events
 	case "WaitForStored":
 		return a.waits
 	case "Reconcile", "RegisterStaging":
 		return a.reconciliations
-	case "ConfirmLease", "LookupRequest", "Resolve", "ListCheckpoints", "ListWorkspaces", "ListRetained":
+	case "ConfirmLease", "LookupRequest", "Resolve", "FindRoute", "GetReadIndex", "FindSuspectPacks":
 		return a.reads
+	case "ListCheckpoints", "ListWorkspaces", "ListRetained", "DeleteMatching", "PlanRetention":
+		return a.listings
 	case "ConfirmPack", "FindProbe", "ConfirmCheckpoint", "ClaimStore":
 		return a.confirmations
-	case "Collect", "SetCollection", "GetClusterStatus", "RemoveHost", "AddServer", "RemoveServer", "Backup":
+	case "Collect", "SetCollection", "GetClusterStatus", "RemoveHost", "AddServer", "RemoveServer", "Backup",
+		"RevokeToken", "SetRetention", "ListRetention":
 		return a.operations
 	default:
 		return a.commands
@@ -113,6 +134,11 @@ func (s *server) interceptCall(next connect.UnaryFunc) connect.UnaryFunc {
 		if method == "GetLeader" {
 			return next(ctx, request)
 		}
+		grant, err := access.ReadHeader(request.Header())
+		if err := cmp.Or(err, checkRole(ctx, method)); err != nil {
+			return nil, errcode.ToConnect(err)
+		}
+		ctx = access.WithGrant(ctx, grant)
 		start := time.Now()
 		response, err := s.admitCall(ctx, s.admission.getLimiter(method), request, next)
 		if err == nil {
@@ -121,18 +147,17 @@ func (s *server) interceptCall(next connect.UnaryFunc) connect.UnaryFunc {
 		}
 		converted := errcode.ToConnect(err)
 		code := string(errcode.Classify(err))
-		if _, isNotLeader := errors.AsType[*consensus.NotLeaderError](err); isNotLeader || s.isWrongCatalog(err) {
+		switch _, isNotLeader := errors.AsType[*consensus.NotLeaderError](err); {
+		case isNotLeader || s.isWrongCatalog(err):
 			converted.Meta().Set(control.NotLeaderHeader, "1")
 			code = "not_leader"
-		} else if errors.Is(err, catalog.ErrHostRemoved) {
+		case errors.Is(err, contract.ErrHostRemoved):
 			converted.Meta().Set(control.HostRemovedHeader, "1")
-		} else if errors.Is(err, errOverloaded) {
+		case errors.Is(err, errOverloaded):
 			converted.Meta().Set(control.RetryAfterHeader, strconv.FormatInt(retryAfter.Milliseconds(), 10))
 			code = "overloaded"
-		} else if errors.Is(err, errStoreFailure) || errors.Is(err, storeid.ErrNoStoreID) {
+		case errors.Is(err, errStoreFailure) || errors.Is(err, storeid.ErrNoStoreID):
 			converted.Meta().Set(control.StoreFailureHeader, "1")
-		} else if stale, isStale := errors.AsType[*catalog.StaleTryError](err); isStale {
-			s.describeRejection(ctx, stale, converted.Meta())
 		}
 		s.metrics.callSeconds.WithLabelValues(method, code).Observe(time.Since(start).Seconds())
 		return nil, converted
@@ -142,22 +167,34 @@ func (s *server) interceptCall(next connect.UnaryFunc) connect.UnaryFunc {
 func (s *server) admitCall(
 	ctx context.Context, l *limiter, request connect.AnyRequest, next connect.UnaryFunc,
 ) (connect.AnyResponse, error) {
-	if leadership, _ := s.node.GetLeadership(); !leadership.IsLeader {
+	leadership, _ := s.node.GetLeadership()
+	if !leadership.IsLeader && !isServedByFollowers(request) {
 		return nil, &consensus.NotLeaderError{Leader: leadership.Leader}
+	}
+	if name := getHostName(ctx); name != "" {
+		if err := control.CheckProtocolVersion(name, request.Header()); err != nil {
+			return nil, newEarlyRejection(request.Header(), err)
+		}
 	}
 	if err := l.acquireSlot(ctx); err != nil {
 		return nil, err
 	}
 	defer l.releaseSlot()
-	if err := s.checkCatalogVersion(ctx, request.Header()); err != nil {
-		return nil, err
+	if leadership.IsLeader {
+		if err := s.checkCatalogVersion(ctx, request.Header()); err != nil {
+			return nil, err
+		}
 	}
 	response, err := next(ctx, request)
+	if err == nil && !leadership.IsLeader {
+		err = s.checkCatalogVersion(ctx, request.Header()) // A follower has caught up only by now.
+	}
 	if err != nil {
 		return nil, err
 	}
 	version, _ := s.node.GetVersion() // It is zero after the replica has closed, and the client ignores that.
-	control.CatalogVersion(version).WriteHeader(response.Header())
+	served := control.CatalogVersion{Generation: version.Generation, CommandIndex: version.CommandIndex}
+	served.WriteHeader(response.Header())
 	if l == s.admission.renewals {
 		control.WriteMembers(response.Header(), s.listMembers())
 	}

@@ -14,6 +14,7 @@ func TestLimiterBoundsItsQueueInLengthAndTime(t *testing.T) {
 		l := newLimiter(1, 2)
 		results := make(chan error, 2)
 		require.NoError(t, l.acquireSlot(t.Context()))
+		require.False(t, l.isSaturated())
 		for range 2 {
 			go func() { results <- l.acquireSlot(t.Context()) }()
 		}
@@ -21,10 +22,12 @@ func TestLimiterBoundsItsQueueInLengthAndTime(t *testing.T) {
 		start := time.Now()
 		require.ErrorIs(t, l.acquireSlot(t.Context()), errOverloaded)
 		require.Zero(t, time.Since(start))
+		require.True(t, l.isSaturated())
 		l.releaseSlot()
 		require.NoError(t, <-results)
 		require.ErrorIs(t, <-results, errOverloaded)
 		require.Equal(t, maxQueueDelay, time.Since(start))
+		require.False(t, l.isSaturated())
 
 		l.releaseSlot()
 		expired, cancel := context.WithCancel(t.Context())

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -11,10 +12,12 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/nuvola-labs/tine/api/controlv1"
-	"github.com/nuvola-labs/tine/internal/catalog"
-	"github.com/nuvola-labs/tine/internal/catalog/catalogv1"
-	"github.com/nuvola-labs/tine/internal/failpoint"
-	"github.com/nuvola-labs/tine/internal/gc"
+	"github.com/nuvola-labs/tine/internal/base/failpoint"
+	"github.com/nuvola-labs/tine/internal/base/tick"
+	"github.com/nuvola-labs/tine/internal/protocol/naming"
+	"github.com/nuvola-labs/tine/internal/server/catalog"
+	"github.com/nuvola-labs/tine/internal/server/catalog/catalogv1"
+	"github.com/nuvola-labs/tine/internal/server/gc"
 	"github.com/nuvola-labs/tine/internal/store"
 )
 
@@ -114,13 +117,13 @@ func waitForAudits[Request any](
 		}
 		// The audit result of a corrupt checkpoint holds until another audit has ended.
 		if err != nil && !checkpoint.GetCorrupt() {
-			return fmt.Errorf("audit %s after the restore of the catalog: %w", catalog.FormatRef(checkpoint), err)
+			return fmt.Errorf("audit %s after the restore of the catalog: %w", naming.FormatRef(checkpoint), err)
 		}
 	}
 	return nil
 }
 
-// runAudits audits every checkpoint from before the last restore, and those that calls request, until ctx ends.
+// runAudits audits the checkpoints from before the last restore, and those that calls request, until ctx ends.
 func (s *server) runAudits(ctx context.Context) {
 	ctx, cancel := context.WithCancel(ctx)
 	var workers sync.WaitGroup
@@ -129,11 +132,12 @@ func (s *server) runAudits(ctx context.Context) {
 	for range maxConcurrentAudits {
 		workers.Go(func() { s.runRequestedAudits(ctx) })
 	}
+	survey := s.collector.NewSurvey()
 	s.retryTask(ctx, "audit the restored checkpoints", func() error {
 		if err := s.rollBackAll(ctx); err != nil {
 			return err
 		}
-		return s.auditAll(store.WithClass(ctx, store.ClassCollection))
+		return s.auditSuspects(store.WithClass(ctx, store.ClassCollection), survey)
 	})
 	s.repeatCorruptAudits(store.WithClass(ctx, store.ClassCollection))
 	<-ctx.Done()
@@ -147,7 +151,7 @@ func (s *server) repeatCorruptAudits(ctx context.Context) {
 			s.audits.isFinished.Store(true)
 			return
 		}
-		if !sleep(ctx, pause) {
+		if !tick.Sleep(ctx, pause) {
 			return
 		}
 		start := time.Now()
@@ -186,21 +190,49 @@ func (s *server) runRequestedAudits(ctx context.Context) {
 	}
 }
 
-func (s *server) auditAll(ctx context.Context) error {
+// auditSuspects traces the checkpoints of the workspaces that survey suspects. The cursor passes the others as intact.
+func (s *server) auditSuspects(ctx context.Context, survey *gc.Survey) error {
 	failpoint.Pause("server-before-audit")
-	for {
+	cluster, err := readLatest(ctx, s, (*catalog.Reader).GetCluster)
+	if err != nil || cluster.GetAuditCursor() == nil {
+		return err
+	}
+	if err := s.prepareAudit(ctx); err != nil {
+		return err
+	}
+	suspects, err := survey.FindSuspects(ctx)
+	for err == nil {
+		var page []*controlv1.Checkpoint
 		var cursor *controlv1.CheckpointID
-		page, err := readLatest(ctx, s, func(reader *catalog.Reader) (page []*controlv1.Checkpoint, err error) {
-			page, cursor, err = reader.ListUnaudited(auditPageSize)
-			return page, err
+		cursor, err = readLatest(ctx, s, func(reader *catalog.Reader) (next *controlv1.CheckpointID, err error) {
+			page, next, err = reader.ListUnaudited(auditPageSize)
+			return next, err
 		})
 		if err != nil || cursor == nil {
 			return err
 		}
-		if _, err := s.auditCheckpoints(ctx, page, cursor); err != nil {
-			return err
+		page = slices.DeleteFunc(page, func(checkpoint *controlv1.Checkpoint) bool {
+			return suspects.FindNext(checkpoint.GetWorkspaceId()) != checkpoint.GetWorkspaceId()
+		})
+		if nextID := suspects.FindNext(cursor.GetWorkspaceId()); nextID != cursor.GetWorkspaceId() {
+			cursor = &controlv1.CheckpointID{WorkspaceId: nextID}
 		}
+		_, err = s.auditCheckpoints(ctx, page, cursor)
 	}
+	return err
+}
+
+// prepareAudit returns nil once a pack that is found in the store stays there.
+func (s *server) prepareAudit(ctx context.Context) error {
+	// In another store every pack would look missing, or a pack that the cluster has lost would look present.
+	if err := s.store.Verify(ctx); err != nil {
+		return err
+	}
+	// An earlier catalog could otherwise delete a pack that the audit has found.
+	if err := s.ensureRestoreRecorded(ctx); err != nil {
+		return err
+	}
+	return s.ensurePendingDeletionsCopied(ctx)
 }
 
 // auditCheckpoints commits an audit result for each of checkpoints, and cursor unless that is nil.
@@ -212,15 +244,7 @@ func (s *server) auditCheckpoints(
 	if err != nil {
 		return nil, err
 	}
-	// In another store every pack would look missing, or a pack that the cluster has lost would look present.
-	if err := s.store.Verify(ctx); err != nil {
-		return nil, err
-	}
-	// An earlier catalog could otherwise delete a pack that the audit has found.
-	if err := s.ensureRestoreRecorded(ctx); err != nil {
-		return nil, err
-	}
-	if err := s.ensurePendingDeletionsCopied(ctx); err != nil {
+	if err := s.prepareAudit(ctx); err != nil {
 		return nil, err
 	}
 	corruptions = make([]error, len(checkpoints))
@@ -240,10 +264,12 @@ func (s *server) auditCheckpoints(
 		id := &controlv1.CheckpointID{WorkspaceId: checkpoint.GetWorkspaceId(), Sequence: checkpoint.GetSequence()}
 		if corruptions[index] == nil {
 			record.Intact = append(record.Intact, id)
-		} else if !checkpoint.GetCorrupt() {
-			record.Corrupt = append(record.Corrupt, id)
+			continue
+		}
+		record.Corrupt = append(record.Corrupt, id)
+		if !checkpoint.GetCorrupt() {
 			s.config.Logger.Error("a restored checkpoint has lost packs",
-				"checkpoint", catalog.FormatRef(checkpoint), "error", corruptions[index])
+				"checkpoint", naming.FormatRef(checkpoint), "error", corruptions[index])
 		}
 	}
 	operation := &catalogv1.Command_RecordAudit{RecordAudit: record}

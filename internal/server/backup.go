@@ -12,9 +12,9 @@ import (
 	"google.golang.org/protobuf/types/known/timestamppb"
 
 	"github.com/nuvola-labs/tine/api/controlv1"
-	"github.com/nuvola-labs/tine/internal/backup"
-	"github.com/nuvola-labs/tine/internal/catalog"
-	"github.com/nuvola-labs/tine/internal/errcode"
+	"github.com/nuvola-labs/tine/internal/base/errcode"
+	"github.com/nuvola-labs/tine/internal/server/backup"
+	"github.com/nuvola-labs/tine/internal/server/catalog"
 )
 
 const (
@@ -46,7 +46,7 @@ func (s *server) createBackupBeforeDeadline(ctx context.Context) (*backup.Manife
 		ctx, cancel = context.WithDeadline(ctx, deadline.Add(-min(time.Until(deadline)/4, backupReplyMargin)))
 		defer cancel()
 	}
-	manifest, err := s.createBackup(ctx)
+	manifest, err := s.createBackup(ctx, s.writeFullBackup)
 	if err != nil && ctx.Err() != nil {
 		return nil, errcode.Unavailable.Errorf("the backup, or an earlier one that it waits for, has not ended within "+
 			"the call's timeout: %w: %s", errStoreFailure, err.Error())
@@ -69,7 +69,7 @@ func (s *server) acquireBackupSlot(ctx context.Context) (release func(), err err
 	}
 }
 
-func (s *server) createBackup(ctx context.Context) (*backup.Manifest, error) {
+func (s *server) createBackup(ctx context.Context, produce backup.Producer) (*backup.Manifest, error) {
 	release, err := s.acquireBackupSlot(ctx)
 	if err != nil {
 		return nil, err
@@ -89,8 +89,12 @@ func (s *server) createBackup(ctx context.Context) (*backup.Manifest, error) {
 	if err != nil {
 		return nil, err
 	}
-	manifest, err := s.getBackups().Create(ctx, func(ctx context.Context, writer io.Writer) error {
-		return s.writeBackup(ctx, writer, beginIndex)
+	backups := s.getBackups()
+	manifest, err := backups.Create(ctx, func(ctx context.Context, next *backup.Manifest, writer io.Writer) error {
+		if err := produce(ctx, next, writer); err != nil {
+			return err
+		}
+		return s.prepareManifest(ctx, beginIndex)
 	})
 	if err == nil {
 		err = s.confirmBackup(ctx, manifest)
@@ -106,10 +110,12 @@ func (s *server) createBackup(ctx context.Context) (*backup.Manifest, error) {
 		return nil, err
 	}
 	s.metrics.backupTime.Set(float64(manifest.CreatedAt.Unix()))
-	s.config.Logger.Info("backed up the catalog", "backup", manifest.Name, "bytes", manifest.Size)
+	s.config.Logger.Info("backed up the catalog", "backup", manifest.Name, "bytes", manifest.Size,
+		"is_incremental", manifest.Log != nil)
 	if err := s.getBackups().Prune(ctx, s.config.BackupCount); err != nil {
 		s.config.Logger.Warn("cannot delete old backups", "error", err)
 	}
+	s.pruneLogInSlot(ctx)
 	if err := s.getBackups().PruneDeletions(ctx, time.Now()); err != nil {
 		s.config.Logger.Warn("cannot delete old records of pending deletions", "error", err)
 	}
@@ -125,12 +131,28 @@ func (s *server) confirmBackup(ctx context.Context, manifest *backup.Manifest) e
 	return s.confirmKey(ctx, s.getBackups().GetManifestKey(manifest.Name))
 }
 
-// writeBackup returns nil once the store has every pack that the written catalog shows as staged. A backup holds no
-// pack, so its manifest must not be written before that.
-func (s *server) writeBackup(ctx context.Context, writer io.Writer, beginIndex uint64) error {
-	if err := s.node.Backup(ctx, writer); err != nil {
+// writeFullBackup is the backup.Producer of a backup that needs no log.
+func (s *server) writeFullBackup(ctx context.Context, manifest *backup.Manifest, writer io.Writer) error {
+	version, err := s.node.GetVersion()
+	if err != nil {
 		return err
 	}
+	manifest.Generation = version.Generation
+	manifest.EntryIndex = version.EntryIndex
+	return s.node.Backup(ctx, writer)
+}
+
+// writeScheduledBackup is the backup.Producer that names the end of the log, if there is one.
+func (s *server) writeScheduledBackup(ctx context.Context, manifest *backup.Manifest, writer io.Writer) error {
+	if !s.shipsLog(ctx) {
+		return s.writeFullBackup(ctx, manifest, writer)
+	}
+	return s.shipper.DescribeEnd(ctx, manifest)
+}
+
+// prepareManifest returns nil once the store has every pack that the written catalog shows as staged. A backup holds no
+// pack, so its manifest must not be written before that.
+func (s *server) prepareManifest(ctx context.Context, beginIndex uint64) error {
 	if err := s.waitForStagedPacks(ctx); err != nil {
 		return err
 	}
@@ -186,7 +208,9 @@ func (s *server) runBackups(ctx context.Context) {
 		if time.Since(previous).Abs() < s.config.BackupInterval {
 			return nil
 		}
-		_, err = s.createBackup(ctx)
-		return err
+		if _, err := s.createBackup(ctx, s.writeScheduledBackup); err != nil || s.config.ScrubInterval < 0 {
+			return err
+		}
+		return s.shipper.VerifyShare(ctx)
 	})
 }

@@ -6,9 +6,9 @@ import (
 	"slices"
 	"time"
 
-	"github.com/nuvola-labs/tine/internal/catalog"
-	"github.com/nuvola-labs/tine/internal/catalog/catalogv1"
-	"github.com/nuvola-labs/tine/internal/errcode"
+	"github.com/nuvola-labs/tine/internal/base/errcode"
+	"github.com/nuvola-labs/tine/internal/server/catalog"
+	"github.com/nuvola-labs/tine/internal/server/catalog/catalogv1"
 )
 
 // The catalog records when each backup begins and ends, so that the collector keeps the packs of the newest one.
@@ -48,7 +48,7 @@ func (s *server) protectNewestBackup(ctx context.Context) (keepsOrphans bool, er
 	switch {
 	case err != nil:
 	case len(unknownNames) > 0 && cluster.GetFenceIndex() != 0:
-		if _, err := s.createBackup(ctx); err != nil {
+		if _, err := s.createBackup(ctx, s.writeScheduledBackup); err != nil {
 			s.config.Logger.Warn("no orphan is deleted until the restored catalog has a backup", "error", err)
 			return true, s.coverAllPacks(ctx)
 		}

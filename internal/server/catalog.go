@@ -9,11 +9,12 @@ import (
 
 	"connectrpc.com/connect"
 
-	"github.com/nuvola-labs/tine/internal/catalog"
-	"github.com/nuvola-labs/tine/internal/catalog/catalogv1"
-	"github.com/nuvola-labs/tine/internal/control"
-	"github.com/nuvola-labs/tine/internal/errcode"
-	"github.com/nuvola-labs/tine/internal/failpoint"
+	"github.com/nuvola-labs/tine/internal/base/errcode"
+	"github.com/nuvola-labs/tine/internal/base/failpoint"
+	"github.com/nuvola-labs/tine/internal/protocol/access"
+	"github.com/nuvola-labs/tine/internal/protocol/control"
+	"github.com/nuvola-labs/tine/internal/server/catalog"
+	"github.com/nuvola-labs/tine/internal/server/catalog/catalogv1"
 )
 
 func (s *server) readClock() catalog.ClockReading { return s.leases.leaderClock.Read(time.Now()) }
@@ -43,12 +44,10 @@ func executeCall[Response any](
 ) (*connect.Response[Response], error) {
 	// A caller that sends no call id, such as curl, does not retry by itself.
 	command.CallId, _ = strconv.ParseUint(header.Get(control.CallIDHeader), 10, 64)
-	command.ClientId, _ = strconv.ParseUint(header.Get(control.ClientIDHeader), 10, 64)
 	command.Caller = getHostName(ctx)
+	command.Grant = access.GetGrant(ctx)
 	command.IsInDoubt = command.CallId != 0 && header.Get(control.InDoubtHeader) != ""
-	if index, err := strconv.ParseUint(header.Get(control.RejectionIndexHeader), 10, 64); err == nil {
-		command.RejectionIndex = &index
-	}
+	command.HasPrivateRequestId = header.Get(control.PrivateIDHeader) != ""
 	// A staged checkpoint must need no store, and is never a catalog's first.
 	if publish := command.GetPublish(); publish != nil && publish.GetStaging() == nil {
 		if err := s.ensureStoreClaimed(ctx); err != nil {
@@ -70,19 +69,6 @@ func executeCall[Response any](
 	return connect.NewResponse(response), nil
 }
 
-// describeRejection adds to header what a client needs to decide whether its call is newer than the rejection of stale.
-func (s *server) describeRejection(ctx context.Context, stale *catalog.StaleTryError, header http.Header) {
-	header.Set(control.RejectionIndexHeader, strconv.FormatUint(stale.RejectionIndex, 10))
-	if stale.RejectedAt.IsZero() {
-		return
-	}
-	// After an error the age is 0, which is a lower bound too.
-	age, _ := readLocal(ctx, s, func(reader *catalog.Reader) (time.Duration, error) {
-		return reader.GetSteadyTime(s.readClock()).Sub(stale.RejectedAt), nil
-	})
-	header.Set(control.RejectionAgeHeader, strconv.FormatInt(int64(age), 10))
-}
-
 // newEarlyRejection returns the error of a call that err has stopped before its command was proposed.
 // Only the catalog can permanently reject a call of which an earlier try may still commit.
 func newEarlyRejection(header http.Header, err error) error {
@@ -102,6 +88,7 @@ func readLocal[Result any](
 	}
 	defer func() { err = errors.Join(err, view.Close()) }()
 	reader := catalog.NewReader(view)
+	reader.SetGrant(access.GetGrant(ctx))
 	if err := reader.CheckCaller(getHostName(ctx)); err != nil {
 		return result, err
 	}

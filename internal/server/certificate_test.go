@@ -2,6 +2,7 @@ package server_test
 
 import (
 	"cmp"
+	"errors"
 	"net/http"
 	"testing"
 	"time"
@@ -11,10 +12,10 @@ import (
 
 	"github.com/nuvola-labs/tine/api/controlv1"
 	"github.com/nuvola-labs/tine/api/controlv1/controlv1connect"
-	"github.com/nuvola-labs/tine/internal/control"
-	"github.com/nuvola-labs/tine/internal/errcode"
-	"github.com/nuvola-labs/tine/internal/pki"
-	"github.com/nuvola-labs/tine/internal/pki/pkitest"
+	"github.com/nuvola-labs/tine/internal/base/errcode"
+	"github.com/nuvola-labs/tine/internal/protocol/control"
+	"github.com/nuvola-labs/tine/internal/protocol/pki"
+	"github.com/nuvola-labs/tine/internal/protocol/pki/pkitest"
 	"github.com/nuvola-labs/tine/internal/server"
 	"github.com/nuvola-labs/tine/internal/server/servertest"
 )
@@ -53,14 +54,18 @@ func TestOpenConnectionEndsWithTheCertificateOfEitherEnd(t *testing.T) {
 	}
 }
 
-func TestRemovedHostCannotUseStaging(t *testing.T) {
+func TestHostCannotWriteABundleAndARemovedOneCannotUseStaging(t *testing.T) {
 	cluster, host := startParallel(t, servertest.Options{})
 	transport := &http.Transport{TLSClientConfig: cluster.BuildClientConfig("host0").TLS}
 	defer transport.CloseIdleConnections()
 	url := "https://" + cluster.Members[0].Address
 	staging := controlv1connect.NewStagingServiceClient(&http.Client{Transport: transport}, url)
-	_, err := host.RemoveHost(t.Context(), &controlv1.RemoveHostRequest{Host: "host0"})
-	require.NoError(t, err)
-	_, err = staging.Get(t.Context(), connect.NewRequest(&controlv1.GetRequest{}))
+	_, err := staging.WriteBundle(t.Context(), connect.NewRequest(&controlv1.WriteBundleRequest{ProbeBytes: 1}))
 	require.ErrorIs(t, errcode.FromConnect(err), errcode.PermissionDenied)
+	_, err = host.RemoveHost(t.Context(), &controlv1.RemoveHostRequest{Host: "host0"})
+	require.NoError(t, err)
+	require.Eventually(t, func() bool {
+		_, err = staging.Get(t.Context(), connect.NewRequest(&controlv1.GetRequest{}))
+		return errors.Is(errcode.FromConnect(err), errcode.PermissionDenied)
+	}, time.Minute, 10*time.Millisecond)
 }

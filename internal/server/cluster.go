@@ -9,11 +9,11 @@ import (
 	"connectrpc.com/connect"
 
 	"github.com/nuvola-labs/tine/api/controlv1"
-	"github.com/nuvola-labs/tine/internal/catalog"
-	"github.com/nuvola-labs/tine/internal/consensus"
-	"github.com/nuvola-labs/tine/internal/control"
-	"github.com/nuvola-labs/tine/internal/errcode"
-	"github.com/nuvola-labs/tine/internal/storeid"
+	"github.com/nuvola-labs/tine/internal/base/errcode"
+	"github.com/nuvola-labs/tine/internal/protocol/control"
+	"github.com/nuvola-labs/tine/internal/server/catalog"
+	"github.com/nuvola-labs/tine/internal/server/consensus"
+	"github.com/nuvola-labs/tine/internal/store/storeid"
 )
 
 // maxElectionWait is how long a server that knows of no leader holds GetLeader, before it reports that.
@@ -75,6 +75,8 @@ func (s *server) GetClusterStatus(
 	if err := s.store.checkHealth(ctx); err != nil {
 		response.Msg.StoreError = strings.ToValidUTF8(err.Error(), "\uFFFD")
 	}
+	s.describeGrowth(response.Msg)
+	response.Msg.Backup = s.describeBackups(ctx)
 	return response, s.describeStaging(ctx, response.Msg)
 }
 
@@ -97,12 +99,16 @@ func (s *server) describeCluster(
 		PackBytes:              cluster.GetPackBytes(),
 		CollectionSuspended:    cluster.GetCollectionSuspended(),
 		Auditing:               cluster.GetAuditCursor() != nil,
-		CorruptCheckpointCount: cluster.GetCorruptCheckpointCount(),
+		CorruptCheckpointCount: cluster.GetCorruptCheckpointCount() + cluster.GetLossMarkCount(),
 	}
 	if cluster.GetStoreId() != "" {
 		response.StoreMarker = storeid.GetKey(response.GetClusterId(), cluster.GetStoreId())
 	}
 	response.CorruptCheckpoints, err = reader.ListCorruptRefs(maxListedCorruptCount)
+	if err != nil {
+		return nil, err
+	}
+	response.Scrub, err = s.describeScrub(reader)
 	if err != nil {
 		return nil, err
 	}

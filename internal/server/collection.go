@@ -3,14 +3,19 @@ package server
 import (
 	"context"
 	"errors"
+	"time"
 
 	"connectrpc.com/connect"
 
 	"github.com/nuvola-labs/tine/api/controlv1"
-	"github.com/nuvola-labs/tine/internal/catalog"
-	"github.com/nuvola-labs/tine/internal/catalog/catalogv1"
-	"github.com/nuvola-labs/tine/internal/consensus"
+	"github.com/nuvola-labs/tine/internal/base/tick"
+	"github.com/nuvola-labs/tine/internal/server/catalog"
+	"github.com/nuvola-labs/tine/internal/server/catalog/catalogv1"
+	"github.com/nuvola-labs/tine/internal/server/consensus"
 )
+
+// The pause between two scheduled cycles is at least the collection interval divided by minPauseDivisor.
+const minPauseDivisor = 10
 
 // collectedCatalog implements gc.Catalog.
 type collectedCatalog struct{ server *server }
@@ -44,13 +49,21 @@ func (s *server) runCollection(ctx context.Context) {
 	defer s.collector.ClearCorruption() // The next leader reports it.
 	if s.config.CollectionInterval < 0 {
 		<-ctx.Done()
+		return
 	}
-	s.repeatTask(ctx, "collect garbage", s.config.CollectionInterval, func() error {
-		// Suspension is a state, which has its own metric.
+	// Garbage that has waited under an earlier leader does not wait for another interval.
+	backlogAge, _ := s.collector.GetBacklogAge(ctx) // The first cycle reports a lasting error.
+	for pause := s.config.CollectionInterval - backlogAge; tick.Sleep(ctx, pause); {
+		startTime := time.Now()
 		err := s.collector.CollectDue(ctx, s.config.CollectionInterval)
-		if !errors.Is(err, catalog.ErrCollectionSuspended) {
-			return err
+		// A full pause after a long cycle would make the next one longer still.
+		pause = max(s.config.CollectionInterval-time.Since(startTime), s.config.CollectionInterval/minPauseDivisor)
+		// Suspension is a state, which has its own metric.
+		if err == nil || errors.Is(err, catalog.ErrCollectionSuspended) {
+			continue
 		}
-		return nil
-	})
+		if ctx.Err() == nil {
+			s.config.Logger.Warn("collection failed, and will be repeated", "error", err)
+		}
+	}
 }

@@ -1,5 +1,9 @@
 // Package server runs one replica of the control service: the Raft node, the RPC handlers with admission control,
-// and, on the leader, the lease clocks, collection and backups.
+// and, on the leader, the lease clocks, collection, the scrub and backups.
+//
+// A handler turns a mutating call into one command. Package consensus replicates the command, and package catalog
+// applies it on every replica: a fork in forkWorkspace, and a checkpoint in publishCheckpoint, which checks the lease's
+// epoch and moves the head together. A job's read reaches no server.
 package server
 
 import (
@@ -11,11 +15,12 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 
-	"github.com/nuvola-labs/tine/internal/catalog"
-	"github.com/nuvola-labs/tine/internal/consensus"
-	"github.com/nuvola-labs/tine/internal/errcode"
-	"github.com/nuvola-labs/tine/internal/pki"
-	"github.com/nuvola-labs/tine/internal/staging/packlog"
+	"github.com/nuvola-labs/tine/internal/base/errcode"
+	"github.com/nuvola-labs/tine/internal/protocol/pki"
+	"github.com/nuvola-labs/tine/internal/protocol/staging/packlog"
+	"github.com/nuvola-labs/tine/internal/server/catalog"
+	"github.com/nuvola-labs/tine/internal/server/consensus"
+	"github.com/nuvola-labs/tine/internal/server/scrub"
 	"github.com/nuvola-labs/tine/internal/store"
 )
 
@@ -23,7 +28,9 @@ import (
 const (
 	DefaultGrace              = 2 * time.Minute
 	DefaultCollectionInterval = time.Minute
-	DefaultCollectionRate     = 12_000
+	DefaultCollectionRate     = 96_000
+	DefaultScrubInterval      = 24 * time.Hour
+	DefaultScrubRate          = 16 << 20
 	DefaultBackupInterval     = time.Hour
 	DefaultBackupCount        = 24
 	DefaultRequestRetention   = 24 * time.Hour
@@ -31,6 +38,10 @@ const (
 )
 
 const (
+	// defaultBackupLogInterval leaves most of the ten seconds that a restore may lose to a retry or an election.
+	defaultBackupLogInterval = 2 * time.Second
+	defaultMinBackupLogBytes = 16 << 20
+
 	minGrace = 100 * time.Millisecond
 	// defaultTakeoverDelay covers two lost renewals, and is shorter than a reboot.
 	defaultTakeoverDelay = 4 * time.Second
@@ -51,6 +62,12 @@ type Config struct {
 	ConfiguredMembers []consensus.Member
 	StartsAlone       bool
 	Store             store.Store
+	// AssumesStopped lets Recover and Restore proceed although a server of the old catalog is unreachable.
+	AssumesStopped bool
+	// StopsAtGap lets Restore return the state before a segment of the backups' log that it cannot use.
+	StopsAtGap bool
+	// ReportRestore, if set, gets the state to which Restore has returned.
+	ReportRestore func(RestoredState)
 
 	// Grace is how long a host may write without a renewal. All servers must have the same value.
 	Grace time.Duration
@@ -61,9 +78,17 @@ type Config struct {
 	CollectionInterval, BackupInterval time.Duration
 	// CollectionRate limits the store requests and catalog rows of collection, per second.
 	CollectionRate int
+	// ScrubInterval is the least time between the starts of two passes of the scrub. A negative one switches them off.
+	ScrubInterval time.Duration
+	// ScrubRate limits the bytes that the scrub reads per second.
+	ScrubRate int64
 	// StagingBytes is the size of the staging file. With one on a majority of the servers, small checkpoints do not
-	// wait for a slow or failed store. With 0 this server accepts no staged pack.
+	// wait for a slow or failed store. With 0 this server accepts no staged pack. It may be AutoStagingBytes.
 	StagingBytes int64
+	// BackupLogInterval and MinBackupLogBytes are Interval and MinLogBytes of backup.ShipperConfig. No log is shipped
+	// if BackupInterval is negative.
+	BackupLogInterval time.Duration
+	MinBackupLogBytes int64
 	// BackupCount is the number of backups that are kept.
 	BackupCount int
 	// RequestRetention is how long a request id returns its first result.
@@ -90,7 +115,11 @@ func (c *Config) complete() error {
 	c.TakeoverDelay = cmp.Or(c.TakeoverDelay, defaultTakeoverDelay)
 	c.CollectionInterval = cmp.Or(c.CollectionInterval, DefaultCollectionInterval)
 	c.CollectionRate = cmp.Or(c.CollectionRate, DefaultCollectionRate)
+	c.ScrubInterval = cmp.Or(c.ScrubInterval, DefaultScrubInterval)
+	c.ScrubRate = cmp.Or(c.ScrubRate, DefaultScrubRate)
 	c.BackupInterval = cmp.Or(c.BackupInterval, DefaultBackupInterval)
+	c.BackupLogInterval = cmp.Or(c.BackupLogInterval, defaultBackupLogInterval)
+	c.MinBackupLogBytes = cmp.Or(c.MinBackupLogBytes, defaultMinBackupLogBytes)
 	c.BackupCount = cmp.Or(c.BackupCount, DefaultBackupCount)
 	c.RequestRetention = cmp.Or(c.RequestRetention, DefaultRequestRetention)
 	c.HostRetention = cmp.Or(c.HostRetention, DefaultHostRetention)
@@ -104,9 +133,12 @@ func (c *Config) complete() error {
 			"the grace window (%s) and the request retention (%s) must be at least %s",
 			c.Grace, c.RequestRetention, minGrace,
 		)
-	case c.StagingBytes != 0 && c.StagingBytes < packlog.MinSizeBytes:
+	case c.StagingBytes != 0 && c.StagingBytes != AutoStagingBytes && c.StagingBytes < packlog.MinSizeBytes:
 		return errcode.InvalidArgument.Errorf("the staging size (%d bytes) must be 0, or at least %d bytes",
 			c.StagingBytes, packlog.MinSizeBytes)
+	case c.ScrubRate < scrub.MinRequestBytes:
+		return errcode.InvalidArgument.Errorf("the scrub rate (%d bytes a second) must be at least %d",
+			c.ScrubRate, scrub.MinRequestBytes)
 	case c.HostRetention < minGrace:
 		return errcode.InvalidArgument.Errorf("the host retention (%s) must be at least %s", c.HostRetention, minGrace)
 	case c.CollectionRate < 0 || c.BackupCount < 0 || c.MaxConcurrentCommands < 0:

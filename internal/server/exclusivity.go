@@ -10,14 +10,15 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/nuvola-labs/tine/internal/backup"
-	"github.com/nuvola-labs/tine/internal/catalog"
-	"github.com/nuvola-labs/tine/internal/catalog/catalogv1"
-	"github.com/nuvola-labs/tine/internal/consensus"
-	"github.com/nuvola-labs/tine/internal/control"
-	"github.com/nuvola-labs/tine/internal/errcode"
-	"github.com/nuvola-labs/tine/internal/failpoint"
-	"github.com/nuvola-labs/tine/internal/pack"
+	"github.com/nuvola-labs/tine/internal/base/errcode"
+	"github.com/nuvola-labs/tine/internal/base/failpoint"
+	"github.com/nuvola-labs/tine/internal/base/tick"
+	"github.com/nuvola-labs/tine/internal/format/pack"
+	"github.com/nuvola-labs/tine/internal/protocol/control"
+	"github.com/nuvola-labs/tine/internal/server/backup"
+	"github.com/nuvola-labs/tine/internal/server/catalog"
+	"github.com/nuvola-labs/tine/internal/server/catalog/catalogv1"
+	"github.com/nuvola-labs/tine/internal/server/consensus"
 	"github.com/nuvola-labs/tine/internal/store"
 )
 
@@ -120,6 +121,9 @@ func (s *server) checkRestores(ctx context.Context) error {
 		own = backup.Restore{CommandIndex: cluster.GetFenceIndex(), Generation: version.Generation}
 	}
 	last, err := s.getBackups().FindOwner(ctx)
+	if err == nil && last.Compare(own) > 0 { // One wrong digit in a listing must not stop the service.
+		last, err = s.getBackups().FindOwner(store.WithConfirmedListing(ctx))
+	}
 	if err != nil {
 		return err
 	}
@@ -162,7 +166,7 @@ func (s *server) runRestoreChecks(ctx context.Context) {
 	// An outage of the store stops no call. Every deletion makes its own check.
 	_ = s.checkRestores(ctx)
 	close(s.exclusivity.firstCheckDone)
-	for sleep(ctx, restoreCheckInterval) {
+	for tick.Sleep(ctx, restoreCheckInterval) {
 		if leadership, _ := s.node.GetLeadership(); leadership.IsLeader || leadership.Leader.Name == "" {
 			_ = s.checkRestores(ctx)
 		}
@@ -185,8 +189,7 @@ func (s *server) guardDeletion(ctx context.Context, operation store.Operation, k
 		if err := s.checkRestores(ctx); err != nil {
 			return err
 		}
-		// The flusher's probes are packs of workspace 0, which no catalog needs.
-		if id, _, err := pack.ParseNumberedKey(clusterID, key); err == nil && id.Workspace != 0 {
+		if holdsPacks(clusterID, key) {
 			if err := s.ensureStoreClaimed(ctx); err != nil {
 				return err
 			}
@@ -216,6 +219,12 @@ func (s *server) checkStoreIsUnused(ctx context.Context) error {
 
 func (s *server) findForeignPack(ctx context.Context) (description string, err error) {
 	clusterID := s.config.Credentials.Identity().ClusterID
+	// A catalog without a marker has written no bundle.
+	for object, err := range s.config.Store.List(ctx, pack.GetBundleKeyPrefix(clusterID), "") {
+		if err != nil || holdsPacks(clusterID, object.Key) {
+			return "bundle " + object.Key, err
+		}
+	}
 	for object, err := range s.config.Store.List(ctx, pack.GetKeyPrefix(clusterID), "") {
 		if err != nil {
 			return "", err

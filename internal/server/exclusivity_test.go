@@ -6,6 +6,7 @@ import (
 	"net"
 	"os"
 	"strings"
+	"syscall"
 	"testing"
 	"time"
 
@@ -13,11 +14,11 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/nuvola-labs/tine/api/controlv1"
-	"github.com/nuvola-labs/tine/internal/consensus"
-	"github.com/nuvola-labs/tine/internal/control"
-	"github.com/nuvola-labs/tine/internal/errcode"
-	"github.com/nuvola-labs/tine/internal/pack"
+	"github.com/nuvola-labs/tine/internal/base/errcode"
+	"github.com/nuvola-labs/tine/internal/format/pack"
+	"github.com/nuvola-labs/tine/internal/protocol/control"
 	"github.com/nuvola-labs/tine/internal/server"
+	"github.com/nuvola-labs/tine/internal/server/consensus"
 	"github.com/nuvola-labs/tine/internal/server/servertest"
 	"github.com/nuvola-labs/tine/internal/store/memory"
 	"github.com/nuvola-labs/tine/internal/store/storetest"
@@ -94,6 +95,30 @@ func TestRecoveryIsRejectedBesideALiveCatalog(t *testing.T) {
 
 	cluster.Restart(0)
 	require.Eventually(t, func() bool { return countServers(t, host, "follower") == 2 }, waitTimeout, pollInterval)
+}
+
+func TestUnreachableServerOfTheOldCatalogNeedsAConfirmation(t *testing.T) {
+	cluster, host := startParallel(t, servertest.Options{Size: 2})
+	require.Eventually(t, func() bool { return countServers(t, host, "follower") == 1 }, waitTimeout, pollInterval)
+	restorer{t, cluster, host}.createBackup()
+	cluster.Stop(0)
+	cluster.Stop(1)
+	config := cluster.BuildConfig(0)
+	config.AssumesStopped = false
+	otherErr := syscall.EHOSTUNREACH
+	config.Dial = func(_ context.Context, address string) (net.Conn, error) {
+		if address == cluster.Members[0].Address {
+			return nil, syscall.ECONNREFUSED
+		}
+		return nil, otherErr
+	}
+	expected := "still run: " + cluster.Members[1].Name + " at " + cluster.Members[1].Address + ". "
+	require.ErrorContains(t, server.Recover(config, cluster.Members[:1]), expected)
+	config.Directory = t.TempDir()
+	require.ErrorContains(t, server.Restore(t.Context(), config, "", cluster.Members[:1]), expected)
+
+	otherErr = syscall.ECONNREFUSED
+	require.NoError(t, server.Restore(t.Context(), config, "", cluster.Members[:1]))
 }
 
 func TestCatalogStopsAfterARestoreOnOtherServers(t *testing.T) {

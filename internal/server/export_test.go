@@ -4,7 +4,7 @@ import (
 	"context"
 	"time"
 
-	"github.com/nuvola-labs/tine/internal/catalog"
+	"github.com/nuvola-labs/tine/internal/server/catalog"
 )
 
 // DecideLapses makes the lease clocks of h's server decide to lapse every live host, and proposes no command.
@@ -27,7 +27,8 @@ func (h *Health) EndRunningBackup(ctx context.Context) error {
 
 // CreateBackup does the work of one try of Backup.
 func (h *Health) CreateBackup(ctx context.Context) error {
-	_, err := h.server.Load().createBackup(ctx)
+	s := h.server.Load()
+	_, err := s.createBackup(ctx, s.writeFullBackup)
 	return err
 }
 

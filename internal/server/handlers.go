@@ -6,8 +6,8 @@ import (
 	"connectrpc.com/connect"
 
 	"github.com/nuvola-labs/tine/api/controlv1"
-	"github.com/nuvola-labs/tine/internal/catalog"
-	"github.com/nuvola-labs/tine/internal/catalog/catalogv1"
+	"github.com/nuvola-labs/tine/internal/server/catalog"
+	"github.com/nuvola-labs/tine/internal/server/catalog/catalogv1"
 )
 
 // The handlers in this file are one command or one query of the catalog.
@@ -16,21 +16,33 @@ func (s *server) Fork(
 	ctx context.Context, request *connect.Request[controlv1.ForkRequest],
 ) (*connect.Response[controlv1.ForkResponse], error) {
 	command := &catalogv1.Command{Operation: &catalogv1.Command_Fork{Fork: request.Msg}}
-	return executeCall[controlv1.ForkResponse](ctx, s, request.Header(), command)
+	response, err := executeCall[controlv1.ForkResponse](ctx, s, request.Header(), command)
+	if err == nil && request.Msg.GetCopiesStaged() && request.Msg.GetMount() != nil {
+		response.Msg.NeededPacks = s.staging.ListNeededPacks(response.Msg.GetWorkspace().GetHead())
+	}
+	return response, err
 }
 
 func (s *server) Acquire(
 	ctx context.Context, request *connect.Request[controlv1.AcquireRequest],
 ) (*connect.Response[controlv1.AcquireResponse], error) {
 	command := &catalogv1.Command{Operation: &catalogv1.Command_Acquire{Acquire: request.Msg}}
-	return executeCall[controlv1.AcquireResponse](ctx, s, request.Header(), command)
+	response, err := executeCall[controlv1.AcquireResponse](ctx, s, request.Header(), command)
+	if err == nil && request.Msg.GetCopiesStaged() {
+		response.Msg.NeededPacks = s.staging.ListNeededPacks(response.Msg.GetWorkspace().GetHead())
+	}
+	return response, err
 }
 
 func (s *server) Pin(
 	ctx context.Context, request *connect.Request[controlv1.PinRequest],
 ) (*connect.Response[controlv1.PinResponse], error) {
 	command := &catalogv1.Command{Operation: &catalogv1.Command_Pin{Pin: request.Msg}}
-	return executeCall[controlv1.PinResponse](ctx, s, request.Header(), command)
+	response, err := executeCall[controlv1.PinResponse](ctx, s, request.Header(), command)
+	if err == nil && request.Msg.GetCopiesStaged() {
+		response.Msg.NeededPacks = s.staging.ListNeededPacks(response.Msg.GetCheckpoint())
+	}
+	return response, err
 }
 
 func (s *server) Activate(
@@ -59,13 +71,6 @@ func (s *server) DeleteWorkspace(
 ) (*connect.Response[controlv1.DeleteWorkspaceResponse], error) {
 	command := &catalogv1.Command{Operation: &catalogv1.Command_DeleteWorkspace{DeleteWorkspace: request.Msg}}
 	return executeCall[controlv1.DeleteWorkspaceResponse](ctx, s, request.Header(), command)
-}
-
-func (s *server) DeleteMatching(
-	ctx context.Context, request *connect.Request[controlv1.DeleteMatchingRequest],
-) (*connect.Response[controlv1.DeleteMatchingResponse], error) {
-	command := &catalogv1.Command{Operation: &catalogv1.Command_DeleteMatching{DeleteMatching: request.Msg}}
-	return executeCall[controlv1.DeleteMatchingResponse](ctx, s, request.Header(), command)
 }
 
 func (s *server) SetOptions(
@@ -98,36 +103,19 @@ func (s *server) Resolve(
 	return serveQuery(ctx, s, request, (*catalog.Reader).Resolve)
 }
 
-func (s *server) ListCheckpoints(
-	ctx context.Context, request *connect.Request[controlv1.ListCheckpointsRequest],
-) (*connect.Response[controlv1.ListCheckpointsResponse], error) {
-	return serveQuery(ctx, s, request, (*catalog.Reader).ListCheckpoints)
-}
-
-func (s *server) ListRetained(
-	ctx context.Context, request *connect.Request[controlv1.ListRetainedRequest],
-) (*connect.Response[controlv1.ListRetainedResponse], error) {
-	return serveQuery(ctx, s, request, (*catalog.Reader).ListRetained)
-}
-
-func (s *server) ListWorkspaces(
-	ctx context.Context, request *connect.Request[controlv1.ListWorkspacesRequest],
-) (*connect.Response[controlv1.ListWorkspacesResponse], error) {
-	return serveQuery(ctx, s, request, func(
-		reader *catalog.Reader, message *controlv1.ListWorkspacesRequest,
-	) (*controlv1.ListWorkspacesResponse, error) {
-		return reader.ListWorkspaces(message, reader.GetSteadyTime(s.readClock()))
-	})
-}
-
 func (s *server) ConfirmLease(
 	ctx context.Context, request *connect.Request[controlv1.ConfirmLeaseRequest],
 ) (*connect.Response[controlv1.ConfirmLeaseResponse], error) {
-	return serveQuery(ctx, s, request, func(
-		reader *catalog.Reader, message *controlv1.ConfirmLeaseRequest,
-	) (*controlv1.ConfirmLeaseResponse, error) {
-		return reader.ConfirmLease(message, getHostName(ctx))
+	response, err := readLatest(ctx, s, func(reader *catalog.Reader) (*controlv1.ConfirmLeaseResponse, error) {
+		return reader.ConfirmLease(request.Msg, getHostName(ctx))
 	})
+	if err != nil {
+		return nil, err
+	}
+	if request.Msg.GetRequestId() != "" && !response.GetReplayed() {
+		err = s.confirmAutosave(ctx, response.GetCheckpoint())
+	}
+	return connect.NewResponse(response), err
 }
 
 func (s *server) ConfirmCheckpoint(

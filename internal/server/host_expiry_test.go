@@ -6,8 +6,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/nuvola-labs/tine/internal/catalog"
-	"github.com/nuvola-labs/tine/internal/catalog/catalogv1"
+	"github.com/nuvola-labs/tine/internal/server/catalog"
+	"github.com/nuvola-labs/tine/internal/server/catalog/catalogv1"
 )
 
 func TestOldPinsOfAReplacedInstanceNeedAnOperator(t *testing.T) {

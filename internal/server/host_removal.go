@@ -12,10 +12,10 @@ import (
 	"connectrpc.com/connect"
 
 	"github.com/nuvola-labs/tine/api/controlv1"
-	"github.com/nuvola-labs/tine/internal/catalog"
-	"github.com/nuvola-labs/tine/internal/catalog/catalogv1"
-	"github.com/nuvola-labs/tine/internal/errcode"
-	"github.com/nuvola-labs/tine/internal/pki"
+	"github.com/nuvola-labs/tine/internal/base/errcode"
+	"github.com/nuvola-labs/tine/internal/protocol/pki"
+	"github.com/nuvola-labs/tine/internal/server/catalog"
+	"github.com/nuvola-labs/tine/internal/server/catalog/catalogv1"
 )
 
 const (
@@ -76,13 +76,18 @@ func listIDRemovals(removalTimes map[string]int64) (commands []*catalogv1.Comman
 	return commands
 }
 
-// encodeRemovals returns the commands that reject the removed hosts in a restored or recovered catalog.
+// encodeRemovals returns the commands that reject the removed hosts and the revoked tokens in a restored or recovered
+// catalog.
 func (c *Config) encodeRemovals(ctx context.Context) (commands [][]byte, err error) {
 	names, namesErr := c.getBackups().ListRemovedHosts(ctx)
 	removalTimes, idsErr := c.getBackups().ListRemovedIDs(ctx)
 	removals := listIDRemovals(removalTimes)
 	for name := range names {
 		removals = append(removals, newNameRemoval(name))
+	}
+	tokenIDs, tokensErr := c.getBackups().ListRevokedTokens(ctx)
+	for id := range tokenIDs {
+		removals = append(removals, newRevocation(id))
 	}
 	for _, removal := range removals {
 		command, err := catalog.EncodeCommand(removal)
@@ -91,7 +96,7 @@ func (c *Config) encodeRemovals(ctx context.Context) (commands [][]byte, err err
 		}
 		commands = append(commands, command)
 	}
-	return commands, errors.Join(namesErr, idsErr)
+	return commands, errors.Join(namesErr, idsErr, tokensErr)
 }
 
 func (s *server) runRemovalRecording(ctx context.Context) {

@@ -10,8 +10,8 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/nuvola-labs/tine/api/controlv1"
-	"github.com/nuvola-labs/tine/internal/catalog"
-	"github.com/nuvola-labs/tine/internal/errcode"
+	"github.com/nuvola-labs/tine/internal/base/errcode"
+	"github.com/nuvola-labs/tine/internal/protocol/contract"
 	"github.com/nuvola-labs/tine/internal/server"
 	"github.com/nuvola-labs/tine/internal/server/servertest"
 	"github.com/nuvola-labs/tine/internal/store"
@@ -48,7 +48,7 @@ func TestRemovedHostStaysRejectedAfterARestore(t *testing.T) {
 	require.NoError(t, err)
 	r.restoreBackup(name)
 	_, err = removed.StartSession(t.Context())
-	require.ErrorIs(t, err, catalog.ErrHostRemoved)
+	require.ErrorIs(t, err, contract.ErrHostRemoved)
 }
 
 func TestRemovalByIDKeepsTheNameOfALapsedIDWithMounts(t *testing.T) {
@@ -91,7 +91,7 @@ func TestRemovalSucceedsOnlyWithItsRecordInTheStore(t *testing.T) {
 	require.Equal(t, errcode.OutcomeUnknown, errcode.Classify(err), "%v", err)
 	require.ErrorContains(t, err, `host "removed-host" is removed`)
 	_, err = removed.StartSession(t.Context())
-	require.ErrorIs(t, err, catalog.ErrHostRemoved)
+	require.ErrorIs(t, err, contract.ErrHostRemoved)
 
 	isStoreFull.Store(false)
 	response, err := host.RemoveHost(t.Context(), request)
@@ -99,7 +99,7 @@ func TestRemovalSucceedsOnlyWithItsRecordInTheStore(t *testing.T) {
 	require.Equal(t, []string{removed.ID}, response.GetHostIds())
 	r.restoreBackup(name)
 	_, err = removed.StartSession(t.Context())
-	require.ErrorIs(t, err, catalog.ErrHostRemoved)
+	require.ErrorIs(t, err, contract.ErrHostRemoved)
 }
 
 func TestRemovalOfPinsDoesNotAdviseRejectingTheirCertificate(t *testing.T) {

@@ -8,8 +8,8 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/nuvola-labs/tine/api/controlv1"
-	"github.com/nuvola-labs/tine/internal/errcode"
-	"github.com/nuvola-labs/tine/internal/knownbug"
+	"github.com/nuvola-labs/tine/internal/base/errcode"
+	"github.com/nuvola-labs/tine/internal/dev/knownbug"
 	"github.com/nuvola-labs/tine/internal/server"
 	"github.com/nuvola-labs/tine/internal/server/servertest"
 	"github.com/nuvola-labs/tine/internal/store"
@@ -45,15 +45,12 @@ func TestCatalogThatIsCutOffFromARestoreAcknowledgesNothing(t *testing.T) {
 }
 
 func TestStartOfALostForkHasNoSecondMeaning(t *testing.T) {
-	if knownbug.ExpectFailure(t, "sequence-zero-missing-after-recovery", "job@0 names another checkpoint") {
-		return
-	}
 	cluster, host := startParallel(t, servertest.Options{})
 	createWorkspace(t, host, "first")
 	createWorkspace(t, host, "second")
 	r := restorer{t, cluster, host}
 	name := r.createBackup()
-	lost, err := host.Fork(t.Context(), &controlv1.ForkRequest{Ref: "first", Name: "job"})
+	_, err := host.Fork(t.Context(), &controlv1.ForkRequest{Ref: "first", Name: "job"})
 	require.NoError(t, err)
 	r.restoreBackup(name)
 	_, err = host.SetCollection(t.Context(), &controlv1.SetCollectionRequest{})
@@ -61,10 +58,12 @@ func TestStartOfALostForkHasNoSecondMeaning(t *testing.T) {
 	_, err = host.Fork(t.Context(), &controlv1.ForkRequest{Ref: "second", Name: "job"})
 	require.NoError(t, err)
 
-	if resolved, err := host.Resolve(t.Context(), &controlv1.ResolveRequest{Ref: "job@0"}); err == nil {
-		require.Equal(t, lost.GetWorkspace().GetForkedFrom(), resolved.GetCheckpoint().GetForkedFrom(),
-			"job@0 names another checkpoint")
-	}
+	_, err = host.Resolve(t.Context(), &controlv1.ResolveRequest{Ref: "job@0"})
+	require.ErrorIs(t, err, errcode.NotFound)
+	require.ErrorContains(t, err, "job@start")
+	start, err := host.Resolve(t.Context(), &controlv1.ResolveRequest{Ref: "job@start"})
+	require.NoError(t, err)
+	require.Contains(t, start.GetCheckpoint().GetForkedFrom(), "second@")
 }
 
 func TestRestoredCatalogForksOnAFullStore(t *testing.T) {

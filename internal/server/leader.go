@@ -5,8 +5,9 @@ import (
 	"sync"
 	"time"
 
-	"github.com/nuvola-labs/tine/internal/catalog"
-	"github.com/nuvola-labs/tine/internal/catalog/catalogv1"
+	"github.com/nuvola-labs/tine/internal/base/tick"
+	"github.com/nuvola-labs/tine/internal/server/catalog"
+	"github.com/nuvola-labs/tine/internal/server/catalog/catalogv1"
 )
 
 const (
@@ -31,14 +32,20 @@ func (s *server) runLeaderTasks(ctx context.Context) {
 		if leadership.IsLeader {
 			tasks.Go(func() { s.runLeaseClocks(termCtx, leadership.Term) })
 			tasks.Go(func() { s.runRequestExpiry(termCtx) })
+			tasks.Go(func() { s.runIndexing(termCtx) })
+			tasks.Go(func() { s.runRetention(termCtx) })
 			tasks.Go(func() { s.runCollection(termCtx) })
 			tasks.Go(func() { s.runBackups(termCtx) })
+			tasks.Go(func() { s.runLogShipping(termCtx) })
 			tasks.Go(func() { s.runStoreBinding(termCtx) })
 			tasks.Go(func() { s.runRestoreRecording(termCtx) })
 			tasks.Go(func() { s.runRemovalRecording(termCtx) })
+			tasks.Go(func() { s.runRevocationRecording(termCtx) })
 			tasks.Go(func() { s.runAudits(termCtx) })
+			tasks.Go(func() { s.runScrub(termCtx) })
 			tasks.Go(func() { s.staging.RunFlusher(termCtx) })
 			tasks.Go(func() { s.runHostExpiry(termCtx) })
+			tasks.Go(func() { s.events.Run(termCtx) })
 		}
 		// The tasks must not restart within a term: the lease clocks would forget a lapse that may still commit.
 		latest := leadership
@@ -56,7 +63,7 @@ func (s *server) runLeaderTasks(ctx context.Context) {
 
 // repeatTask calls task after each pause of interval until ctx ends. A negative interval switches the task off.
 func (s *server) repeatTask(ctx context.Context, description string, interval time.Duration, task func() error) {
-	for interval >= 0 && sleep(ctx, interval) {
+	for interval >= 0 && tick.Sleep(ctx, interval) {
 		if err := task(); err != nil && ctx.Err() == nil {
 			s.config.Logger.Warn("a periodic task failed, and will be repeated", "task", description, "error", err)
 		}
@@ -71,19 +78,9 @@ func (s *server) retryTask(ctx context.Context, description string, task func() 
 			return
 		}
 		s.config.Logger.Warn("a task failed, and will be retried", "task", description, "error", err)
-		if !sleep(ctx, delay) {
+		if !tick.Sleep(ctx, delay) {
 			return
 		}
-	}
-}
-
-// sleep reports whether duration passed before ctx ended.
-func sleep(ctx context.Context, duration time.Duration) bool {
-	select {
-	case <-ctx.Done():
-		return false
-	case <-time.After(duration):
-		return true
 	}
 }
 

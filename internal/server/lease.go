@@ -9,10 +9,11 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/nuvola-labs/tine/api/controlv1"
-	"github.com/nuvola-labs/tine/internal/catalog"
-	"github.com/nuvola-labs/tine/internal/catalog/catalogv1"
-	"github.com/nuvola-labs/tine/internal/errcode"
-	"github.com/nuvola-labs/tine/internal/failpoint"
+	"github.com/nuvola-labs/tine/internal/base/errcode"
+	"github.com/nuvola-labs/tine/internal/base/failpoint"
+	"github.com/nuvola-labs/tine/internal/protocol/control"
+	"github.com/nuvola-labs/tine/internal/server/catalog"
+	"github.com/nuvola-labs/tine/internal/server/catalog/catalogv1"
 )
 
 const maxConcurrentLapses = 64
@@ -63,7 +64,7 @@ func (s *server) buildRenewal(
 	}
 	list, err := s.peerLists.getList(reader)
 	// A host that must reconcile needs the servers too: its checkpoints start as soon as it has a session.
-	if err == nil && !list.hasLegacyHost {
+	if err == nil {
 		response.StagingServers, err = s.staging.ListServers(reader)
 	}
 	if err != nil {
@@ -104,6 +105,7 @@ func (s *server) Reconcile(
 	// Before the commit, or the new session could be lapsed for the old one's idle time.
 	s.leases.recordContact(request.Msg.GetHostId(), getHostName(ctx), time.Now())
 	s.leases.recordHolderRenewal(request.Msg.GetHostId(), getHostName(ctx), 0, time.Now())
+	request.Msg.ReadsBundles = control.CanReadBundles(request.Header())
 	command := &catalogv1.Command{Operation: &catalogv1.Command_Reconcile{Reconcile: request.Msg}}
 	response, err := executeCall[controlv1.ReconcileResponse](ctx, s, request.Header(), command)
 	if err != nil || request.Msg.GetIsPinOnly() {

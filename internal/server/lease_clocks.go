@@ -4,7 +4,7 @@ import (
 	"sync"
 	"time"
 
-	"github.com/nuvola-labs/tine/internal/catalog"
+	"github.com/nuvola-labs/tine/internal/server/catalog"
 )
 
 // leaseClocks hold when the leader last had contact with each live host. They are in memory only, and restart in each

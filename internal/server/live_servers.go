@@ -5,6 +5,9 @@ import (
 	"errors"
 	"net"
 	"net/http"
+	"slices"
+	"strings"
+	"syscall"
 	"time"
 
 	"connectrpc.com/connect"
@@ -12,10 +15,10 @@ import (
 
 	"github.com/nuvola-labs/tine/api/controlv1"
 	"github.com/nuvola-labs/tine/api/controlv1/controlv1connect"
-	"github.com/nuvola-labs/tine/internal/consensus"
-	"github.com/nuvola-labs/tine/internal/errcode"
-	"github.com/nuvola-labs/tine/internal/pki"
-	"github.com/nuvola-labs/tine/internal/storeid"
+	"github.com/nuvola-labs/tine/internal/base/errcode"
+	"github.com/nuvola-labs/tine/internal/protocol/pki"
+	"github.com/nuvola-labs/tine/internal/server/consensus"
+	"github.com/nuvola-labs/tine/internal/store/storeid"
 )
 
 // liveServerTimeout is how long a restore or recovery waits for the reply of a server that should be stopped.
@@ -51,8 +54,25 @@ func (c *Config) newSharedStoreCheck(ctx context.Context) liveServerCheck {
 	}
 }
 
-// requireStopped fails if one of members responds, and isForbidden holds for it.
-func (c *Config) requireStopped(ctx context.Context, members []consensus.Member, isForbidden liveServerCheck) error {
+// requireFormerStopped is requireStopped for the members of the replaced catalog. One that is only cut off would go on
+// acknowledging calls that the new catalog never learns of, so only the operator can vouch for one that is unreachable.
+func (c *Config) requireFormerStopped(
+	ctx context.Context, former []consensus.Member, isForbidden liveServerCheck,
+) error {
+	unreachable, err := c.requireStopped(ctx, former, isForbidden)
+	if err != nil || len(unreachable) == 0 || c.AssumesStopped {
+		return err
+	}
+	return errcode.FailedPrecondition.Errorf("cannot tell whether these servers of the old catalog still run: %s. "+
+		"One that runs would acknowledge checkpoints that the new catalog lacks. Stop them or power them off, "+
+		"and repeat the command with --confirm-stopped", strings.Join(unreachable, ", "))
+}
+
+// requireStopped fails if one of members responds, and isForbidden holds for it. unreachable describes the members
+// that neither respond nor refuse the connection.
+func (c *Config) requireStopped(
+	ctx context.Context, members []consensus.Member, isForbidden liveServerCheck,
+) (unreachable []string, err error) {
 	transport := &http.Transport{
 		TLSClientConfig: c.Credentials.NewClientConfig(pki.RoleServer), DialContext: c.getDialer(),
 		TLSHandshakeTimeout: liveServerTimeout, DisableKeepAlives: true,
@@ -61,14 +81,18 @@ func (c *Config) requireStopped(ctx context.Context, members []consensus.Member,
 		return controlv1connect.NewControlServiceClient(&http.Client{Transport: transport}, "https://"+member.Address)
 	}
 	var group errgroup.Group
-	for _, member := range members {
+	unreachable = make([]string, len(members))
+	for index, member := range members {
 		member = c.resolveMember(member)
 		group.Go(func() error {
 			ctx, cancel := context.WithTimeout(ctx, liveServerTimeout)
 			defer cancel()
 			response, err := newService(member).GetLeader(ctx, connect.NewRequest(&controlv1.GetLeaderRequest{}))
 			if err != nil {
-				return nil //nolint:nilerr // A server that does not respond counts as stopped.
+				if !errors.Is(err, syscall.ECONNREFUSED) {
+					unreachable[index] = member.Name + " at " + member.Address
+				}
+				return nil
 			}
 			leader := member
 			if !response.Msg.GetIsLeader() {
@@ -84,7 +108,8 @@ func (c *Config) requireStopped(ctx context.Context, members []consensus.Member,
 			return nil
 		})
 	}
-	return group.Wait()
+	err = group.Wait()
+	return slices.DeleteFunc(unreachable, func(description string) bool { return description == "" }), err
 }
 
 // resolveMember gives member the address that c.Peers has for it, if any.

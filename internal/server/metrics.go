@@ -6,14 +6,15 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 
-	"github.com/nuvola-labs/tine/internal/catalog"
-	"github.com/nuvola-labs/tine/internal/catalog/catalogv1"
+	"github.com/nuvola-labs/tine/internal/server/catalog"
+	"github.com/nuvola-labs/tine/internal/server/catalog/catalogv1"
 )
 
 type metrics struct {
-	callSeconds *prometheus.HistogramVec
-	lapseCount  prometheus.Counter
-	backupTime  prometheus.Gauge
+	callSeconds  *prometheus.HistogramVec
+	lapseCount   prometheus.Counter
+	backupTime   prometheus.Gauge
+	releaseCount prometheus.Counter
 }
 
 func registerMetrics(s *server) (*metrics, error) {
@@ -26,16 +27,20 @@ func registerMetrics(s *server) (*metrics, error) {
 		lapseCount: prometheus.NewCounter(prometheus.CounterOpts{
 			Name: "tine_server_lapses_total", Help: "Lapses of a host's leases that this server logged.",
 		}),
+		releaseCount: prometheus.NewCounter(prometheus.CounterOpts{
+			Name: "tine_retention_released_checkpoints_total",
+			Help: "Checkpoints that retention policies released while this server led.",
+		}),
 		backupTime: prometheus.NewGauge(prometheus.GaugeOpts{
 			Name: "tine_server_last_backup_timestamp_seconds",
 			Help: "Creation time of the newest backup that this server saw as leader.",
 		}),
 	}
 	if s.config.Registerer != nil {
-		for _, collector := range []prometheus.Collector{
+		for _, collector := range append(s.newBackupGauges(),
 			m.callSeconds, m.lapseCount, m.backupTime, s.store.NewCollector(), s.confirmer.NewCollector(),
-			stateCollector{s}, stagingCollector{s.staging},
-		} {
+			stateCollector{s}, stagingCollector{s.staging}, scrubCollector{s}, m.releaseCount,
+		) {
 			if err := s.config.Registerer.Register(collector); err != nil {
 				return nil, err
 			}
@@ -59,6 +64,8 @@ var (
 		"1 while the checkpoints from before a restore or recovery are being audited.", nil, nil)
 	corruptCountDescription = prometheus.NewDesc("tine_catalog_corrupt_checkpoints",
 		"Checkpoints from before a restore or recovery that have lost packs, until they are collected.", nil, nil)
+	diskFreeDescription = prometheus.NewDesc("tine_server_disk_free_bytes",
+		"Free space on the disk of the server's data directory.", nil, nil)
 	suspendedDescription   = prometheus.NewDesc("tine_gc_suspended", "1 while collection is suspended.", nil, nil)
 	queueLengthDescription = prometheus.NewDesc("tine_server_queued_calls",
 		"Calls that wait for admission.", []string{"class"}, nil)
@@ -71,6 +78,7 @@ func (stateCollector) Describe(descriptions chan<- *prometheus.Desc) {
 	for _, description := range []*prometheus.Desc{
 		rowCountDescription, packBytesDescription, hostCountDescription, lapsedMountsDescription, lapsedAgeDescription,
 		auditingDescription, corruptCountDescription, suspendedDescription, queueLengthDescription,
+		diskFreeDescription,
 	} {
 		descriptions <- description
 	}
@@ -86,9 +94,13 @@ func (c stateCollector) Collect(samples chan<- prometheus.Metric) {
 		"reconciliations": a.reconciliations,
 		"commands":        a.commands,
 		"reads":           a.reads,
+		"listings":        a.listings,
 		"operations":      a.operations,
 	} {
 		emit(queueLengthDescription, uint64(l.queueLength.Load()), class)
+	}
+	if freeBytes, err := c.server.readFreeBytes(); err == nil {
+		emit(diskFreeDescription, freeBytes)
 	}
 	var hosts []catalog.HostState
 	cluster, err := readLocal(context.Background(), c.server, func(reader *catalog.Reader) (*catalogv1.Cluster, error) {

@@ -6,13 +6,15 @@ import (
 	"slices"
 	"time"
 
-	"github.com/nuvola-labs/tine/internal/backup"
-	"github.com/nuvola-labs/tine/internal/catalog"
-	"github.com/nuvola-labs/tine/internal/catalog/catalogv1"
-	"github.com/nuvola-labs/tine/internal/consensus"
-	"github.com/nuvola-labs/tine/internal/errcode"
+	"github.com/cockroachdb/pebble/v2"
+
+	"github.com/nuvola-labs/tine/internal/base/errcode"
+	"github.com/nuvola-labs/tine/internal/server/backup"
+	"github.com/nuvola-labs/tine/internal/server/catalog"
+	"github.com/nuvola-labs/tine/internal/server/catalog/catalogv1"
+	"github.com/nuvola-labs/tine/internal/server/consensus"
 	"github.com/nuvola-labs/tine/internal/store"
-	"github.com/nuvola-labs/tine/internal/storeid"
+	"github.com/nuvola-labs/tine/internal/store/storeid"
 )
 
 // recoveryListTimeout keeps an outage of the store from delaying a recovery.
@@ -33,7 +35,7 @@ func Recover(config Config, members []consensus.Member) error {
 	if err := config.complete(); err != nil {
 		return err
 	}
-	if err := config.requireStopped(context.Background(), members, hasReplica); err != nil {
+	if _, err := config.requireStopped(context.Background(), members, hasReplica); err != nil {
 		return err
 	}
 	fence, err := encodeFence("")
@@ -41,8 +43,11 @@ func Recover(config Config, members []consensus.Member) error {
 		return err
 	}
 	replica := config.buildConsensusConfig()
-	replica.CheckFormerMembers = func(former []consensus.Member) error {
-		return config.requireStopped(context.Background(), former, hasLeader)
+	replica.CheckFormerState = func(former []consensus.Member, rows pebble.Reader) error {
+		if err := config.requireFormerStopped(context.Background(), former, hasLeader); err != nil {
+			return err
+		}
+		return config.checkRecoveredState(rows)
 	}
 	if config.Store == nil {
 		return consensus.Recover(replica, members, fence)
@@ -59,6 +64,28 @@ func Recover(config Config, members []consensus.Member) error {
 	removals, _ := config.encodeRemovals(ctx) // After a failure the leader applies them, once the store is back.
 	err = consensus.Recover(replica, members, slices.Insert(removals, 0, fence)...)
 	return config.finishRestore(context.Background(), reservationKey, err)
+}
+
+// checkRecoveredState rejects an old copy of a disk, if it precedes the newest backup and the store has been full since
+// that backup. deletionRecorder may then have sent a DELETE without a record, for a pack that rows still need.
+// An outage of the store must not prevent a recovery, so its errors are ignored.
+func (c *Config) checkRecoveredState(rows pebble.Reader) error {
+	cluster, err := catalog.NewReader(rows).GetCluster()
+	if err != nil || c.Store == nil {
+		return err
+	}
+	ctx, cancel := context.WithTimeout(context.Background(), recoveryListTimeout)
+	defer cancel()
+	names, _ := c.getBackups().ListNames(ctx)
+	if len(names) == 0 || names[len(names)-1] <= cluster.GetBackupName() {
+		return nil
+	}
+	if reserves, err := c.getBackups().ListReserves(ctx); err == nil && len(reserves) == 0 {
+		return errcode.FailedPrecondition.Errorf("this server's data is older than backup %s, and the store has been "+
+			"full since; run `tine cluster recover` on a server with newer data, or `tine cluster restore` on an "+
+			"empty data directory", names[len(names)-1])
+	}
+	return nil
 }
 
 // reserveRestore also tells replica of the last restore that the store records.
@@ -79,20 +106,33 @@ func (c *Config) finishRestore(ctx context.Context, reservationKey string, resto
 	return restoreErr
 }
 
-// Restore is Recover from a backup in config.Store, into an empty directory. The empty name selects the newest backup.
+// RestoredState describes the state to which Restore has returned.
+type RestoredState struct {
+	// BackupName is that of the backup, or of the base whose log was replayed.
+	BackupName string
+	// ChangedAt is about the time of its newest change.
+	ChangedAt time.Time
+	// Warnings say which later states the store has, or had.
+	Warnings []string
+}
+
+// Restore is Recover from a backup in config.Store, into an empty directory. The empty name selects the newest state,
+// which is normally the end of the backups' log.
 func Restore(ctx context.Context, config Config, backupName string, members []consensus.Member) error {
 	if err := config.complete(); err != nil {
 		return err
 	}
-	if err := config.requireStopped(ctx, members, hasReplica); err != nil {
+	if _, err := config.requireStopped(ctx, members, hasReplica); err != nil {
 		return err
 	}
 	ctx = store.WithConfirmedListing(ctx)
 	clusterID := config.Credentials.Identity().ClusterID
-	manifest, contents, err := config.getBackups().Open(ctx, backupName)
+	replay, err := config.getBackups().PlanReplay(ctx, backupName)
 	if err != nil {
 		return err
 	}
+	replay.StopsAtGap = config.StopsAtGap
+	manifest := replay.Manifest
 	// A backup of release 0.1.0 names no marker, and its packs may have been collected, so it is itself the proof.
 	if manifest.StoreID != "" {
 		if err := storeid.CheckMarker(ctx, config.Store, clusterID, manifest.StoreID); err != nil {
@@ -117,14 +157,32 @@ func Restore(ctx context.Context, config Config, backupName string, members []co
 	if err != nil {
 		return err
 	}
-	replica.CheckFormerMembers = func(former []consensus.Member) error {
-		return config.requireStopped(ctx, former, config.newSharedStoreCheck(ctx))
+	replica.CheckFormerState = func(former []consensus.Member, _ pebble.Reader) error {
+		return config.requireFormerStopped(ctx, former, config.newSharedStoreCheck(ctx))
 	}
 	config.Logger.Info(
 		"restoring the catalog", "backup", manifest.Name, "created_at", manifest.CreatedAt, "bytes", manifest.Size,
 	)
+	replica.LaterEntries = replay.Entries(ctx)
+	contents := config.getBackups().OpenParts(ctx, manifest)
 	err = consensus.Restore(replica, contents, members, slices.Insert(removals, 0, fence)...)
+	if err == nil && config.ReportRestore != nil {
+		config.ReportRestore(config.describeRestore(ctx, replay))
+	}
 	return config.finishRestore(ctx, reservationKey, err)
+}
+
+func (c *Config) describeRestore(ctx context.Context, replay *backup.Replay) RestoredState {
+	state := RestoredState{BackupName: replay.Manifest.Name, ChangedAt: replay.ChangedAt}
+	if replay.Gap != nil {
+		state.Warnings = append(state.Warnings, "later changes are lost: "+replay.Gap.Error())
+	}
+	owner, _ := c.getBackups().FindOwner(ctx) // The restore has succeeded, with or without this warning.
+	if generation := replay.Manifest.Generation; generation != 0 && owner.Generation > generation {
+		state.Warnings = append(state.Warnings, "this state precedes an earlier restore or recovery of the catalog, "+
+			"and has none of the changes that followed that")
+	}
+	return state
 }
 
 // getBackups is for a stopped server, which has no verifier on its store.

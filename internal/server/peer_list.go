@@ -4,7 +4,7 @@ import (
 	"sync"
 
 	"github.com/nuvola-labs/tine/api/controlv1"
-	"github.com/nuvola-labs/tine/internal/catalog"
+	"github.com/nuvola-labs/tine/internal/server/catalog"
 )
 
 // peerList holds the live hosts, which every host asks for after each change. It is immutable.
@@ -12,8 +12,6 @@ type peerList struct {
 	version      uint64
 	peers        []*controlv1.Peer
 	removedNames []string
-	// hasLegacyHost is set if a host that is live or has mounts runs release 0.1.0, which cannot read flushed packs.
-	hasLegacyHost bool
 }
 
 // peerListCache builds one list at a time, since a build reads every host's row and concurrent renewals need the same
@@ -41,9 +39,6 @@ func (c *peerListCache) getList(reader *catalog.Reader) (*peerList, error) {
 		return nil, err
 	}
 	for _, host := range hosts {
-		if host.GetInstanceId() == "" && (host.IsLive || host.GetMountCount() > 0) {
-			list.hasLegacyHost = true
-		}
 		if host.IsLive && host.GetPeerAddress() != "" {
 			list.peers = append(list.peers, &controlv1.Peer{
 				HostId: host.GetId(), Address: host.GetPeerAddress(), JoinIndex: host.GetJoinIndex(),

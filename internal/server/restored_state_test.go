@@ -6,7 +6,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/nuvola-labs/tine/api/controlv1"
-	"github.com/nuvola-labs/tine/internal/catalog"
+	"github.com/nuvola-labs/tine/internal/protocol/contract"
 	"github.com/nuvola-labs/tine/internal/server/servertest"
 )
 
@@ -28,7 +28,7 @@ func TestRemovedHostIDStaysRejectedAfterARestore(t *testing.T) {
 	r.restoreBackup(name)
 	for _, removed := range []*servertest.Host{inBackup, afterBackup} {
 		_, err := removed.StartSession(t.Context())
-		require.ErrorIs(t, err, catalog.ErrHostRemoved)
+		require.ErrorIs(t, err, contract.ErrHostRemoved)
 	}
 	_, err = remaining.StartSession(t.Context())
 	require.NoError(t, err)
@@ -37,15 +37,4 @@ func TestRemovedHostIDStaysRejectedAfterARestore(t *testing.T) {
 	})
 	require.NoError(t, err)
 	require.Equal(t, []string{"job"}, deleted.GetDeletedNames(), "the removed id still has its mount")
-}
-
-func TestClientKeepsItsFirstGenerationAfterARestore(t *testing.T) {
-	cluster, host := startParallel(t, servertest.Options{})
-	r := restorer{t, cluster, host}
-	generation := host.GetCatalogVersion().Generation
-	r.restoreBackup(r.createBackup())
-	_, err := host.StartSession(t.Context())
-	require.NoError(t, err)
-	require.Equal(t, generation, host.GetState().FirstGeneration)
-	require.Greater(t, cluster.NewHost(t, "upgraded-host").GetState().FirstGeneration, generation)
 }

@@ -7,6 +7,7 @@ import (
 	"log/slog"
 	"net"
 	"net/http"
+	"path/filepath"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -14,14 +15,17 @@ import (
 	"connectrpc.com/connect"
 
 	"github.com/nuvola-labs/tine/api/controlv1/controlv1connect"
-	"github.com/nuvola-labs/tine/internal/catalog"
-	"github.com/nuvola-labs/tine/internal/consensus"
-	"github.com/nuvola-labs/tine/internal/control"
-	"github.com/nuvola-labs/tine/internal/errcode"
-	"github.com/nuvola-labs/tine/internal/gc"
-	"github.com/nuvola-labs/tine/internal/pki"
-	"github.com/nuvola-labs/tine/internal/staging/manager"
-	"github.com/nuvola-labs/tine/internal/storeid"
+	"github.com/nuvola-labs/tine/internal/base/errcode"
+	"github.com/nuvola-labs/tine/internal/protocol/control"
+	"github.com/nuvola-labs/tine/internal/protocol/hint"
+	"github.com/nuvola-labs/tine/internal/protocol/pki"
+	"github.com/nuvola-labs/tine/internal/server/backup"
+	"github.com/nuvola-labs/tine/internal/server/consensus"
+	"github.com/nuvola-labs/tine/internal/server/eventlog"
+	"github.com/nuvola-labs/tine/internal/server/gc"
+	"github.com/nuvola-labs/tine/internal/server/scrub"
+	"github.com/nuvola-labs/tine/internal/server/staging/manager"
+	"github.com/nuvola-labs/tine/internal/store/storeid"
 )
 
 const (
@@ -39,15 +43,20 @@ type server struct {
 	node        *consensus.Node
 	metrics     *metrics
 	collector   *gc.Collector
+	scrubber    *scrub.Scrubber
 	store       *verifiedStore
 	audits      *audits
+	shipper     *backup.Shipper
+	events      *eventlog.Log
 	staging     *manager.Manager
+	hints       *hint.File
 	confirmer   *storeid.Confirmer
 	admission   *admission
-	forkCounts  *forkCounts
+	listings    *listings
 	exclusivity *exclusivity
 	leases      leaseClocks
 	peerLists   peerListCache
+	growth      catalogGrowth
 	// syncedNameCount is the number of rejected names at the last syncRemovedNames, or nil.
 	syncedNameCount atomic.Pointer[int]
 	// backupSlot admits one backup at a time.
@@ -81,12 +90,9 @@ func Run(ctx context.Context, config Config) (err error) {
 		exclusivity: newExclusivity(),
 	}
 	s.removalSlot = make(chan struct{}, 1)
-	s.store = newVerifiedStore(config, s.guardDeletion)
-	s.forkCounts = newForkCounts()
+	s.store = newVerifiedStore(config, s.guardDeletion, s)
 	s.confirmer = storeid.NewConfirmer(s.store.Verifier, confirmedCatalog{s}, s.confirmKey)
-	replica := config.buildConsensusConfig()
-	replica.StateMachine = countingStateMachine{replica.StateMachine, s.forkCounts}
-	s.node, err = consensus.Open(replica)
+	s.node, err = consensus.Open(config.buildConsensusConfig())
 	if err != nil {
 		return err
 	}
@@ -96,15 +102,17 @@ func Run(ctx context.Context, config Config) (err error) {
 		return err
 	}
 	defer func() { err = errors.Join(err, s.staging.Close()) }()
-	defer s.confirmer.Close()
+	s.shipper = s.newShipper()
 	s.metrics, err = registerMetrics(s)
 	if err != nil {
 		return err
 	}
 	s.collector, err = gc.New(gc.Config{
 		ClusterID: config.Credentials.Identity().ClusterID, Catalog: collectedCatalog{s}, Store: s.store.Verifier,
-		ReadPack: s.staging.ReadPack, PrepareDeletions: s.protectNewestBackup,
-		Rate: config.CollectionRate, Logger: config.Logger, Registerer: config.Registerer,
+		ReadPack: s.staging.ReadPack, StorePacks: s.storeBundledPacks, IsWritingBundle: s.staging.IsWritingBundle,
+		ReadRecentPack: s.staging.ReadRecentPack, PrepareDeletions: s.protectNewestBackup,
+		IsOverloaded: s.admission.commands.isSaturated,
+		Rate:         config.CollectionRate, Logger: config.Logger, Registerer: config.Registerer,
 	})
 	if err != nil {
 		return err
@@ -113,6 +121,10 @@ func Run(ctx context.Context, config Config) (err error) {
 	if err != nil {
 		return err
 	}
+	s.scrubber = s.newScrubber()
+	s.hints = hint.OpenFile(filepath.Join(config.Directory, HintFileName), config.Logger)
+	s.events = eventlog.New(eventCatalog{s})
+	s.listings = newListings()
 	if config.Health != nil {
 		config.Health.server.Store(s)
 		defer config.Health.server.Store(nil)
@@ -131,8 +143,11 @@ func (s *server) serve(ctx context.Context, listener net.Listener) error {
 	goroutines.Go(func() { s.store.Run(ctx, storeid.RunConfig{}) })
 	goroutines.Go(func() { s.followStoreID(ctx) })
 	goroutines.Go(func() { s.staging.Run(ctx) })
+	goroutines.Go(func() { s.hints.Run(ctx) })
+	goroutines.Go(func() { s.runFollowerReads(ctx) })
+	goroutines.Go(func() { s.runGrowthSampling(ctx) })
 
-	tlsConfig := s.config.Credentials.NewServerConfig(pki.RoleHost, pki.RoleServer)
+	tlsConfig := s.config.Credentials.NewServerConfig(pki.RoleHost, pki.RoleServer, pki.RoleGateway)
 	tlsConfig.NextProtos = []string{"h2", "http/1.1"} // The servers upgrade HTTP/1.1 connections for Raft.
 	httpServer := &http.Server{
 		Handler: s.newHandler(), ReadHeaderTimeout: handshakeTimeout,
@@ -163,15 +178,8 @@ func (s *server) newHandler() http.Handler {
 		s, connect.WithInterceptors(connect.UnaryInterceptorFunc(s.interceptCall)),
 		connect.WithReadMaxBytes(control.MaxMessageBytes), connect.WithCompression("gzip", nil, nil),
 	))
-	stagingPath, stagingHandler := s.staging.NewHandler()
-	mux.HandleFunc(stagingPath, func(writer http.ResponseWriter, request *http.Request) {
-		// This rejects a removed host.
-		if _, err := readLocal(request.Context(), s, (*catalog.Reader).GetCluster); err != nil {
-			_ = connect.NewErrorWriter().Write(writer, request, errcode.ToConnect(err)) // The caller may be gone.
-			return
-		}
-		stagingHandler.ServeHTTP(writer, request)
-	})
+	mux.Handle(s.authorizeLocalService(s.staging.NewHandler()))
+	mux.Handle(s.authorizeLocalService(newHintHandler(s.hints.Board)))
 	mux.HandleFunc(consensus.PathPrefix, func(writer http.ResponseWriter, request *http.Request) {
 		if getIdentity(request.Context()).Role != pki.RoleServer {
 			http.Error(writer, "replication needs a server's certificate", http.StatusForbidden)

@@ -11,11 +11,11 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/nuvola-labs/tine/api/controlv1"
-	"github.com/nuvola-labs/tine/internal/backup"
-	"github.com/nuvola-labs/tine/internal/consensus"
-	"github.com/nuvola-labs/tine/internal/control"
-	"github.com/nuvola-labs/tine/internal/errcode"
+	"github.com/nuvola-labs/tine/internal/base/errcode"
+	"github.com/nuvola-labs/tine/internal/protocol/control"
 	"github.com/nuvola-labs/tine/internal/server"
+	"github.com/nuvola-labs/tine/internal/server/backup"
+	"github.com/nuvola-labs/tine/internal/server/consensus"
 	"github.com/nuvola-labs/tine/internal/server/servertest"
 )
 

@@ -3,7 +3,7 @@ package server
 import (
 	"github.com/prometheus/client_golang/prometheus"
 
-	"github.com/nuvola-labs/tine/internal/staging/manager"
+	"github.com/nuvola-labs/tine/internal/server/staging/manager"
 )
 
 // stagingCollector reads the metrics of staging at each scrape.
@@ -18,7 +18,7 @@ func (c stagingCollector) Collect(samples chan<- prometheus.Metric) {
 		samples <- prometheus.MustNewConstMetric(prometheus.NewDesc(name, help, nil, nil), kind, value)
 	}
 	const gauge = prometheus.GaugeValue
-	status, _ := c.staging.GetStatus() // After an error the replica has stopped, which its own metrics show.
+	status, _ := c.staging.GetStatus(nil) // After an error the replica has stopped, which its own metrics show.
 	emit("tine_staging_packs", gauge, float64(status.GetPackCount()), "Packs that are not known to be in the store.")
 	emit("tine_staging_pack_bytes", gauge, float64(status.GetPackBytes()), "Total size of the staged packs.")
 	emit("tine_staging_used_bytes", gauge, float64(c.staging.GetState().GetUsedBytes()),
@@ -30,5 +30,7 @@ func (c stagingCollector) Collect(samples chan<- prometheus.Metric) {
 	emit("tine_staging_missing_packs", gauge, float64(c.staging.GetState().GetMissingCount()),
 		"Staged packs that this server could not fetch.")
 	emit("tine_staging_flushed_packs_total", prometheus.CounterValue, float64(c.staging.GetFlushedCount()),
-		"Staged packs that this server wrote to the store.")
+		"Staged packs that this server, as the leader, had written to the store.")
+	emit("tine_staging_bundles_total", prometheus.CounterValue, float64(c.staging.GetBundleCount()),
+		"Objects of bundles that this server wrote to the store.")
 }

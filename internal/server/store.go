@@ -10,12 +10,13 @@ import (
 	"connectrpc.com/connect"
 
 	"github.com/nuvola-labs/tine/api/controlv1"
-	"github.com/nuvola-labs/tine/internal/catalog"
-	"github.com/nuvola-labs/tine/internal/catalog/catalogv1"
-	"github.com/nuvola-labs/tine/internal/errcode"
-	"github.com/nuvola-labs/tine/internal/pack"
+	"github.com/nuvola-labs/tine/internal/base/errcode"
+	"github.com/nuvola-labs/tine/internal/base/tick"
+	"github.com/nuvola-labs/tine/internal/format/pack"
+	"github.com/nuvola-labs/tine/internal/server/catalog"
+	"github.com/nuvola-labs/tine/internal/server/catalog/catalogv1"
 	"github.com/nuvola-labs/tine/internal/store"
-	"github.com/nuvola-labs/tine/internal/storeid"
+	"github.com/nuvola-labs/tine/internal/store/storeid"
 )
 
 const (
@@ -46,10 +47,11 @@ type verifiedStore struct {
 	bindError error
 }
 
-func newVerifiedStore(config Config, guardDeletion store.Interceptor) *verifiedStore {
+func newVerifiedStore(config Config, guardDeletion store.Interceptor, states earlierStates) *verifiedStore {
 	records := config.getBackups()
 	records.Store = store.WithInterceptor(config.Store, markStoreFailure)
-	inner := newDeletionRecorder(store.WithInterceptor(records.Store, guardDeletion), records, config.Logger)
+	guarded := store.WithInterceptor(records.Store, guardDeletion)
+	inner := newDeletionRecorder(guarded, records, states, config.Logger)
 	return &verifiedStore{Verifier: storeid.NewVerifier(inner, records.ClusterID, config.Logger)}
 }
 
@@ -73,7 +75,7 @@ func (v *verifiedStore) checkHealth(ctx context.Context) error {
 // followStoreID gives the verifier the store id that this replica has applied. A restored replica starts with the
 // backup's id, and gets the new one with its first command.
 func (s *server) followStoreID(ctx context.Context) {
-	for interval := firstStoreIDPollInterval; sleep(ctx, interval); {
+	for interval := firstStoreIDPollInterval; tick.Sleep(ctx, interval); {
 		cluster, _ := readLocal(ctx, s, (*catalog.Reader).GetCluster) // A replica that fails stops the server.
 		s.store.SetStoreID(cluster.GetStoreId())
 		if cluster.GetStoreId() != "" {

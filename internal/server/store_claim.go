@@ -7,7 +7,7 @@ import (
 	"connectrpc.com/connect"
 
 	"github.com/nuvola-labs/tine/api/controlv1"
-	"github.com/nuvola-labs/tine/internal/catalog"
+	"github.com/nuvola-labs/tine/internal/server/catalog"
 	"github.com/nuvola-labs/tine/internal/store"
 )
 

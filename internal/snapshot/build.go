@@ -9,10 +9,10 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"github.com/nuvola-labs/tine/internal/errcode"
-	"github.com/nuvola-labs/tine/internal/object"
-	"github.com/nuvola-labs/tine/internal/pack"
-	"github.com/nuvola-labs/tine/internal/tree"
+	"github.com/nuvola-labs/tine/internal/base/errcode"
+	"github.com/nuvola-labs/tine/internal/format/object"
+	"github.com/nuvola-labs/tine/internal/format/pack"
+	"github.com/nuvola-labs/tine/internal/format/tree"
 )
 
 // singlePackBytes is how much a build on top of a head stores before it separates trees from file data.
@@ -29,6 +29,11 @@ type BuildConfig struct {
 	Rewrite    RewriteHint
 	// SkipsRewrites keeps the build from storing unchanged objects again, whether for Rewrite or for a better layout.
 	SkipsRewrites bool
+	// IsRarelyForked says that few hosts will read the snapshot, so its own large directories are not merged, and
+	// its scattered files are not stored together again.
+	IsRarelyForked bool
+	// AllowsDeltas lets a changed directory be stored as a tree.Delta, which release 0.3.0 cannot read.
+	AllowsDeltas bool
 	// StoresAllChanges stores every listed file and directory, even if a stored object or the whole head is equal.
 	// Entries that no change lists keep their objects. It implies SkipsRewrites.
 	StoresAllChanges bool

@@ -7,10 +7,10 @@ import (
 	"io"
 	"sync"
 
-	"github.com/nuvola-labs/tine/internal/errcode"
-	"github.com/nuvola-labs/tine/internal/object"
-	"github.com/nuvola-labs/tine/internal/pack"
-	"github.com/nuvola-labs/tine/internal/tree"
+	"github.com/nuvola-labs/tine/internal/base/errcode"
+	"github.com/nuvola-labs/tine/internal/format/object"
+	"github.com/nuvola-labs/tine/internal/format/pack"
+	"github.com/nuvola-labs/tine/internal/format/tree"
 )
 
 // A frame ends at the first directory boundary after minFrameBytes, so that reading one package fetches little of

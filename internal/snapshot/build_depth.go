@@ -4,9 +4,9 @@ import (
 	"context"
 	"strings"
 
-	"github.com/nuvola-labs/tine/internal/errcode"
-	"github.com/nuvola-labs/tine/internal/object"
-	"github.com/nuvola-labs/tine/internal/tree"
+	"github.com/nuvola-labs/tine/internal/base/errcode"
+	"github.com/nuvola-labs/tine/internal/format/object"
+	"github.com/nuvola-labs/tine/internal/format/tree"
 )
 
 // maxUncheckedDepth is the depth down to which a move reads none of the moved directories. Such a move can exceed

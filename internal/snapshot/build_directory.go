@@ -5,9 +5,9 @@ import (
 	"slices"
 	"sort"
 
-	"github.com/nuvola-labs/tine/internal/object"
-	"github.com/nuvola-labs/tine/internal/pack"
-	"github.com/nuvola-labs/tine/internal/tree"
+	"github.com/nuvola-labs/tine/internal/format/object"
+	"github.com/nuvola-labs/tine/internal/format/pack"
+	"github.com/nuvola-labs/tine/internal/format/tree"
 )
 
 // leaf is a part of a directory that is being built: either new entries, or a leaf of its origin that no edit touches.
@@ -27,9 +27,9 @@ func (b *builder) storeDirectory(ctx context.Context, d *directory) error {
 	if err != nil {
 		return err
 	}
-	var reusable reusableObjects
+	sources := nodeSources{previous: b.findPrevious(d)}
 	if !d.hasRewrites {
-		reusable, err = b.listReusable(ctx, d.candidates)
+		sources.reusable, err = b.listReusable(ctx, d.candidates)
 		if err != nil {
 			return err
 		}
@@ -39,12 +39,12 @@ func (b *builder) storeDirectory(ctx context.Context, d *directory) error {
 		d.result.Ref = tree.EmptyDirectory
 		return nil
 	case len(leaves) == 1 && leaves[0].entries != nil:
-		return b.storeSingleLeaf(d.result, leaves[0].entries, reusable)
+		return b.storeSingleLeaf(d.result, leaves[0].entries, sources)
 	}
-	return b.storeLeaves(d, leaves, reusable)
+	return b.storeLeaves(d, leaves, sources)
 }
 
-func (b *builder) storeLeaves(d *directory, leaves []leaf, reusable reusableObjects) (err error) {
+func (b *builder) storeLeaves(d *directory, leaves []leaf, sources nodeSources) (err error) {
 	parts := make([]tree.Child, len(leaves))
 	var largeTrees []pack.Extent
 	if slices.ContainsFunc(leaves, func(part leaf) bool { return part.entries == nil }) {
@@ -54,22 +54,28 @@ func (b *builder) storeLeaves(d *directory, leaves []leaf, reusable reusableObje
 	for index, part := range leaves {
 		parts[index] = part.unchanged
 		if part.entries != nil {
-			stored, _, err := b.storeNode(&tree.Node{Entries: part.entries}, tree.Directory, pack.LargeTrees, reusable)
+			stored, _, err := b.storeNode(&tree.Node{Entries: part.entries}, tree.Directory, pack.LargeTrees, sources)
 			if err != nil {
 				return err
 			}
 			parts[index] = tree.Child{FirstName: part.entries[0].Name, Ref: stored.ref}
-			largeTrees = append(append(largeTrees, listLargeTrees(part.entries)...), stored.ref.Locator.Extent)
+			largeTrees = append(largeTrees, listLargeTrees(part.entries)...)
+			largeTrees = append(largeTrees, stored.ref.Locator.Extent, b.reader.getBaseExtent(stored.ref))
 		}
 	}
-	d.result.Ref, err = b.storeIndex(parts, reusable)
+	d.result.Ref, err = b.storeIndex(parts, sources)
+	largeTrees = append(largeTrees, b.reader.getBaseExtent(d.result.Ref))
 	d.result.Layout = addOwnNode(planIncompleteLayout(largeTrees), d.result.Ref)
 	return err
 }
 
-func (b *builder) storeSingleLeaf(result *tree.Entry, entries []tree.Entry, reusable reusableObjects) error {
-	layout, stream := planLeaf(entries)
-	stored, isNew, err := b.storeNode(&tree.Node{Entries: entries}, tree.Directory, stream, reusable)
+func (b *builder) storeSingleLeaf(result *tree.Entry, entries []tree.Entry, sources nodeSources) error {
+	layout, stream := planLeaf(entries, pack.Extent{})
+	node := &tree.Node{Entries: entries}
+	stored, isNew, err := b.storeNode(node, tree.Directory, stream, sources)
+	if node.Delta != nil {
+		layout, _ = planLeaf(entries, node.Delta.Base.Locator.Extent)
+	}
 	result.Ref = stored.ref
 	result.Layout = stored.layout
 	if isNew {
@@ -79,8 +85,9 @@ func (b *builder) storeSingleLeaf(result *tree.Entry, entries []tree.Entry, reus
 }
 
 // planLeaf returns the layout of a directory with the given entries, and the stream for its node.
-func planLeaf(entries []tree.Entry) (*tree.Layout, pack.Stream) {
-	layout := planLayout(entries)
+// base is the frame of the base of that node, or zero.
+func planLeaf(entries []tree.Entry, base pack.Extent) (*tree.Layout, pack.Stream) {
+	layout := planLayout(entries, base)
 	if layout.Complete {
 		return layout, pack.SmallTrees
 	}
@@ -100,7 +107,7 @@ func (b *builder) applyEdits(ctx context.Context, d *directory) ([]leaf, error) 
 		if index+1 < len(parts) {
 			count = sort.Search(count, func(i int) bool { return edits[i].entry.Name >= parts[index+1].FirstName })
 		}
-		if count == 0 && len(splitter.open) == 0 && len(parts) > 1 && !b.rewriter.isHinted(part.Ref) &&
+		if count == 0 && len(splitter.open) == 0 && len(parts) > 1 && !b.rewriter.isNodeHinted(part.Ref) &&
 			!b.rewriter.isMerged(part.Ref.Locator.Extent) {
 			splitter.leaves = append(splitter.leaves, leaf{unchanged: part})
 			continue

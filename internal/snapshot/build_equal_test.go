@@ -10,9 +10,9 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/nuvola-labs/tine/internal/format/tree"
 	"github.com/nuvola-labs/tine/internal/snapshot"
 	"github.com/nuvola-labs/tine/internal/snapshot/snapshottest"
-	"github.com/nuvola-labs/tine/internal/tree"
 )
 
 func (f *fixture) resolve(root tree.Entry, path string) *tree.Entry {

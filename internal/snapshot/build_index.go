@@ -3,9 +3,9 @@ package snapshot
 import (
 	"slices"
 
-	"github.com/nuvola-labs/tine/internal/object"
-	"github.com/nuvola-labs/tine/internal/pack"
-	"github.com/nuvola-labs/tine/internal/tree"
+	"github.com/nuvola-labs/tine/internal/format/object"
+	"github.com/nuvola-labs/tine/internal/format/pack"
+	"github.com/nuvola-labs/tine/internal/format/tree"
 )
 
 // minChildCount is part of the stored format, as isBoundary is. A directory with no more entries is a single leaf.
@@ -21,7 +21,7 @@ func isBoundary(childCount int, getHash func() object.Digest) bool {
 type indexWriter struct {
 	builder   *builder
 	entryType tree.Type
-	reusable  reusableObjects
+	sources   nodeSources
 	levels    []*indexLevel
 }
 
@@ -50,7 +50,7 @@ func (w *indexWriter) closeNode(depth int) error {
 	if !slices.Equal(level.open, level.previous) {
 		level.previous = slices.Clone(level.open)
 		node := &tree.Node{Level: level.open[0].Ref.Level + 1, Children: level.previous}
-		stored, _, err := w.builder.storeNode(node, w.entryType, pack.LargeTrees, w.reusable)
+		stored, _, err := w.builder.storeNode(node, w.entryType, pack.LargeTrees, w.sources)
 		if err != nil {
 			return err
 		}
@@ -75,8 +75,8 @@ func (w *indexWriter) finish() (tree.Ref, error) {
 }
 
 // storeIndex returns the one Ref above the leaves of a directory.
-func (b *builder) storeIndex(leaves []tree.Child, reusable reusableObjects) (tree.Ref, error) {
-	index := indexWriter{builder: b, entryType: tree.Directory, reusable: reusable}
+func (b *builder) storeIndex(leaves []tree.Child, sources nodeSources) (tree.Ref, error) {
+	index := indexWriter{builder: b, entryType: tree.Directory, sources: sources}
 	for _, part := range leaves {
 		if err := index.add(0, part); err != nil {
 			return tree.Ref{}, err
@@ -85,12 +85,13 @@ func (b *builder) storeIndex(leaves []tree.Child, reusable reusableObjects) (tre
 	return index.finish()
 }
 
-// storeNode returns the copy of node in reusable, or else stores node. stream applies to a directory's node only.
+// storeNode returns the copy of node in sources, or else stores node and sets its Delta.
+// stream applies to a directory's node only.
 func (b *builder) storeNode(
-	node *tree.Node, entryType tree.Type, stream pack.Stream, reusable reusableObjects,
+	node *tree.Node, entryType tree.Type, stream pack.Stream, sources nodeSources,
 ) (stored reusableObject, isNew bool, err error) {
 	ref, data := node.Encode()
-	if found, isStored := b.findReusable(reusable, ref); isStored {
+	if found, isStored := b.findReusable(sources.reusable, ref); isStored {
 		return found, false, nil
 	}
 	if entryType != tree.Directory {
@@ -104,13 +105,17 @@ func (b *builder) storeNode(
 		b.unstoredNodes[ref.Digest] = node
 		return reusableObject{ref: ref}, true, nil
 	}
+	fullSize := len(data)
+	if node.Delta = b.planDelta(node, sources.previous); node.Delta != nil {
+		data, ref.Locator.Checksum = node.Delta.Encode()
+	}
 	ref.Locator.Extent, err = b.appendFrame(stream, pack.EncodeAnnotatedFrame(data, node.EncodeSummaries()))
 	if err != nil {
 		return reusableObject{}, false, err
 	}
-	if b.config.Head != nil {
+	if b.config.Head != nil || node.Delta != nil {
 		// The next checkpoint reads the same path again.
-		b.reader.cacheNode(ref, entryType, node, len(data))
+		b.reader.cacheNode(ref, entryType, node, fullSize)
 	}
 	return reusableObject{ref: ref}, true, nil
 }

@@ -5,9 +5,9 @@ import (
 	"slices"
 	"sync"
 
-	"github.com/nuvola-labs/tine/internal/object"
-	"github.com/nuvola-labs/tine/internal/pack"
-	"github.com/nuvola-labs/tine/internal/tree"
+	"github.com/nuvola-labs/tine/internal/format/object"
+	"github.com/nuvola-labs/tine/internal/format/pack"
+	"github.com/nuvola-labs/tine/internal/format/tree"
 )
 
 // windowSize is how much of a large file is in memory at once. Its chunks are hashed and compressed in parallel.
@@ -135,7 +135,7 @@ func (b *builder) storeContent(
 ) (tree.Ref, error) {
 	window := windowPool.Get().(*[windowSize]byte)
 	defer windowPool.Put(window)
-	index := indexWriter{builder: b, entryType: tree.File, reusable: reusable}
+	index := indexWriter{builder: b, entryType: tree.File, sources: nodeSources{reusable: reusable}}
 	var summary tree.Summary
 	clear(window[:tree.DatabaseHeaderSize]) // A hole is not read.
 	for offset := int64(0); offset < size; {

@@ -6,9 +6,9 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/nuvola-labs/tine/internal/format/tree"
 	"github.com/nuvola-labs/tine/internal/snapshot"
 	"github.com/nuvola-labs/tine/internal/snapshot/snapshottest"
-	"github.com/nuvola-labs/tine/internal/tree"
 )
 
 func TestLastDirectoryIsListedAfterItsSiblingsAreReported(t *testing.T) {

@@ -1,8 +1,8 @@
 package snapshot
 
 import (
-	"github.com/nuvola-labs/tine/internal/object"
-	"github.com/nuvola-labs/tine/internal/tree"
+	"github.com/nuvola-labs/tine/internal/format/object"
+	"github.com/nuvola-labs/tine/internal/format/tree"
 )
 
 // linkedFile is a hard link whose content is built once, for its first name.

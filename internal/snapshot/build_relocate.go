@@ -1,12 +1,13 @@
 package snapshot
 
 import (
+	"cmp"
 	"context"
 	"slices"
 
-	"github.com/nuvola-labs/tine/internal/errcode"
-	"github.com/nuvola-labs/tine/internal/pack"
-	"github.com/nuvola-labs/tine/internal/tree"
+	"github.com/nuvola-labs/tine/internal/base/errcode"
+	"github.com/nuvola-labs/tine/internal/format/pack"
+	"github.com/nuvola-labs/tine/internal/format/tree"
 )
 
 const (
@@ -118,12 +119,13 @@ func (r relocation) relocateRef(
 	layout = &tree.Layout{}
 	stream := pack.LargeTrees
 	if node.Level == 0 {
-		layout, stream = planLeaf(node.Entries)
+		layout, stream = planLeaf(node.Entries, pack.Extent{})
 	}
-	if slices.Equal(node.Entries, original.Entries) && slices.Equal(node.Children, original.Children) {
+	isUnchanged := slices.Equal(node.Entries, original.Entries) && slices.Equal(node.Children, original.Children)
+	if isUnchanged && original.Delta == nil { // layout lacks the base of a delta.
 		return ref, layout, nil
 	}
-	stored, _, err := r.storeNode(node, entryType, stream, nil)
+	stored, _, err := r.storeNode(node, entryType, stream, nodeSources{})
 	stored.ref.Summary = ref.Summary
 	return stored.ref, layout, err
 }
@@ -135,11 +137,11 @@ type renamedSource struct {
 }
 
 func (s renamedSource) Read(ctx context.Context, extent pack.Extent) ([]byte, error) {
-	extent.Pack = s.storedIDs[extent.Pack]
+	extent.Pack = cmp.Or(s.storedIDs[extent.Pack], extent.Pack)
 	return s.Source.Read(ctx, extent)
 }
 
 func (s renamedSource) Reread(ctx context.Context, extent pack.Extent) ([]byte, error) {
-	extent.Pack = s.storedIDs[extent.Pack]
+	extent.Pack = cmp.Or(s.storedIDs[extent.Pack], extent.Pack)
 	return s.Source.Reread(ctx, extent)
 }

@@ -12,10 +12,10 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/nuvola-labs/tine/internal/errcode"
-	"github.com/nuvola-labs/tine/internal/pack"
+	"github.com/nuvola-labs/tine/internal/base/errcode"
+	"github.com/nuvola-labs/tine/internal/format/pack"
+	"github.com/nuvola-labs/tine/internal/format/tree"
 	"github.com/nuvola-labs/tine/internal/snapshot"
-	"github.com/nuvola-labs/tine/internal/tree"
 )
 
 // buildWithDoubt leaves in doubt, and does not store, the uploads whose index is in failedIndexes.
@@ -33,7 +33,8 @@ func (f *fixture) buildWithDoubt(change snapshot.Change, head *tree.Entry, faile
 		}
 		return upload(ctx, id, data)
 	}
-	result, err := snapshot.Build(f.Context(), f.newReader(), change, snapshot.BuildConfig{Head: head, Packs: packs})
+	config := snapshot.BuildConfig{Head: head, Packs: packs, AllowsDeltas: true}
+	result, err := snapshot.Build(f.Context(), f.newReader(), change, config)
 	require.NoError(f, err)
 	for _, info := range result.Packs {
 		require.Len(f, f.packs.GetPack(info.ID), int(info.Size))

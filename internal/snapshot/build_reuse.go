@@ -4,8 +4,8 @@ import (
 	"context"
 	"slices"
 
-	"github.com/nuvola-labs/tine/internal/object"
-	"github.com/nuvola-labs/tine/internal/tree"
+	"github.com/nuvola-labs/tine/internal/format/object"
+	"github.com/nuvola-labs/tine/internal/format/tree"
 )
 
 // noReference is the reference index of what comes from the head or the base.

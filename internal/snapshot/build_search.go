@@ -8,8 +8,8 @@ import (
 	"sync"
 	"time"
 
-	"github.com/nuvola-labs/tine/internal/object"
-	"github.com/nuvola-labs/tine/internal/tree"
+	"github.com/nuvola-labs/tine/internal/format/object"
+	"github.com/nuvola-labs/tine/internal/format/tree"
 )
 
 // A search may cost a small share of the upload that it could save, so each kind of work has a price in bytes of the

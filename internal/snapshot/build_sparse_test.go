@@ -6,8 +6,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/nuvola-labs/tine/internal/format/tree"
 	"github.com/nuvola-labs/tine/internal/snapshot"
-	"github.com/nuvola-labs/tine/internal/tree"
 )
 
 // holeContent is a file of the given size that has no data.

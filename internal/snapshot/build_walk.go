@@ -6,8 +6,8 @@ import (
 	"slices"
 	"strings"
 
-	"github.com/nuvola-labs/tine/internal/errcode"
-	"github.com/nuvola-labs/tine/internal/tree"
+	"github.com/nuvola-labs/tine/internal/base/errcode"
+	"github.com/nuvola-labs/tine/internal/format/tree"
 )
 
 // directory is a directory that is being built.
@@ -210,7 +210,7 @@ func (b *builder) walkEntry(ctx context.Context, d *directory, change *Change, r
 	case change.Deleted:
 		return nil
 	case change.IsExcluded:
-		return b.keepSavedEntry(ctx, result, JoinPath(d.path, change.Name), change.Origin)
+		return b.keepSavedEntry(ctx, result, JoinPath(d.path, change.Name), change)
 	case change.Type == tree.Directory:
 		return b.walkChild(ctx, d, change, &result.entry)
 	default:
@@ -224,18 +224,39 @@ func (b *builder) walkEntry(ctx context.Context, d *directory, change *Change, r
 }
 
 // keepSavedEntry carries out Change.IsExcluded.
-func (b *builder) keepSavedEntry(ctx context.Context, result *edit, path string, fallback Origin) error {
+func (b *builder) keepSavedEntry(ctx context.Context, result *edit, path string, change *Change) error {
 	origin := Origin{Kind: FromHead, Path: path}
 	if b.config.Head == nil {
 		origin.Kind = FromBase
 	}
 	entry, err := b.resolveOrigin(ctx, origin)
-	if err == nil && entry == nil && fallback.Kind != FromParent {
-		entry, err = b.resolveOrigin(ctx, fallback)
+	if err == nil && entry == nil {
+		entry, err = b.findMovedEntry(ctx, origin.Kind, change)
 	}
 	result.isDeleted = entry == nil || (entry.Type == tree.Directory) != (result.entry.Type == tree.Directory)
 	if !result.isDeleted {
 		result.entry = *entry
 	}
 	return err
+}
+
+// findMovedEntry returns the saved version of an excluded name whose parent was renamed, or nil.
+func (b *builder) findMovedEntry(ctx context.Context, head OriginKind, change *Change) (*tree.Entry, error) {
+	for _, path := range change.HeadDirectories {
+		parent, err := b.resolveOrigin(ctx, Origin{Kind: head, Path: path})
+		if err != nil {
+			return nil, err
+		} else if parent == nil || parent.Type != tree.Directory {
+			continue
+		}
+		entry, err := b.reader.Lookup(ctx, parent.Ref, change.Name)
+		if entry == nil || change.Origin.Kind == FromParent {
+			return entry, err
+		}
+		break
+	}
+	if change.Origin.Kind == FromParent {
+		return nil, nil
+	}
+	return b.resolveOrigin(ctx, change.Origin)
 }

@@ -8,7 +8,7 @@ import (
 	"errors"
 	"io"
 
-	"github.com/nuvola-labs/tine/internal/tree"
+	"github.com/nuvola-labs/tine/internal/format/tree"
 )
 
 // ErrChanged reports that a file was modified between its capture and the end of its reading.
@@ -21,12 +21,16 @@ type Change struct {
 	// Deleted removes the name, if the parent's origin has it. The other fields are then ignored.
 	Deleted bool
 	// IsExcluded gives the name what the head, or with no head the base, has at the same path, whatever the parent's
-	// origin is. If that is nothing, Origin, if set, gives the entry. It removes the name if only one of that entry
-	// and Type is a directory. The other fields are ignored.
+	// origin is. If that is nothing, HeadDirectories or else Origin gives the entry. It removes the name if only
+	// one of that entry and Type is a directory. The other fields are ignored.
 	IsExcluded bool
-	Type       tree.Type
-	Mode       uint32
-	ModTime    tree.Timestamp
+	// HeadDirectories are paths that the parent of an excluded name may have in the head. The first that exists counts.
+	// With an Origin, it only tells whether the name still has a saved version.
+	HeadDirectories []string
+
+	Type    tree.Type
+	Mode    uint32
+	ModTime tree.Timestamp
 
 	// Size is the length of a file, or of a symlink's target.
 	Size int64

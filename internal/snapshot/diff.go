@@ -5,8 +5,8 @@ import (
 	"errors"
 	"io/fs"
 
-	"github.com/nuvola-labs/tine/internal/object"
-	"github.com/nuvola-labs/tine/internal/tree"
+	"github.com/nuvola-labs/tine/internal/format/object"
+	"github.com/nuvola-labs/tine/internal/format/tree"
 )
 
 // Difference is a name whose entries in two snapshots are not equivalent.
@@ -82,7 +82,7 @@ func (r *Reader) DiffChildren(ctx context.Context, parent Difference, visit func
 			child.Path = newEntry.Name
 			child.New = newCursor.pop()
 		}
-		if child.Old == nil || child.New == nil || !child.Old.IsEquivalent(child.New) {
+		if !child.isEmpty() {
 			child.Path = JoinPath(parent.Path, child.Path)
 			if err := visit(child); err != nil {
 				return err

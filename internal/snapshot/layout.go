@@ -4,8 +4,8 @@ import (
 	"cmp"
 	"slices"
 
-	"github.com/nuvola-labs/tine/internal/pack"
-	"github.com/nuvola-labs/tine/internal/tree"
+	"github.com/nuvola-labs/tine/internal/format/pack"
+	"github.com/nuvola-labs/tine/internal/format/tree"
 )
 
 // These shape prefetch hints, not digests.
@@ -35,8 +35,12 @@ func ListFileExtents(entries []tree.Entry) []pack.Extent {
 }
 
 // planLayout returns the layout of a directory with the given entries, except for the directory's own node.
-func planLayout(entries []tree.Entry) *tree.Layout {
+// base is the frame of the base of that node, or zero.
+func planLayout(entries []tree.Entry, base pack.Extent) *tree.Layout {
 	complete := &tree.Layout{Complete: true, Data: ListFileExtents(entries)}
+	if base.Length > 0 {
+		complete.Trees = append(complete.Trees, base)
+	}
 	for index := range entries {
 		if entry := &entries[index]; entry.Type == tree.Directory && entry.Ref.Size > 0 {
 			child := getLayout(entry)
@@ -51,7 +55,7 @@ func planLayout(entries []tree.Entry) *tree.Layout {
 		pack.SumLengths(complete.Trees)+pack.SumLengths(complete.Data) <= maxCompleteBytes {
 		return complete
 	}
-	return planIncompleteLayout(listLargeTrees(entries))
+	return planIncompleteLayout(append(listLargeTrees(entries), base))
 }
 
 // listLargeTrees returns the node extents of the directories among entries whose layout is not complete.

@@ -1,6 +1,6 @@
 package snapshot
 
-import "github.com/nuvola-labs/tine/internal/errcode"
+import "github.com/nuvola-labs/tine/internal/base/errcode"
 
 // maxPartCount bounds the memory for the parts of one untrusted file or directory.
 // A file of tree.MaxFileSize has fewer.

@@ -6,8 +6,8 @@ import (
 	"slices"
 	"sync"
 
-	"github.com/nuvola-labs/tine/internal/errcode"
-	"github.com/nuvola-labs/tine/internal/tree"
+	"github.com/nuvola-labs/tine/internal/base/errcode"
+	"github.com/nuvola-labs/tine/internal/format/tree"
 )
 
 const (

@@ -6,8 +6,8 @@ import (
 	"sync/atomic"
 	"unsafe"
 
-	"github.com/nuvola-labs/tine/internal/pack"
-	"github.com/nuvola-labs/tine/internal/tree"
+	"github.com/nuvola-labs/tine/internal/format/pack"
+	"github.com/nuvola-labs/tine/internal/format/tree"
 )
 
 const (
@@ -77,6 +77,9 @@ func (l *PackLister) listSubtree(ctx context.Context, key nodeKey, depth int) ([
 	l.readCount.Add(1)
 	ends := packEnds{}
 	ends.add(key.ref.Locator.Extent)
+	if node.Delta != nil {
+		ends.add(node.Delta.Base.Locator.Extent)
+	}
 	nodeCount := 1
 	addChild := func(child nodeKey, depth int) error {
 		ends.add(child.ref.Locator.Extent)

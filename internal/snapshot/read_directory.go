@@ -6,17 +6,46 @@ import (
 	"sort"
 	"strings"
 
-	"github.com/nuvola-labs/tine/internal/errcode"
-	"github.com/nuvola-labs/tine/internal/tree"
+	"github.com/nuvola-labs/tine/internal/base/errcode"
+	"github.com/nuvola-labs/tine/internal/format/tree"
 )
 
-// Lookup returns the entry called name in directory, or nil if there is none.
+// Lookup returns the entry called name in directory, or nil if there is none. An entry that a delta adds needs no base,
+// so a workspace's changes can be read from its own packs while the store is down, or has lost the base.
 func (r *Reader) Lookup(ctx context.Context, directory tree.Ref, name string) (*tree.Entry, error) {
-	entries, index, err := r.searchLeaf(ctx, directory, name)
-	if index == len(entries) || entries[index].Name != name {
-		return nil, err
+	var added *tree.Entry
+	needsBase := func(delta *tree.Delta) bool {
+		added = r.findAdded(ctx, delta, name)
+		return added == nil
 	}
-	return &entries[index], nil
+	for {
+		node, err := r.readNode(ctx, directory, tree.Directory, needsBase)
+		if node == nil {
+			return added, err
+		}
+		if node.Level == 0 {
+			return findEntry(node.Entries, name), nil
+		}
+		directory = selectPart(node, name)
+	}
+}
+
+// searchEntries returns the index of the first of entries that is not less than name.
+func searchEntries(entries []tree.Entry, name string) int {
+	return sort.Search(len(entries), func(i int) bool { return entries[i].Name >= name })
+}
+
+func findEntry(entries []tree.Entry, name string) *tree.Entry {
+	if index := searchEntries(entries, name); index < len(entries) && entries[index].Name == name {
+		return &entries[index]
+	}
+	return nil
+}
+
+// selectPart returns the child of a directory's index node in which name belongs.
+func selectPart(node *tree.Node, name string) tree.Ref {
+	index := sort.Search(len(node.Children), func(i int) bool { return node.Children[i].FirstName > name })
+	return node.Children[max(index-1, 0)].Ref
 }
 
 // searchLeaf returns the entries of the leaf in which name belongs,
@@ -28,12 +57,9 @@ func (r *Reader) searchLeaf(ctx context.Context, directory tree.Ref, name string
 			return nil, 0, err
 		}
 		if node.Level == 0 {
-			return node.Entries, sort.Search(len(node.Entries), func(i int) bool {
-				return node.Entries[i].Name >= name
-			}), nil
+			return node.Entries, searchEntries(node.Entries, name), nil
 		}
-		index := sort.Search(len(node.Children), func(i int) bool { return node.Children[i].FirstName > name })
-		directory = node.Children[max(index-1, 0)].Ref
+		directory = selectPart(node, name)
 	}
 }
 

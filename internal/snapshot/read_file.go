@@ -4,8 +4,8 @@ import (
 	"context"
 	"io"
 
-	"github.com/nuvola-labs/tine/internal/pack"
-	"github.com/nuvola-labs/tine/internal/tree"
+	"github.com/nuvola-labs/tine/internal/format/pack"
+	"github.com/nuvola-labs/tine/internal/format/tree"
 )
 
 const (
@@ -65,6 +65,13 @@ func (r *Reader) ReadAt(ctx context.Context, file tree.Ref, buffer []byte, offse
 		if err != nil {
 			return 0, err
 		}
+		if file.Level > 0 && chunk.Size <= uint64(len(buffer)-count) && position == 0 {
+			if err := r.copyChunk(ctx, chunk, buffer[count:]); err != nil {
+				return 0, err
+			}
+			count += int(chunk.Size)
+			continue
+		}
 		data, err := r.ReadBlob(ctx, chunk)
 		if err != nil {
 			return 0, err
@@ -72,6 +79,17 @@ func (r *Reader) ReadAt(ctx context.Context, file tree.Ref, buffer []byte, offse
 		count += copy(buffer[count:], data[position:])
 	}
 	return count, nil
+}
+
+// copyChunk fills the start of target with a whole chunk. No neighbouring read needs that, so it is not cached.
+func (r *Reader) copyChunk(ctx context.Context, chunk tree.Ref, target []byte) error {
+	buffer := decodeBuffers.Get().(*decodeBuffer)
+	defer decodeBuffers.Put(buffer)
+	data, _, err := r.readBlob(ctx, chunk, buffer[:])
+	if err == nil {
+		copy(target, data)
+	}
+	return err
 }
 
 // ReadChunks passes the chunks of file to visit, in order. isHole is true for a chunk of zeros.

@@ -3,7 +3,7 @@ package snapshot
 import (
 	"context"
 
-	"github.com/nuvola-labs/tine/internal/tree"
+	"github.com/nuvola-labs/tine/internal/format/tree"
 )
 
 // VisitLinks calls visit for each hard link at or below entry, whose path is path. It reads only the nodes above those.

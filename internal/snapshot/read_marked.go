@@ -3,7 +3,7 @@ package snapshot
 import (
 	"context"
 
-	"github.com/nuvola-labs/tine/internal/tree"
+	"github.com/nuvola-labs/tine/internal/format/tree"
 )
 
 // markedSearch visits the files and symlinks of a directory and of the subdirectories that have some mark.

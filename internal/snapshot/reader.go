@@ -4,23 +4,21 @@ import (
 	"cmp"
 	"context"
 	"errors"
-	"fmt"
 	"math/rand/v2"
 	"time"
 	"unsafe"
 
-	"github.com/nuvola-labs/tine/internal/errcode"
-	"github.com/nuvola-labs/tine/internal/object"
-	"github.com/nuvola-labs/tine/internal/pack"
-	"github.com/nuvola-labs/tine/internal/tree"
+	"github.com/nuvola-labs/tine/internal/base/errcode"
+	"github.com/nuvola-labs/tine/internal/format/object"
+	"github.com/nuvola-labs/tine/internal/format/pack"
+	"github.com/nuvola-labs/tine/internal/format/tree"
+	"github.com/nuvola-labs/tine/internal/store"
 )
 
 const (
 	defaultCacheBytes = 64 << 20
-	// maxRereadCount lets a corrupt object be asked of each replica of a store.
-	maxRereadCount = 3
-	minRetryDelay  = 20 * time.Millisecond
-	maxRetryDelay  = time.Second
+	minRetryDelay     = 20 * time.Millisecond
+	maxRetryDelay     = time.Second
 )
 
 // ReaderConfig configures a Reader. The zero value is valid.
@@ -82,6 +80,13 @@ func (r *Reader) Prefetch(extents ...pack.Extent) { r.source.Prefetch(extents...
 
 // ReadNode returns the node ref, which is the content of an entry of type entryType or a part of it.
 func (r *Reader) ReadNode(ctx context.Context, ref tree.Ref, entryType tree.Type) (*tree.Node, error) {
+	return r.readNode(ctx, ref, entryType, func(*tree.Delta) bool { return true })
+}
+
+// readNode is ReadNode, except that it returns nil for an uncached delta for which needsBase is false.
+func (r *Reader) readNode(
+	ctx context.Context, ref tree.Ref, entryType tree.Type, needsBase func(*tree.Delta) bool,
+) (*tree.Node, error) {
 	if !ref.Locator.IsStored() {
 		if ref == tree.EmptyDirectory {
 			return &tree.Node{}, nil
@@ -94,19 +99,54 @@ func (r *Reader) ReadNode(ctx context.Context, ref tree.Ref, entryType tree.Type
 	if node, isCached := r.nodes.get(newNodeKey(ref, entryType)); isCached {
 		return node, nil
 	}
-	var node *tree.Node
-	err := r.fetchFrame(ctx, ref, func(data, annotation []byte) (err error) {
-		node, err = tree.DecodeNode(data, ref, entryType)
-		if err != nil {
+	stored, err := r.fetchNode(ctx, ref, entryType)
+	node := stored.full
+	if err == nil && stored.delta != nil {
+		if !needsBase(stored.delta) {
+			return nil, nil
+		}
+		node, err = r.applyDelta(ctx, ref, stored.delta, stored.annotation)
+	}
+	if err != nil {
+		return nil, err
+	}
+	r.cacheNode(ref, entryType, node, stored.size)
+	return node, nil
+}
+
+// CheckNode verifies the frame of the node ref. It reads neither the cache of nodes, nor the base of a delta.
+func (r *Reader) CheckNode(ctx context.Context, ref tree.Ref, entryType tree.Type) error {
+	_, err := r.fetchNode(ctx, ref, entryType)
+	return err
+}
+
+// storedNode is a verified frame, which has either a full node or a delta.
+type storedNode struct {
+	full       *tree.Node
+	delta      *tree.Delta
+	annotation []byte
+	// size is that of the decoded frame and of a delta's base.
+	size int
+}
+
+func (r *Reader) fetchNode(ctx context.Context, ref tree.Ref, entryType tree.Type) (stored storedNode, err error) {
+	buffer := decodeBuffers.Get().(*decodeBuffer) // A node shares no memory with its stored form.
+	defer decodeBuffers.Put(buffer)
+	err = r.fetchFrame(ctx, ref, buffer[:], func(data, annotation []byte) (err error) {
+		stored = storedNode{annotation: annotation, size: len(data)}
+		if entryType == tree.Directory && tree.IsDelta(data) {
+			if stored.delta, err = tree.DecodeDelta(data, ref); err != nil {
+				return err
+			}
+			stored.size += int(stored.delta.Base.Size)
+			return stored.delta.DecodeSummaries(annotation)
+		}
+		if stored.full, err = tree.DecodeNode(data, ref, entryType); err != nil {
 			return err
 		}
-		if err := node.DecodeSummaries(annotation); err != nil {
-			return err
-		}
-		r.cacheNode(ref, entryType, node, len(data))
-		return nil
+		return stored.full.DecodeSummaries(annotation)
 	})
-	return node, err
+	return stored, err
 }
 
 func (r *Reader) cacheNode(ref tree.Ref, entryType tree.Type, node *tree.Node, storedSize int) {
@@ -114,84 +154,60 @@ func (r *Reader) cacheNode(ref tree.Ref, entryType tree.Type, node *tree.Node, s
 	r.nodes.put(newNodeKey(ref, entryType), node, int64(size))
 }
 
-// ReadBlob returns a chunk, a symlink's target, or a file whose Ref has level 0.
-func (r *Reader) ReadBlob(ctx context.Context, ref tree.Ref) ([]byte, error) {
-	if ref.Level > 0 {
-		return nil, fmt.Errorf("object %s is an index node, not a blob", ref.Digest)
-	}
-	if !ref.Locator.IsStored() {
-		zeros := object.GetZeros(int(ref.Size))
-		if ref.Size == object.MaxChunkSize && ref.Digest == object.ZeroChunkDigest {
-			return zeros, nil
-		}
-		return extractBlob(zeros, ref)
-	}
-	if frame, isCached := r.frames.get(ref.Locator.Extent); isCached {
-		if blob, err := extractBlob(frame, ref); err == nil {
-			return blob, nil
-		}
-	}
-	var blob []byte
-	err := r.fetchFrame(ctx, ref, func(frame, _ []byte) (err error) {
-		blob, err = extractBlob(frame, ref)
-		if err == nil {
-			r.frames.put(ref.Locator.Extent, frame, int64(cap(frame)))
-		}
-		return err
-	})
-	return blob, err
-}
-
-func extractBlob(frame []byte, ref tree.Ref) ([]byte, error) {
-	start := uint64(ref.Locator.Start)
-	end := start + ref.Size
-	if end > uint64(len(frame)) {
-		return nil, errcode.Corrupt.Errorf("blob ends at byte %d of a frame of %d bytes", end, len(frame))
-	}
-	blob := frame[start:end:end]
-	if digest := object.Hash(blob); digest != ref.Digest {
-		return nil, errcode.Corrupt.Errorf("blob has digest %s, expected %s", digest, ref.Digest)
-	}
-	return blob, nil
-}
-
-func decodeFrame(frame []byte, verify func(frame, annotation []byte) error) error {
+func decodeFrame(frame, buffer []byte, verify func(frame, annotation []byte) error) error {
 	annotation, err := pack.GetAnnotation(frame)
 	if err != nil {
 		return err
 	}
-	data, err := pack.DecodeFrame(frame)
+	data, err := pack.DecodeFrameInto(buffer, frame)
 	if err != nil {
 		return err
 	}
 	return verify(data, annotation)
 }
 
+// readFrame passes the nearest copy of extent to verify, or with isReread the copy of each endpoint of the store.
+func (r *Reader) readFrame(
+	ctx context.Context, extent pack.Extent, isReread bool, buffer []byte, verify func(frame, annotation []byte) error,
+) error {
+	readFrom := func(ctx context.Context, read func(context.Context, pack.Extent) ([]byte, error)) error {
+		frame, err := read(ctx, extent)
+		if errors.Is(err, errcode.NotFound) {
+			return errcode.Corrupt.Errorf("%s", err.Error())
+		} else if err != nil {
+			return err
+		}
+		return decodeFrame(frame, buffer, verify)
+	}
+	if !isReread {
+		return readFrom(ctx, r.source.Read)
+	}
+	return store.FindGoodCopy(ctx, func(ctx context.Context) error { return readFrom(ctx, r.source.Reread) })
+}
+
 // fetchFrame passes the decoded frame that holds ref to verify, and fetches other copies until verify accepts one.
-func (r *Reader) fetchFrame(ctx context.Context, ref tree.Ref, verify func(frame, annotation []byte) error) error {
-	read := r.source.Read
-	rereadCount := 0
+// The frame may be in buffer, which may be nil.
+func (r *Reader) fetchFrame(
+	ctx context.Context, ref tree.Ref, buffer []byte, verify func(frame, annotation []byte) error,
+) error {
+	isReread := false
 	deadline := time.Now().Add(r.retryTimeout)
 	delay := minRetryDelay
 	for {
 		attemptStart := time.Now()
-		frame, err := read(ctx, ref.Locator.Extent)
-		if err == nil {
-			err = decodeFrame(frame, verify)
-		}
+		err := r.readFrame(ctx, ref.Locator.Extent, isReread, buffer, verify)
 		switch {
 		case err == nil, errors.Is(err, errcode.Unsupported):
 			return err
-		case errors.Is(err, errcode.Corrupt), errors.Is(err, errcode.NotFound):
-			rereadCount++
-			if rereadCount > maxRereadCount {
+		case errors.Is(err, errcode.Corrupt):
+			if isReread {
 				return errcode.Corrupt.Errorf(
 					"the store has no good copy of object %s in %s: %s; "+
 						"restore that pack, or use a checkpoint that `tine verify` accepts",
 					ref.Digest, ref.Locator.Extent, err.Error(),
 				)
 			}
-			read = r.source.Reread
+			isReread = true
 		case ctx.Err() != nil, time.Now().Add(delay + time.Since(attemptStart)).After(deadline):
 			// Another attempt would take as long as this one, and so end after the deadline.
 			return errcode.Unavailable.Errorf("read %s: %w", ref.Locator.Extent, err)

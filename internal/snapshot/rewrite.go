@@ -7,9 +7,9 @@ import (
 	"strings"
 	"time"
 
-	"github.com/nuvola-labs/tine/internal/object"
-	"github.com/nuvola-labs/tine/internal/pack"
-	"github.com/nuvola-labs/tine/internal/tree"
+	"github.com/nuvola-labs/tine/internal/format/object"
+	"github.com/nuvola-labs/tine/internal/format/pack"
+	"github.com/nuvola-labs/tine/internal/format/tree"
 )
 
 const (
@@ -46,6 +46,7 @@ type rewriter struct {
 	hintedDirectories map[string]bool
 	// mergedPacks are those whose nodes of large directories are stored again. See selectMergedPacks.
 	mergedPacks    map[pack.ID]bool
+	isRarelyForked bool
 	remainingBytes int64
 	remainingTime  time.Duration
 	onRewrite      func()
@@ -61,11 +62,12 @@ func newRewriter(reader *Reader, config BuildConfig) *rewriter {
 		reader:            reader.WithRetryTimeout(0),
 		hintedPacks:       map[pack.ID]bool{},
 		hintedDirectories: map[string]bool{},
+		isRarelyForked:    config.IsRarelyForked,
 		remainingBytes:    rewriteByteBudget,
 		remainingTime:     cmp.Or(config.OptionalReadTimeout, rewriteTimeBudget),
 	}
 	if config.Head != nil {
-		r.mergedPacks = selectMergedPacks(getLayout(config.Head), config.Packs.Workspace)
+		r.mergedPacks = selectMergedPacks(getLayout(config.Head), config.Packs.Workspace, config.IsRarelyForked)
 	}
 	for _, id := range hint.Packs {
 		r.hintedPacks[id] = true
@@ -80,6 +82,11 @@ func newRewriter(reader *Reader, config BuildConfig) *rewriter {
 
 func (r *rewriter) isHinted(ref tree.Ref) bool {
 	return ref.Locator.IsStored() && r.hintedPacks[ref.Locator.Pack]
+}
+
+// isNodeHinted is isHinted for a directory's node or its base. The build has read each node of a hinted directory.
+func (r *rewriter) isNodeHinted(ref tree.Ref) bool {
+	return r.isHinted(ref) || (len(r.hintedPacks) > 0 && r.hintedPacks[r.reader.getBaseExtent(ref).Pack])
 }
 
 // addCopies sets d.scope, and returns changes with a copy added for each entry of d.origin that is due for a rewrite.
@@ -111,7 +118,7 @@ func (r *rewriter) addCopies(ctx context.Context, d *directory, changes []Change
 		)
 	}
 	// A hint may name packs that an earlier build has left, so a hinted path alone is no reason to store a node again.
-	if d.scope != rewriteNothing || isMerged || d.origin.Ref.Level > 0 || r.isHinted(d.origin.Ref) {
+	if d.scope != rewriteNothing || isMerged || d.origin.Ref.Level > 0 {
 		r.markRewrites(d)
 	}
 	listed := changes
@@ -131,6 +138,9 @@ func (r *rewriter) addCopies(ctx context.Context, d *directory, changes []Change
 				}
 			}
 		}
+	}
+	if r.isNodeHinted(d.origin.Ref) {
+		r.markRewrites(d)
 	}
 	slices.SortFunc(changes, compareChanges)
 	return changes, ctx.Err()
@@ -152,7 +162,7 @@ func isScattered(layout *tree.Layout) bool {
 // selectListedScope sets d.scope where the changes list every entry, as those of an imported directory do.
 // A rewrite then needs no copies: the build only has to decline the stored objects that it would reuse.
 func (r *rewriter) selectListedScope(d *directory) {
-	if len(d.candidates) == 0 || d.candidates[0].referenceIndex != noReference {
+	if r.isRarelyForked || len(d.candidates) == 0 || d.candidates[0].referenceIndex != noReference {
 		return
 	}
 	switch stored := d.candidates[0].entry; {
@@ -170,6 +180,8 @@ func (r *rewriter) selectListedScope(d *directory) {
 func (r *rewriter) selectScope(ctx context.Context, d *directory) rewriteScope {
 	layout := getLayout(d.origin)
 	switch {
+	case r.isRarelyForked:
+		return rewriteNothing
 	case d.parent != nil && d.parent.scope == rewriteSubtree:
 		return rewriteSubtree
 	case isScattered(layout):

@@ -5,8 +5,8 @@ import (
 	"maps"
 	"slices"
 
-	"github.com/nuvola-labs/tine/internal/pack"
-	"github.com/nuvola-labs/tine/internal/tree"
+	"github.com/nuvola-labs/tine/internal/format/pack"
+	"github.com/nuvola-labs/tine/internal/format/tree"
 )
 
 // Every build leaves the large directories on its changed paths in one more pack. A build merges the smallest of those
@@ -22,7 +22,9 @@ const (
 )
 
 // selectMergedPacks returns the packs of a root's layout whose nodes a build in workspace should store again.
-func selectMergedPacks(layout *tree.Layout, workspace uint64) map[pack.ID]bool {
+// If that is rarely forked, its own packs make no merge due: few hosts would gain from it, and it is a third of the
+// bytes of an agent's checkpoints.
+func selectMergedPacks(layout *tree.Layout, workspace uint64, isRarelyForked bool) map[pack.ID]bool {
 	sizes := map[pack.ID]int64{}
 	ownCount := 0
 	for _, extent := range layout.Trees {
@@ -31,7 +33,11 @@ func selectMergedPacks(layout *tree.Layout, workspace uint64) map[pack.ID]bool {
 		}
 		sizes[extent.Pack] += int64(extent.Length)
 	}
-	if layout.Complete || (ownCount < maxOwnPackCount && len(sizes) < maxPackCount) {
+	isDue := ownCount >= maxOwnPackCount || len(sizes) >= maxPackCount
+	if isRarelyForked {
+		isDue = len(sizes)-ownCount >= maxPackCount
+	}
+	if layout.Complete || !isDue {
 		return nil
 	}
 	ids := slices.SortedFunc(maps.Keys(sizes), func(a, b pack.ID) int {

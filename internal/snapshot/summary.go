@@ -7,7 +7,7 @@ import (
 	"slices"
 	"strings"
 
-	"github.com/nuvola-labs/tine/internal/tree"
+	"github.com/nuvola-labs/tine/internal/format/tree"
 )
 
 // ChangeKind says how a path differs between two snapshots.
@@ -42,6 +42,8 @@ type ChangePage struct {
 	// After is the last path of the previous page, or nil for the first page. It need not differ any more.
 	After *string
 	Limit int
+	// Selection restricts the summary.
+	Selection Selection
 }
 
 // SummarizePage is SummarizeChanges for one page. It reads no directory that lies wholly before the page.
@@ -49,7 +51,7 @@ func (r *Reader) SummarizePage(
 	ctx context.Context, oldRoot, newRoot tree.Entry, page ChangePage,
 ) (changes []PathChange, hasMore bool, err error) {
 	pathBytes := 0
-	err = r.Diff(ctx, oldRoot, newRoot, func(d Difference) error {
+	err = r.DiffSelection(ctx, oldRoot, newRoot, page.Selection, func(d Difference) error {
 		if page.After != nil {
 			if d.Path == "" || strings.HasPrefix(*page.After+"/", d.Path+"/") {
 				return nil

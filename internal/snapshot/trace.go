@@ -5,8 +5,8 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"github.com/nuvola-labs/tine/internal/errcode"
-	"github.com/nuvola-labs/tine/internal/tree"
+	"github.com/nuvola-labs/tine/internal/base/errcode"
+	"github.com/nuvola-labs/tine/internal/format/tree"
 )
 
 // Object is a blob or node, with the path and type of the entry whose content it is or is a part of.
@@ -14,6 +14,8 @@ type Object struct {
 	Path string
 	Type tree.Type
 	Ref  tree.Ref
+	// IsDeltaBase marks the blob that is the tree.Delta.Base of a node of the directory Path. Its Type is tree.File.
+	IsDeltaBase bool
 }
 
 // TraceConfig holds the callbacks of Trace, which calls them concurrently. An error from either ends the trace.
@@ -21,6 +23,8 @@ type TraceConfig struct {
 	// Visit is called for each reference to a stored object. If the object is a node and descend is true,
 	// Trace reads it and visits its children.
 	Visit func(ctx context.Context, object Object) (descend bool, err error)
+	// VisitNode, if it is set, is called for each node that Trace has read, before Visit is for its children.
+	VisitNode func(object Object, node *tree.Node)
 	// HandleUnreadable is called for a node that cannot be read. If it is nil, that error ends the trace.
 	HandleUnreadable func(object Object, err error) error
 	// Concurrency is the number of goroutines besides the caller's.
@@ -59,6 +63,15 @@ func (t *tracer) trace(ctx context.Context, parent Object, depth int) error {
 			return err
 		}
 		return t.config.HandleUnreadable(parent, err)
+	}
+	if t.config.VisitNode != nil {
+		t.config.VisitNode(parent, node)
+	}
+	if node.Delta != nil {
+		base := Object{Path: parent.Path, Type: tree.File, Ref: node.Delta.Base, IsDeltaBase: true}
+		if err := t.trace(ctx, base, depth); err != nil {
+			return err
+		}
 	}
 	for index := range node.Children {
 		err := t.traceChild(ctx, Object{Path: parent.Path, Type: parent.Type, Ref: node.Children[index].Ref}, depth)

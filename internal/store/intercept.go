@@ -5,7 +5,7 @@ import (
 	"iter"
 	"time"
 
-	"github.com/nuvola-labs/tine/internal/errcode"
+	"github.com/nuvola-labs/tine/internal/base/errcode"
 )
 
 // Operation names a kind of request.

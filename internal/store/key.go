@@ -4,7 +4,7 @@ import (
 	"math"
 	"strings"
 
-	"github.com/nuvola-labs/tine/internal/errcode"
+	"github.com/nuvola-labs/tine/internal/base/errcode"
 )
 
 // The limits hold on every back end, so that a store can be copied to another.

@@ -23,7 +23,8 @@ func AllowsEarlyMiss(ctx context.Context) bool { return ctx.Value(earlyMissKey{}
 type confirmedListingKey struct{}
 
 // WithConfirmedListing returns a context whose List is empty only if a second endpoint agrees, where there is one.
-// It is for a caller that acts on the absence of objects, and cannot test the store's marker.
+// Two endpoints must also agree on any other page, unless only one replies. It is for a caller that acts on the names
+// or the absence of objects.
 func WithConfirmedListing(ctx context.Context) context.Context {
 	return context.WithValue(ctx, confirmedListingKey{}, true)
 }

@@ -21,9 +21,13 @@ const (
 
 type traceKey struct{}
 
-// WithTrace returns a context whose requests pass their events to handleEvent, from any goroutine.
+// WithTrace returns a context whose requests pass their events to handleEvent, from any goroutine, and then to
+// the traces of ctx.
 func WithTrace(ctx context.Context, handleEvent func(Event)) context.Context {
-	return context.WithValue(ctx, traceKey{}, handleEvent)
+	return context.WithValue(ctx, traceKey{}, func(event Event) {
+		handleEvent(event)
+		ReportEvent(ctx, event)
+	})
 }
 
 // ReportEvent passes event to the function that WithTrace gave to ctx, if there is one.

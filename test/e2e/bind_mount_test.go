@@ -7,7 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sys/unix"
 
-	"github.com/nuvola-labs/tine/internal/devcluster"
+	"github.com/nuvola-labs/tine/internal/dev/devcluster"
 )
 
 // bindMount mounts source on the new directory target. unbind also removes the copies that other tests' mount

@@ -11,7 +11,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/nuvola-labs/tine/internal/devcluster"
+	"github.com/nuvola-labs/tine/internal/dev/devcluster"
 )
 
 // mappingWriter prints its process id, and after a line of input writes from a mapping that it has not read yet.
@@ -26,7 +26,7 @@ os.write(output, mapping)`
 func TestWatchdogStopsChangesBesideABlockedWrite(t *testing.T) {
 	t.Parallel()
 	const grace = 8 * time.Second
-	h, _ := startHosts(t, devcluster.Options{ServerCount: 1, Grace: grace})
+	h := startHost(t, devcluster.Options{ServerCount: 1, Grace: grace})
 	h.importScript("main", "head -c 4M /dev/urandom > source")
 	path := h.runTine("fork", "main", "--name", "job").Path
 	require.NoError(t, os.Symlink("target", path+"/link"))

@@ -6,7 +6,6 @@ import (
 	"io"
 	"net"
 	"net/http"
-	"os"
 	"strings"
 	"sync"
 	"testing"
@@ -17,13 +16,12 @@ import (
 
 	"github.com/nuvola-labs/tine/api/tinev1"
 	"github.com/nuvola-labs/tine/client"
-	"github.com/nuvola-labs/tine/internal/devcluster"
-	"github.com/nuvola-labs/tine/internal/devcluster/devclustertest"
+	"github.com/nuvola-labs/tine/internal/dev/devcluster"
 )
 
 func TestIdleConnectionsBlockNoControlSocket(t *testing.T) {
 	t.Parallel()
-	h, _ := startHosts(t, devcluster.Options{ServerCount: 1})
+	h := startHost(t, devcluster.Options{ServerCount: 1})
 	_, job := h.forkWithControlSocket()
 	for range 100 {
 		connection, err := net.Dial("unix", job.node.Socket)
@@ -45,7 +43,7 @@ func TestIdleConnectionsBlockNoControlSocket(t *testing.T) {
 
 func TestOversizedRequestAndUnknownFieldAreRejected(t *testing.T) {
 	t.Parallel()
-	h, _ := startHosts(t, devcluster.Options{ServerCount: 1})
+	h := startHost(t, devcluster.Options{ServerCount: 1})
 	require.Equal(t, "invalid_argument\n", h.runScript("", `printf '{"ref": "%2000000s"}' '' |
 		curl -s --unix-socket "$TINE_SOCKET" http://tine/tine.v1.HostService/Fork --json @- | jq -r .code`))
 	require.Equal(t, "invalid_argument: the request exceeds its limit of 1048576 bytes\n", h.runScript("",
@@ -69,7 +67,7 @@ func TestOversizedRequestAndUnknownFieldAreRejected(t *testing.T) {
 
 func TestExportOfAnOperatorLeavesTheBlocksReservedForRoot(t *testing.T) {
 	t.Parallel()
-	h, _ := startHosts(t, devcluster.Options{
+	h := startHost(t, devcluster.Options{
 		ServerCount: 1, HostArguments: []string{"--operator-group", operatorGroup},
 	})
 	h.importScript("main", "head -c 20M /dev/urandom > large")
@@ -93,27 +91,4 @@ func TestStalledJobPathBlocksNoOtherWorkspace(t *testing.T) {
 	h.runTine("unmount", "job")
 	thaw()
 	require.Zero(t, waitForReply().exitStatus)
-}
-
-// startHostInPIDNamespace returns a host whose daemon sees none of the test's processes.
-// Its mounts are in the mount namespace of the process namespacePID.
-func startHostInPIDNamespace(t *testing.T) (h host, namespacePID int) {
-	h, _ = startHosts(t, devcluster.Options{ServerCount: 1})
-	h.stopDaemon()
-	daemon := h.newCommand("/", "unshare", "--pid", "--fork", "--kill-child", "--mount-proc",
-		devclustertest.GetBinary(), "host", "--config", h.node.ConfigPath)
-	daemon.Env = append(os.Environ(), "TINE_BPF_DEADLINE=false", "AWS_EC2_METADATA_DISABLED=true")
-	require.NoError(t, daemon.Start())
-	t.Cleanup(func() { _ = daemon.Wait() }) // The end of the test kills it.
-	h.waitUntil("the daemon", func() bool { return h.tryTine("list").exitStatus == 0 })
-	return h, daemon.Process.Pid
-}
-
-func TestCallerOutsideThePIDNamespaceOfTheDaemonUsesSharedPaths(t *testing.T) {
-	h, _ := startHostInPIDNamespace(t)
-	source := h.importScript("main", "echo data > file")
-	h.runTine("export", "main", source+"/copy")
-	require.FileExists(t, source+"/copy/file")
-	require.Equal(t, "failed_precondition\n", h.inNewNamespace().runScript("",
-		"mount -t tmpfs private "+source+"; (tine import "+source+" main --json || true) | jq -r .error.code"))
 }

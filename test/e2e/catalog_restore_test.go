@@ -6,7 +6,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/nuvola-labs/tine/internal/devcluster"
+	"github.com/nuvola-labs/tine/internal/dev/devcluster"
 )
 
 // saveCatalog returns a function that takes the cluster's one server back to this moment with the command method,
@@ -98,7 +98,7 @@ func TestNothingIsSharedWithAWorkspaceThatWasDeletedAfterTheBackup(t *testing.T)
 
 func TestCommitsThatLostTheirPacksAreImportedAgain(t *testing.T) {
 	t.Parallel()
-	h, _ := startHosts(t, devcluster.Options{ServerCount: 1})
+	h := startHost(t, devcluster.Options{ServerCount: 1})
 	repository := h.newDirectory()
 	const commit = gitIdentity + `commit() { echo $1 > file; git add .; git commit -qm $1; git tag $1; }
 		`
@@ -129,7 +129,7 @@ func TestCommitsThatLostTheirPacksAreImportedAgain(t *testing.T) {
 
 func TestDetachedImportBeforeTheAuditReturnsNoLostCheckpoint(t *testing.T) {
 	t.Parallel()
-	h, _ := startHosts(t, devcluster.Options{ServerCount: 1})
+	h := startHost(t, devcluster.Options{ServerCount: 1})
 	repository := h.newDirectory()
 	h.runScript(repository, gitIdentity+`git init -q -b main; echo kept > file; git add .; git commit -qm kept
 		tine import --git . main; git switch -qc side; echo proposed > file; git commit -qam proposed
@@ -183,8 +183,8 @@ func TestNoRefGetsASecondMeaning(t *testing.T) {
 		require.NotZero(t, later.Sequence)
 		save(second, later.Path, "new")
 		second.requireError("not_found", "", "fork", "later@1")
-		require.Equal(t, []change{{"file", "added"}}, second.runTine("diff", "later@0", "later").Changes)
-		require.Equal(t, later.Digest, second.runTine("restore", "later", "@0").Digest)
+		require.Equal(t, []change{{"file", "added"}}, second.runTine("diff", "later@start", "later").Changes)
+		require.Equal(t, later.Digest, second.runTine("restore", "later", "@start").Digest)
 	})
 }
 

@@ -7,12 +7,12 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/nuvola-labs/tine/internal/devcluster"
+	"github.com/nuvola-labs/tine/internal/dev/devcluster"
 )
 
 func TestCheckpointContents(t *testing.T) {
 	t.Parallel()
-	first, _ := startHosts(t, devcluster.Options{ServerCount: 1})
+	first := startHost(t, devcluster.Options{ServerCount: 1})
 	first.runScript(first.node.Directory, "touch verify-hints")
 	first.importScript("main", "mkdir -p v1/src; echo 1 | tee settings.py v1/src/{main,parser,lexer}.c")
 
@@ -60,18 +60,12 @@ func TestCheckpointContents(t *testing.T) {
 
 func TestUnmountFindsChangesThatEveryCheckpointHasMissed(t *testing.T) {
 	t.Parallel()
-	h, _ := startHosts(t, devcluster.Options{ServerCount: 1})
+	h := startHost(t, devcluster.Options{ServerCount: 1})
 	h.importScript("main", "echo old > file")
 	h.runScript(h.node.Directory, "touch drop-incremental-changes")
-	for _, name := range []string{"plain", "saving"} {
-		h.runScript(h.runTine("fork", "main", "--name", name).Path, "echo new > file; tine checkpoint")
-		require.Empty(t, h.runTine("status", name).Changes)
-	}
-	h.requireError("unsaved_changes", `"file"`, "unmount", "plain")
-	h.runTine("checkpoint", "plain")
-	h.runTine("unmount", "plain")
-	h.runTine("unmount", "saving", "--checkpoint")
-	for _, name := range []string{"plain", "saving"} {
-		require.Equal(t, "new\n", h.runScript(h.runTine("mount", name).Path, "cat file"))
-	}
+	h.runScript(h.runTine("fork", "main", "--name", "job").Path, "echo new > file; tine checkpoint")
+	require.Empty(t, h.runTine("status", "job").Changes)
+	h.runTine("unmount", "job", "--checkpoint")
+	h.rescueKeptLayer("job", `"file" differs`)
+	require.Equal(t, "new\n", h.runScript(h.runTine("mount", "rescued").Path, "cat file"))
 }

@@ -1,5 +1,7 @@
 package e2e
 
+import "fmt"
+
 // compatibilityCase is something that jobs do. Each script must succeed, and print in a mount what it prints on ext4.
 type compatibilityCase struct {
 	name string
@@ -17,6 +19,13 @@ type compatibilityCase struct {
 const scriptPrelude = `rename() { /usr/bin/python3 -c 'import os, sys; os.rename(*sys.argv[1:])' "$@"; }
 python() { /usr/bin/python3 -; }
 `
+
+// printSeededMiB returns a command that prints the same incompressible bytes in every run. A test that bounds the
+// upload after an edit needs that, because content decides where chunks end.
+func printSeededMiB(count int) string {
+	return fmt.Sprintf(`/usr/bin/python3 -c 'import random, sys; random.seed(1); `+
+		`sys.stdout.buffer.writelines(random.randbytes(1 << 20) for _ in range(%d))'`, count)
+}
 
 var compatibilityCases = []compatibilityCase{
 	{
@@ -210,7 +219,7 @@ END`},
 	},
 	{
 		name:             "one-page-of-a-large-file",
-		setup:            `head -c 1G /dev/urandom > large`,
+		setup:            printSeededMiB(1024) + ` > large`,
 		actions:          []string{`seq 900 | dd of=large bs=4k seek=100000 conv=notrunc status=none`},
 		maxUploadedBytes: 600_000,
 		isLarge:          true,

@@ -10,7 +10,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/nuvola-labs/tine/internal/devcluster"
+	"github.com/nuvola-labs/tine/internal/dev/devcluster"
 )
 
 // runCase does c in a mount on first and in a local directory, and compares both with forks on second.
@@ -86,7 +86,7 @@ func TestImportSeesAnEditThatKeepsSizeAndModTime(t *testing.T) {
 
 func TestUnusualNamesAreSafeInOutput(t *testing.T) {
 	t.Parallel()
-	h, _ := startHosts(t, devcluster.Options{ServerCount: 1})
+	h := startHost(t, devcluster.Options{ServerCount: 1})
 	h.importScript("main", "true")
 	mount := h.runTine("fork", "main")
 	h.runScript(mount.Path, `touch $'\e[31m\n' $'\xff'`)
@@ -102,7 +102,7 @@ func TestGoBuildsAndTestsItsOwnSourceInAFork(t *testing.T) {
 	first, second := startHosts(t, devcluster.Options{ServerCount: 1})
 	first.runTine("import", strings.TrimSpace(first.runScript("", "GOTOOLCHAIN=local go env GOROOT")), "go")
 	mount := second.runTine("fork", "go")
-	script := `export GOROOT=$PWD GOCACHE=$PWD/cache GOFLAGS= GOTOOLCHAIN=local; cd src
+	script := `export GOROOT=$PWD GOCACHE=$PWD/cache GOENV=off GOFLAGS= GOTOOLCHAIN=local; cd src
 		../bin/go test -short container/list`
 	require.Regexp(t, `ok\s+container/list\s+\d`, second.runScript(mount.Path, script))
 	require.Contains(t, second.runScript(mount.Path, "bin/go version"), runtime.Version())

@@ -6,16 +6,17 @@ import (
 	"os"
 	"sync"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
-	"github.com/nuvola-labs/tine/internal/devcluster"
+	"github.com/nuvola-labs/tine/internal/dev/devcluster"
 )
 
 func TestRacingCommandsFailClearlyAndLeakNothing(t *testing.T) {
 	t.Parallel()
-	h, _ := startHosts(t, devcluster.Options{ServerCount: 1})
+	h := startHost(t, devcluster.Options{ServerCount: 1})
 	h.importScript("main", "mkdir sub; seq 50 | split -l 1 - sub/")
 	h.importScript("other", "mkdir sub; seq 2 60 | split -l 1 - sub/")
 	sockets := h.newDirectory()
@@ -54,6 +55,9 @@ func TestRacingCommandsFailClearlyAndLeakNothing(t *testing.T) {
 		group.Wait()
 		h.runTine("verify", "--all")
 		for _, mount := range h.runTine("list", "--local").Workspaces {
+			if mount.Path == "" {
+				t.Fatal(h.runScript("", "grep 'an unmounted layer has unsaved changes' "+h.node.LogPath))
+			}
 			h.runTine("discard", mount.Path)
 		}
 		h.runTine("delete", "job")
@@ -78,14 +82,17 @@ func TestRacingCommandsFailClearlyAndLeakNothing(t *testing.T) {
 		h.runTine("gc")
 		return h.runScript(storeDirectory, "find . -type f -path '*/packs/*'") == ""
 	})
-	require.Empty(t, h.runScript(h.node.DataDirectory, "find mounts "+sockets+" -mindepth 1"))
+	h.waitUntil("the deletion of every record", func() bool {
+		return h.runScript(h.node.DataDirectory, "ls -A mounts") == ""
+	})
+	require.Empty(t, h.runScript(sockets, "ls -A"))
 	require.Empty(t, h.runAmongLayers("ls $LAYERS"))
 }
 
 func TestBulkImportsShareAMemoryBudgetAndDelayNoSmallCheckpoint(t *testing.T) {
 	t.Parallel()
 	const importCount = 16
-	h, _ := startHosts(t, devcluster.Options{ServerCount: 1})
+	h := startHost(t, devcluster.Options{ServerCount: 1})
 	source := h.newDirectory()
 	h.runScript(source, "head -c 72M /dev/urandom > large")
 	h.importScript("main", "true")
@@ -120,13 +127,17 @@ func TestBulkImportsShareAMemoryBudgetAndDelayNoSmallCheckpoint(t *testing.T) {
 
 func TestCheckpointReportsItsTotalSize(t *testing.T) {
 	t.Parallel()
-	h, _ := startHosts(t, devcluster.Options{ServerCount: 1})
+	h := startHost(t, devcluster.Options{ServerCount: 1})
 	h.importScript("main", "true")
 	h.runScript(h.runTine("fork", "main", "--name", "job").Path, "head -c 5000 /dev/urandom > file")
 	step := h.pauseAt("checkpoint-before-publish")
+	startTime := time.Now()
 	waitForReply := h.startTine("checkpoint", "job", "--request-id", "checkpoint")
 	step.waitUntilReached()
-	assert.EqualValues(t, 5000, h.getProgress("checkpoint", "total_byte_count"))
+	totalByteCount := h.getProgress("checkpoint", "total_byte_count")
+	assert.GreaterOrEqual(t, totalByteCount, uint64(5000))
+	// A capture reports its activity as one byte for each 10 ms, and the total includes those.
+	assert.LessOrEqual(t, totalByteCount, 5000+uint64(time.Since(startTime)/(10*time.Millisecond)))
 	step.resume()
 	require.Zero(t, waitForReply().Error)
 }
@@ -144,7 +155,7 @@ func TestWaitingImportsLeaveCheckpointsTheirOwnCapacity(t *testing.T) {
 	t.Parallel()
 	// The first 4 hold the memory for bulk builds, and the next 64 every slot of an import.
 	const runningCount, importCount = 4, 70
-	h, _ := startHosts(t, devcluster.Options{ServerCount: 1})
+	h := startHost(t, devcluster.Options{ServerCount: 1})
 	source := h.newDirectory()
 	h.runScript(source, "head -c 2M /dev/urandom > random; truncate -s 5M sparse")
 	h.importScript("main", "true")

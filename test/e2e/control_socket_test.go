@@ -7,7 +7,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/nuvola-labs/tine/internal/devcluster"
+	"github.com/nuvola-labs/tine/internal/dev/devcluster"
 )
 
 // forkWithControlSocket forks the workspace "job", and returns its path and a host that calls its control socket.
@@ -28,7 +28,7 @@ func (h host) forkWithSocketInside() (path string) {
 
 func TestControlSocketAcceptsCallsBetweenWorkers(t *testing.T) {
 	t.Parallel()
-	h, _ := startHosts(t, devcluster.Options{ServerCount: 1})
+	h := startHost(t, devcluster.Options{ServerCount: 1})
 	_, job := h.forkWithControlSocket()
 	h.runTine("host", "upgrade")
 	for range 2 {
@@ -47,7 +47,7 @@ func TestControlSocketAcceptsCallsBetweenWorkers(t *testing.T) {
 
 func TestUpgradeFailsNoRunningCallOfAJob(t *testing.T) {
 	t.Parallel()
-	h, _ := startHosts(t, devcluster.Options{ServerCount: 1})
+	h := startHost(t, devcluster.Options{ServerCount: 1})
 	path, job := h.forkWithControlSocket()
 	job.runScript(path, "echo edit > file")
 	capture := h.pauseAt("checkpoint-after-capture")
@@ -67,7 +67,7 @@ func TestUpgradeFailsNoRunningCallOfAJob(t *testing.T) {
 
 func TestControlSocketIsCreatedAgainAfterItsFileIsDeleted(t *testing.T) {
 	t.Parallel()
-	h, _ := startHosts(t, devcluster.Options{ServerCount: 1})
+	h := startHost(t, devcluster.Options{ServerCount: 1})
 	_, job := h.forkWithControlSocket()
 	require.NoError(t, os.Remove(job.node.Socket))
 	for range 2 {
@@ -79,7 +79,7 @@ func TestControlSocketIsCreatedAgainAfterItsFileIsDeleted(t *testing.T) {
 // The supervisor's copy of the socket must neither keep the mount busy nor block the socket that follows a rejection.
 func TestControlSocketInsideItsMountAllowsUnmount(t *testing.T) {
 	t.Parallel()
-	h, _ := startHosts(t, devcluster.Options{ServerCount: 1})
+	h := startHost(t, devcluster.Options{ServerCount: 1})
 	path := h.forkWithSocketInside()
 	h.runTine("host", "upgrade")
 	_, stop := h.startShell(path)
@@ -92,7 +92,7 @@ func TestControlSocketInsideItsMountAllowsUnmount(t *testing.T) {
 // The old worker has closed its listeners by the time that its unmount releases the socket.
 func TestUnmountDuringUpgradeReleasesControlSocketInsideItsMount(t *testing.T) {
 	t.Parallel()
-	h, _ := startHosts(t, devcluster.Options{ServerCount: 1})
+	h := startHost(t, devcluster.Options{ServerCount: 1})
 	path := h.forkWithSocketInside()
 	detach := h.pauseAt("unmount-before-detach")
 	waitForUnmount := h.startTine("unmount", "job", "--checkpoint")
@@ -114,7 +114,7 @@ func TestUnmountDuringUpgradeReleasesControlSocketInsideItsMount(t *testing.T) {
 
 func TestControlSocketInsideItsMountReturnsAfterRestart(t *testing.T) {
 	t.Parallel()
-	h, _ := startHosts(t, devcluster.Options{ServerCount: 1})
+	h := startHost(t, devcluster.Options{ServerCount: 1})
 	path := h.forkWithSocketInside()
 	h.restartDaemon()
 	h.withSocket(path+"/socket").waitForState("job", "writable")
@@ -123,7 +123,7 @@ func TestControlSocketInsideItsMountReturnsAfterRestart(t *testing.T) {
 
 func TestControlSocketOfMountDiscardedBeforeCrashRejectsCalls(t *testing.T) {
 	t.Parallel()
-	h, _ := startHosts(t, devcluster.Options{ServerCount: 1})
+	h := startHost(t, devcluster.Options{ServerCount: 1})
 	_, job := h.forkWithControlSocket()
 	h.runTine("host", "upgrade")
 	h.runScript(h.node.Directory, "touch removal-after-record.crash")
@@ -146,10 +146,32 @@ func TestRestoreOnAControlSocketKeepsItsOutcomeAfterItsWorkspaceIsDeleted(t *tes
 	require.NoFileExists(t, path+"/other")
 }
 
+func TestCheckpointOnAControlSocketKeepsItsOutcomeAfterACrashAndATakeover(t *testing.T) {
+	t.Parallel()
+	first, second := startHosts(t, devcluster.Options{ServerCount: 1})
+	path, job := first.forkWithControlSocket()
+	job.runScript(path, "echo edit > edited")
+	checkpoint := []string{"checkpoint", "job", "--request-id", "save"}
+	published := first.pauseAt("checkpoint-after-publish")
+	waitForReply := job.startTine(checkpoint...)
+	published.waitUntilReached()
+	require.NoError(t, first.cluster.Kill(t.Context(), first.node.Name))
+	require.Equal(t, "outcome_unknown", waitForReply().Error.Code)
+	published.resume()
+	taken := second.runTine("mount", "job", "--force")
+	require.NoError(t, first.cluster.Start(t.Context(), first.node.Name))
+	first.waitForState(path, "fenced")
+
+	require.EqualValues(t, 1, taken.Sequence)
+	require.Equal(t, taken.Digest, job.runTine(checkpoint...).Digest)
+	// On the daemon's socket the id is another request, which has published nothing.
+	first.requireError("fenced", "", checkpoint...)
+}
+
 // A bind mount rejects an unmount before that has closed the control socket.
 func TestControlSocketClosesWithItsMountAfterRejectedUnmount(t *testing.T) {
 	t.Parallel()
-	h, _ := startHosts(t, devcluster.Options{ServerCount: 1})
+	h := startHost(t, devcluster.Options{ServerCount: 1})
 	path, job := h.forkWithControlSocket()
 	// Like a container's bind mount of the socket, the link outlasts the removal of the original name.
 	linkedJob := job.withSocket(job.node.Socket + "-link")
@@ -165,7 +187,7 @@ func TestControlSocketClosesWithItsMountAfterRejectedUnmount(t *testing.T) {
 
 func TestControlSocketInsideItsMountAllowsUnmountAfterBindMount(t *testing.T) {
 	t.Parallel()
-	h, _ := startHosts(t, devcluster.Options{ServerCount: 1})
+	h := startHost(t, devcluster.Options{ServerCount: 1})
 	unbind := h.bindMount(h.forkWithSocketInside(), h.newDirectory())
 	h.requireError("busy", "", "unmount", "job", "--checkpoint")
 	unbind()

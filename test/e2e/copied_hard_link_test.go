@@ -6,13 +6,13 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/nuvola-labs/tine/internal/devcluster"
+	"github.com/nuvola-labs/tine/internal/dev/devcluster"
 )
 
 // startWithCopiedHardLink creates the workspace "parent", which has one hard link both at its old, excluded paths and
 // below the directory that those were moved to.
 func startWithCopiedHardLink(t *testing.T) host {
-	h, _ := startHosts(t, devcluster.Options{ServerCount: 1})
+	h := startHost(t, devcluster.Options{ServerCount: 1})
 	h.importScript("main", "mkdir -p cache/cache/sub; echo base > cache/a; ln cache/a cache/cache/sub/b")
 	path := h.runTine("fork", "main", "--name", "parent", "--exclude", "cache/").Path
 	h.runScript(path, "mv cache moved; mkdir cache; tine checkpoint")
@@ -49,7 +49,7 @@ func TestLastNameOfACopiedHardLinkKeepsAWrite(t *testing.T) {
 
 func TestForkCountsTheNamesOfAnExcludedHardLink(t *testing.T) {
 	t.Parallel()
-	h, _ := startHosts(t, devcluster.Options{ServerCount: 1})
+	h := startHost(t, devcluster.Options{ServerCount: 1})
 	h.importScript("main", "mkdir cache; echo base > a; ln a cache/b; ln a cache/c")
 	h.runScript(h.runTine("fork", "main", "--name", "job", "--exclude", "cache/").Path, "rm a; tine checkpoint")
 	linkCount := h.runScript(h.runTine("fork", "job").Path, "stat -c %h cache/b")
@@ -72,7 +72,7 @@ func TestCopiedHardLinkIsOneFileInAForkAnExportAndARestore(t *testing.T) {
 
 func TestOnlyRemainingNameOfAHardLinkKeepsAWrite(t *testing.T) {
 	t.Parallel()
-	h, _ := startHosts(t, devcluster.Options{ServerCount: 1})
+	h := startHost(t, devcluster.Options{ServerCount: 1})
 	h.importScript("main", "mkdir cache; echo base > a; ln a cache/b")
 	h.runScript(h.runTine("fork", "main", "--name", "parent", "--exclude", "cache/").Path, "rm a; tine checkpoint")
 	h.runTine("set", "parent", "--clear-exclude")
@@ -86,7 +86,7 @@ func TestOnlyRemainingNameOfAHardLinkKeepsAWrite(t *testing.T) {
 // The stored count of both files is 2, and overlayfs copies them up with no entry in its index.
 func TestOnlyRemainingNameOfAHardLinkSurvivesARestart(t *testing.T) {
 	t.Parallel()
-	h, _ := startHosts(t, devcluster.Options{ServerCount: 1})
+	h := startHost(t, devcluster.Options{ServerCount: 1})
 	h.importScript("main", "mkdir cache; echo a > a; echo b > b; ln a b cache")
 	h.runScript(h.runTine("fork", "main", "--name", "parent", "--exclude", "cache/").Path, "rm a b; tine checkpoint")
 	path := h.runTine("fork", "parent", "--name", "job").Path
@@ -100,7 +100,7 @@ func TestOnlyRemainingNameOfAHardLinkSurvivesARestart(t *testing.T) {
 // The copy-up separates the saved name from the base's excluded one in the next checkpoint, so status must list it.
 func TestStatusAgreesWithDiffAfterALinkAtAnExcludedPath(t *testing.T) {
 	t.Parallel()
-	h, _ := startHosts(t, devcluster.Options{ServerCount: 1})
+	h := startHost(t, devcluster.Options{ServerCount: 1})
 	h.importScript("main", "mkdir cache; echo a > linked; ln linked cache/old; echo b > plain")
 	path := h.runTine("fork", "main", "--name", "job", "--exclude", "cache/").Path
 	h.runScript(path, "ln linked cache/new; ln plain cache/plain")
@@ -114,7 +114,7 @@ func TestStatusAgreesWithDiffAfterALinkAtAnExcludedPath(t *testing.T) {
 
 func TestNewNamesOfAHardLinkWithOneNameStayOneFileAfterARestart(t *testing.T) {
 	t.Parallel()
-	h, _ := startHosts(t, devcluster.Options{ServerCount: 1})
+	h := startHost(t, devcluster.Options{ServerCount: 1})
 	h.importScript("main", "mkdir cache; echo a > a; ln a cache")
 	h.runScript(h.runTine("fork", "main", "--name", "parent", "--exclude", "cache/").Path, "rm a; tine checkpoint")
 	path := h.runTine("fork", "parent", "--name", "job").Path

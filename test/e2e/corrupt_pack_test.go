@@ -5,8 +5,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/nuvola-labs/tine/internal/devcluster"
-	"github.com/nuvola-labs/tine/internal/knownbug"
+	"github.com/nuvola-labs/tine/internal/dev/devcluster"
+	"github.com/nuvola-labs/tine/internal/dev/knownbug"
 )
 
 func TestGitImportOntoAHeadWithAnOverwrittenPackIsIntact(t *testing.T) {
@@ -29,9 +29,13 @@ func TestUnmountKeepsTheLastCopyOfAnOverwrittenPack(t *testing.T) {
 	t.Parallel()
 	h, path := startHostWithJob(t)
 	h.runScript(path, "head -c 150000 /dev/urandom > saved; tine checkpoint")
+	expected := h.runScript(path, "sha256sum < saved")
 	h.runScript(h.getStoreDirectory(), overwritePack)
 	h.requireError("corrupt", "", "verify", "job")
-	require.NotZero(t, h.tryTine("unmount", "job").exitStatus, "the unmount removed the last copy")
+	h.runTine("unmount", "job")
+	h.rescueKeptLayer("job", "may hold its last copy")
+	h.runTine("verify", "rescued")
+	require.Equal(t, expected, h.runScript("", "tine cat rescued saved | sha256sum"))
 }
 
 func TestCheckpointOntoAHeadWithALostPackIsIntact(t *testing.T) {

@@ -11,8 +11,9 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+	"golang.org/x/sys/unix"
 
-	"github.com/nuvola-labs/tine/internal/devcluster"
+	"github.com/nuvola-labs/tine/internal/dev/devcluster"
 )
 
 // findWatchdogPID returns 0 if the host has no watchdog process.
@@ -41,13 +42,14 @@ func (h host) killDaemonAndWatchdog() {
 
 func TestJobKeepsReadingAfterItsDaemonRestarts(t *testing.T) {
 	t.Parallel()
-	h, _ := startHosts(t, devcluster.Options{ServerCount: 1})
+	h := startHost(t, devcluster.Options{ServerCount: 1})
 	h.pauseAt("connection-timeout") // On an overloaded machine a restart can take longer than that timeout.
 	h.importScript("main", "for name in first second third; do mkdir $name; echo $name > $name/file; done")
 	run, _ := h.startShell(h.runTine("fork", "main", "--name", "job").Path)
 	require.Equal(t, "0", run("exec 3> log; echo $?"))
 	require.NoError(t, errors.Join(h.cluster.Kill(t.Context(), h.node.Name), h.startDaemon()))
-	require.Equal(t, "first", run("cat first/file 2>&1"), "the job's read failed")
+	// The output follows the end of cat, which would otherwise still need the daemon that is killed next.
+	require.Equal(t, "first", run("echo $(cat first/file 2>&1)"), "the job's read failed")
 
 	// This read starts while no daemon runs, and the restart comes in a control outage.
 	require.NoError(t, errors.Join(h.cluster.Kill(t.Context(), "server0"), h.cluster.Kill(t.Context(), h.node.Name)))
@@ -101,6 +103,27 @@ func TestReadsFailOnceACrashedDaemonStaysDown(t *testing.T) {
 	require.NoError(t, h.cluster.Kill(t.Context(), h.node.Name))
 	_, err := os.ReadFile(path + "/file")
 	require.True(t, errors.Is(err, syscall.ENOTCONN) || errors.Is(err, syscall.ECONNABORTED), "error: %v", err)
+	require.NoError(t, h.startDaemon())
+	h.waitForFile(path+"/file", "snapshot\n")
+}
+
+// A killed worker with a thread inside its own mount cannot exit, and so keeps the FUSE device open as this test does.
+func TestConnectionOfACrashedDaemonEndsWhileItsDeviceIsOpen(t *testing.T) {
+	t.Parallel()
+	const heldDeviceDescriptor = 3
+	h, path := startHostWithJob(t)
+	process, err := unix.PidfdOpen(h.findWatchdogPID(), 0)
+	require.NoError(t, err)
+	device, err := unix.PidfdGetfd(process, heldDeviceDescriptor, 0)
+	require.NoError(t, errors.Join(err, unix.Close(process)))
+	defer func() { require.NoError(t, unix.Close(device)) }()
+	require.NoError(t, os.WriteFile(filepath.Join(h.node.Directory, "zero-connection-timeout"), nil, 0o600))
+	require.NoError(t, h.cluster.Kill(t.Context(), h.node.Name))
+	h.waitUntil("the abort of the connection", func() bool {
+		polled := []unix.PollFd{{Fd: int32(device)}}
+		_, _ = unix.Poll(polled, 0) // It fails only if there is no event.
+		return polled[0].Revents&unix.POLLERR != 0
+	})
 	require.NoError(t, h.startDaemon())
 	h.waitForFile(path+"/file", "snapshot\n")
 }

@@ -10,7 +10,7 @@ import (
 	"github.com/prometheus/procfs"
 	"github.com/stretchr/testify/require"
 
-	"github.com/nuvola-labs/tine/internal/supervisor"
+	"github.com/nuvola-labs/tine/internal/host/supervisor"
 )
 
 func (h host) getWorkerPID() int {

@@ -10,7 +10,7 @@ import (
 	"golang.org/x/sync/errgroup"
 	"golang.org/x/sys/unix"
 
-	"github.com/nuvola-labs/tine/internal/devcluster"
+	"github.com/nuvola-labs/tine/internal/dev/devcluster"
 )
 
 // mappedReaderScript prints how many of 2,000 rows a read-only connection with a mapping sees as updated, after
@@ -62,6 +62,19 @@ func TestReadOnlyMappingOfADatabaseSeesLaterCommits(t *testing.T) {
 	check("new/moved.db", "new/moved.db", "")
 }
 
+// With --copy-up the daemon never lists the databases' paths, as in the first moments of any other mount.
+func TestDatabaseWithAnUnknownPathIsCopiedUpThroughAReadOnlyBindMount(t *testing.T) {
+	t.Parallel()
+	h := startHost(t, devcluster.Options{ServerCount: 1})
+	h.importScript("main", `mkdir data; sqlite3 data/bound.db "create table rows(value, padding);
+		insert into rows select 'old', randomblob(10) from generate_series(1, 2000)"`)
+	path := h.runTine("fork", "main", "--copy-up", "other").Path
+	view := h.newDirectory()
+	script := "mount --bind -o ro . " + view + "; trap 'umount -l " + view + "' EXIT\n" +
+		"export READER=" + view + "/bound.db WRITER=bound.db\n" + mappedReaderScript
+	require.Equal(t, "2000\n", h.runScript(path+"/data", script))
+}
+
 // lateCommitScript prints what a read-only connection to $1 selects after another process has run $3 on $2.
 const lateCommitScript = `check() { /usr/bin/python3 - "$@" <<'END'
 import sqlite3, subprocess, sys
@@ -76,7 +89,7 @@ END
 
 func TestReaderOfAnEmptyDatabaseSeesItsFirstCommit(t *testing.T) {
 	t.Parallel()
-	h, _ := startHosts(t, devcluster.Options{ServerCount: 1})
+	h := startHost(t, devcluster.Options{ServerCount: 1})
 	h.importScript("main", "touch empty.db")
 	require.Equal(t, "new\n", h.runScript(h.runTine("fork", "main").Path,
 		lateCommitScript+`check empty.db empty.db "create table rows as select 'new'"`))
@@ -84,7 +97,7 @@ func TestReaderOfAnEmptyDatabaseSeesItsFirstCommit(t *testing.T) {
 
 func TestReadOnlyMappingOfAWALIndexSeesLaterWrites(t *testing.T) {
 	t.Parallel()
-	h, _ := startHosts(t, devcluster.Options{ServerCount: 1})
+	h := startHost(t, devcluster.Options{ServerCount: 1})
 	h.importScript("main", `sqlite3 db "create table rows(value)"; printf old > db-shm`)
 	require.Equal(t, "new", h.readMappingAfterWrite(h.runTine("fork", "main").Path+"/db-shm"))
 }
@@ -100,9 +113,60 @@ func (h host) readMappingAfterWrite(path string) string {
 	return string(memory)
 }
 
-func TestReadingDatabasesIsNoChange(t *testing.T) {
+func TestCopyUpPatternsMakeMappingsSeeLaterWrites(t *testing.T) {
 	t.Parallel()
 	h, _ := startHosts(t, devcluster.Options{ServerCount: 1})
+	h.importScript("main", `mkdir -p data/deep other/data
+		printf old | tee {a,b,c,d,skipped}.idx data/deep/file other/data/file plain`)
+	h.requireError("invalid_argument", "copy_up", "fork", "main", "--copy-up", "a\nb")
+	path := h.newDirectory() + "/logs/job"
+	h.runScript("", "mkdir -p "+path)
+	h.runTine("fork", "main", path, "--name", "job",
+		"--copy-up", "*.idx", "--copy-up", "!skipped.idx", "--copy-up", "/data/", "--copy-up", "logs/")
+
+	h.runScript(path, "cat a.idx data/deep/file skipped.idx other/data/file plain")
+	require.Equal(t, "2\n", h.runScript("", "tine status job --json | jq -r .copy_up_count"))
+	require.Empty(t, h.runTine("status", "job").Changes)
+	for _, name := range []string{"a.idx", "b.idx", "data/deep/file"} {
+		require.Equal(t, "new", h.readMappingAfterWrite(path+"/"+name), name)
+	}
+
+	view := h.newDirectory()
+	h.runScript(path, "unshare --mount sh -c 'mount --bind -o ro . "+view+" && cat "+view+"/c.idx'")
+	require.Equal(t, "4\n", h.runScript("", "tine status job --json | jq -r .copy_up_count"))
+
+	h.killWorker()
+	h.waitForState("job", "writable")
+	require.Equal(t, "new", h.readMappingAfterWrite(path+"/d.idx"))
+}
+
+func TestCopyUpPatternsApplyToEveryPathOfAFile(t *testing.T) {
+	t.Parallel()
+	h := startHost(t, devcluster.Options{ServerCount: 1})
+	h.importScript("main", `mkdir -p data other/data
+		printf old | tee data/{a,b,c,d,linked}.bin other/data/plain.bin other/single
+		ln data/linked.bin link; ln other/single other/double`)
+	path := h.runTine("fork", "main", "--name", "job", "--copy-up", "data/*.bin").Path
+	view := h.newDirectory()
+	h.runScript(view, "touch file")
+	for index, script := range []string{
+		"mount --bind data $0; cat $0/a.bin",
+		"mount --bind -o ro data $0; cat $0/b.bin",
+		"mount --bind -o ro data/c.bin $0/file; cat $0/file",
+		"cat link",
+		"mount --bind other $0; cat $0/data/plain.bin $0/double; umount $0; mount --bind data $0; cat $0/d.bin",
+	} {
+		h.runScript(path, "unshare --mount sh -ec '"+script+"' "+view)
+		copyCount := h.runScript("", "tine status job --json | jq -r .copy_up_count")
+		require.Equal(t, fmt.Sprintln(index+1), copyCount, script)
+	}
+	require.Equal(t, "new", h.readMappingAfterWrite(path+"/data/linked.bin"))
+	h.requireWarning("", "status", "job")
+}
+
+func TestReadingDatabasesIsNoChange(t *testing.T) {
+	t.Parallel()
+	h := startHost(t, devcluster.Options{ServerCount: 1})
 	h.importScript("main", `mkdir data; cd data; sqlite3 0.db "create table rows(value)"
 		for n in $(seq 100); do cp 0.db $n.db; done`)
 	path := h.runTine("fork", "main", "--name", "job").Path
@@ -123,7 +187,7 @@ func TestReadingDatabasesIsNoChange(t *testing.T) {
 
 func TestDatabaseThatCouldNotBeCopiedIsReported(t *testing.T) {
 	t.Parallel()
-	h, _ := startHosts(t, devcluster.Options{ServerCount: 1})
+	h := startHost(t, devcluster.Options{ServerCount: 1})
 	h.importScript("main", `sqlite3 large.db "create table rows as select randomblob(20000000)"`)
 	mount := h.runTine("fork", "main", "--max-bytes", "8MiB")
 	h.requireWarning("", "status", mount.Workspace)

@@ -9,18 +9,20 @@ import (
 
 	"github.com/nuvola-labs/tine/api/tinev1"
 	"github.com/nuvola-labs/tine/client"
-	"github.com/nuvola-labs/tine/internal/catalog"
-	"github.com/nuvola-labs/tine/internal/devcluster"
+	"github.com/nuvola-labs/tine/internal/dev/devcluster"
+	"github.com/nuvola-labs/tine/internal/protocol/limits"
 )
 
 func TestOldDiskDeletesNoWorkspaceThatWasUnmountedSince(t *testing.T) {
 	t.Parallel()
-	h, _ := startHosts(t, devcluster.Options{ServerCount: 1})
+	h := startHost(t, devcluster.Options{ServerCount: 1})
 	h.importScript("main", "true")
 	forked, err := client.New(client.Config{Socket: h.node.Socket}).Fork(t.Context(),
 		&tinev1.ForkRequest{Ref: "main", Name: "job", OwnerPid: uint32(os.Getpid())})
 	require.NoError(t, err)
-	require.NoError(t, h.startAfter("cp -a --sparse=always . ../old"))
+	h.stopDaemon() // After an unclean stop the fork could not be saved.
+	h.runScript(h.node.DataDirectory, "cp -a --sparse=always . ../old")
+	require.NoError(t, h.cluster.Start(t.Context(), h.node.Name))
 	h.waitForState("job", "writable")
 	h.runScript(forked.GetMount().GetPath(), "touch saved")
 	h.runTine("unmount", "job", "--checkpoint")
@@ -34,7 +36,7 @@ func TestOldDiskDeletesNoWorkspaceThatWasUnmountedSince(t *testing.T) {
 
 func TestLastCopyOfALostCheckpointGoesOnlyByDiscard(t *testing.T) {
 	t.Parallel()
-	h, _ := startHosts(t, devcluster.Options{ServerCount: 1})
+	h := startHost(t, devcluster.Options{ServerCount: 1})
 	h.importScript("main", "true")
 	h.runTine("fork", "main", "--name", "intact")
 	names := []string{"mounted", "unmounted"}
@@ -46,7 +48,7 @@ func TestLastCopyOfALostCheckpointGoesOnlyByDiscard(t *testing.T) {
 		h.runTine("unmount", name, "--checkpoint")
 		h.runTine("mount", name)
 	}
-	h.waitUntil("the deletion of two layers", func() bool { return h.sumMetric("tine_host_unmounted_layers") == 0 })
+	h.waitForUnmountedLayers(0)
 	step := h.pauseAt("unmounted-before-scan")
 	h.runTine("unmount", "unmounted")
 	step.waitUntilReached()
@@ -67,7 +69,7 @@ func TestLastCopyOfALostCheckpointGoesOnlyByDiscard(t *testing.T) {
 
 func TestRejectedRestoreKeepsItsTargetUnderKeepLast(t *testing.T) {
 	t.Parallel()
-	h, _ := startHosts(t, devcluster.Options{ServerCount: 1})
+	h := startHost(t, devcluster.Options{ServerCount: 1})
 	h.importScript("main", "echo good > work")
 	path := h.runTine("fork", "main", "--name", "job", "--keep-last", "1").Path
 	writer, err := os.Create(path + "/work")
@@ -81,7 +83,7 @@ func TestRejectedRestoreKeepsItsTargetUnderKeepLast(t *testing.T) {
 
 func TestStepOfTheLeadersClockDeletesNothing(t *testing.T) {
 	t.Parallel()
-	h, _ := startHosts(t, devcluster.Options{ServerCount: 1})
+	h := startHost(t, devcluster.Options{ServerCount: 1})
 	h.importScript("main", "true")
 	h.runTine("fork", "main", "--name", "job", "--ttl", "1h", "--no-mount")
 	server := h.cluster.ListNodes(devcluster.RoleServer)[0]
@@ -95,11 +97,12 @@ func TestStepOfTheLeadersClockDeletesNothing(t *testing.T) {
 
 func TestMountWhoseHeadIsLostDuringItsReplayEndsFenced(t *testing.T) {
 	t.Parallel()
-	h, _ := startHosts(t, devcluster.Options{ServerCount: 1})
+	h := startHost(t, devcluster.Options{ServerCount: 1})
 	h.importScript("main", "touch -d @1000 file")
 	rollBack := h.saveCatalog("restore")
 	h.runScript(h.runTine("fork", "main", "--name", "job").Path, "rm file")
 	h.runScript("", "tine restore job main; tine unmount job")
+	h.waitForUnmountedLayers(0) // It would be kept as the last copy of the lost head.
 	step := h.pauseAt("mount-after-overlay")
 	waitForReply := h.startTine("mount", "job", "--request-id", "mount")
 	step.waitUntilReached()
@@ -111,13 +114,13 @@ func TestMountWhoseHeadIsLostDuringItsReplayEndsFenced(t *testing.T) {
 
 func TestRejectedRestoresTrimNothingThatARestoreOverwrote(t *testing.T) {
 	t.Parallel()
-	h, _ := startHosts(t, devcluster.Options{ServerCount: 1})
+	h := startHost(t, devcluster.Options{ServerCount: 1})
 	h.importScript("main", "touch log")
 	path := h.runTine("fork", "main", "--name", "job", "--keep-last", "1").Path
 	h.runScript(path, "echo overwritten > work; tine restore job main")
 	writer, err := os.Create(path + "/log")
 	require.NoError(t, err)
-	for range catalog.MaxExemptCount + 1 {
+	for range limits.MaxExemptCount + 1 {
 		_, err := writer.WriteString("line\n")
 		require.NoError(t, err)
 		h.requireError("unsaved_changes", "", "restore", "job", "main")
@@ -164,4 +167,16 @@ func TestRepeatedImportSetsNoOptionOfALaterWorkspace(t *testing.T) {
 	other.requireError("not_found", "the import is saved", arguments...)
 	require.Empty(t, other.runTine("list", "--selector", "expendable").Workspaces)
 	require.Equal(t, "outcome_unknown", waitForReply().Error.Code)
+}
+
+func TestSelectionDeletesAWorkspaceWhoseUnmountWasFinishedAfterACrash(t *testing.T) {
+	t.Parallel()
+	h := startHost(t, devcluster.Options{ServerCount: 1})
+	h.importScript("main", "true")
+	h.runTine("fork", "main", "--name", "job", "--label", "expendable=1")
+	defer h.pauseAt("unmounted-before-scan").resume()
+	h.runScript(h.node.Directory, "touch unmount-after-commit.crash; tine unmount job")
+	h.runTine("delete", "--selector", "expendable")
+	require.NoFileExists(t, h.node.Directory+"/unmount-after-commit.crash")
+	require.Len(t, h.runTine("list").Workspaces, 1)
 }

@@ -9,9 +9,9 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/nuvola-labs/tine/internal/config"
-	"github.com/nuvola-labs/tine/internal/devcluster"
-	"github.com/nuvola-labs/tine/internal/pki"
+	"github.com/nuvola-labs/tine/internal/dev/devcluster"
+	"github.com/nuvola-labs/tine/internal/node/config"
+	"github.com/nuvola-labs/tine/internal/protocol/pki"
 )
 
 // readHostUnitSetting returns the words of one setting of the host's systemd unit.

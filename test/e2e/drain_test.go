@@ -5,12 +5,12 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/nuvola-labs/tine/internal/devcluster"
+	"github.com/nuvola-labs/tine/internal/dev/devcluster"
 )
 
 func TestDrainCountsNewAndUnrecoveredMounts(t *testing.T) {
 	t.Parallel()
-	h, _ := startHosts(t, devcluster.Options{ServerCount: 1})
+	h := startHost(t, devcluster.Options{ServerCount: 1})
 	h.importScript("main", "true")
 	const drain = "tine host drain --unmount --json | jq .mount_count"
 	step := h.pauseAt("mount-before-lease")
@@ -29,7 +29,7 @@ func TestDrainCountsNewAndUnrecoveredMounts(t *testing.T) {
 
 func TestDrainTrimsNoCheckpointOfAMountInUse(t *testing.T) {
 	t.Parallel()
-	h, _ := startHosts(t, devcluster.Options{ServerCount: 1})
+	h := startHost(t, devcluster.Options{ServerCount: 1})
 	h.importScript("main", "true")
 	paths := map[string]string{}
 	for _, name := range []string{"busy", "excluded", "idle", "unlimited"} {
@@ -68,7 +68,7 @@ func TestDrainSavesAMountThatWaitsToReturnAfterARestart(t *testing.T) {
 
 func TestDrainSaysWhyAnIdleMountStays(t *testing.T) {
 	t.Parallel()
-	h, _ := startHosts(t, devcluster.Options{ServerCount: 1})
+	h := startHost(t, devcluster.Options{ServerCount: 1})
 	h.importScript("main", "true")
 	h.runScript(h.runTine("fork", "main", "--name", "job", "--exclude", "output").Path, "touch output")
 	output := h.runScript("", "tine host drain --unmount")

@@ -5,13 +5,13 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/nuvola-labs/tine/internal/devcluster"
+	"github.com/nuvola-labs/tine/internal/dev/devcluster"
 )
 
 // Release 0.1.0, started on a later release's data directory, makes an image for a layer of the shared volume.
 func TestImageDoesNotHideALayerOfTheSameID(t *testing.T) {
 	t.Parallel()
-	h, _ := startHosts(t, devcluster.Options{ServerCount: 1})
+	h := startHost(t, devcluster.Options{ServerCount: 1})
 	h.importScript("main", "true")
 	path := h.runTine("fork", "main", "--name", "job").Path
 	h.runScript(path, "echo unsaved > file")

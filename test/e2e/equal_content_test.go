@@ -5,14 +5,14 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/nuvola-labs/tine/internal/devcluster"
+	"github.com/nuvola-labs/tine/internal/dev/devcluster"
 )
 
 func TestEqualContentIsUploadedOnce(t *testing.T) {
 	t.Parallel()
 	first, second := startHosts(t, devcluster.Options{ServerCount: 1})
 	local := first.newDirectory()
-	first.runScript(local, `mkdir -p assets/deep packages/p{1..20}; head -c 30M /dev/urandom > assets/deep/large
+	first.runScript(local, `mkdir -p assets/deep packages/p{1..20}; `+printSeededMiB(30)+` > assets/deep/large
 		head -c 100K /dev/urandom > assets/medium; cp assets/deep/large assets/twin
 		for package in packages/*; do head -c 200K /dev/urandom | split -b 4K - $package/; done`)
 	require.Less(t, first.runTine("import", local, "main").UploadedBytes, uint64(36<<20), "34.1 MiB are distinct")

@@ -5,12 +5,12 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/nuvola-labs/tine/internal/devcluster"
+	"github.com/nuvola-labs/tine/internal/dev/devcluster"
 )
 
 func TestEditThatOnlyAnExcludedHardLinkHoldsIsUnsaved(t *testing.T) {
 	t.Parallel()
-	h, _ := startHosts(t, devcluster.Options{ServerCount: 1})
+	h := startHost(t, devcluster.Options{ServerCount: 1})
 	h.importScript("main", "mkdir out; for name in edited disguised kept; do echo old > $name; ln $name out; done")
 	h.runScript(h.runTine("fork", "main", "--name", "job", "--exclude", "out/").Path, `echo new >> edited
 		touch -r disguised time; echo new > disguised; touch -r time disguised

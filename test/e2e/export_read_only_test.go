@@ -5,12 +5,12 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/nuvola-labs/tine/internal/devcluster"
+	"github.com/nuvola-labs/tine/internal/dev/devcluster"
 )
 
 // A new mount namespace has a copy of every test's mounts, so this does not run in parallel.
 func TestExportRespectsAReadOnlyMountOfItsCaller(t *testing.T) {
-	h, _ := startHosts(t, devcluster.Options{ServerCount: 1})
+	h := startHost(t, devcluster.Options{ServerCount: 1})
 	h.importScript("main", "touch file")
 	require.Equal(t, "permission_denied\npermission_denied\n./writable/file\n", h.inNewNamespace().runScript(
 		h.newDirectory(), `mkdir protected; mount --bind -o ro protected protected

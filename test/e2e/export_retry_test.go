@@ -5,12 +5,12 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/nuvola-labs/tine/internal/devcluster"
+	"github.com/nuvola-labs/tine/internal/dev/devcluster"
 )
 
 func TestExportSurvivesTheDeathOfItsWorker(t *testing.T) {
 	t.Parallel()
-	h, _ := startHosts(t, devcluster.Options{ServerCount: 1})
+	h := startHost(t, devcluster.Options{ServerCount: 1})
 	for _, name := range []string{"export-before-completion", "export-after-move", "export-before-response"} {
 		expected := h.importScript(name, "mkdir a b; echo first | tee a/file b/file c; chmod 555 a")
 		output := h.newDirectory() + "/output"
@@ -32,7 +32,7 @@ func TestExportSurvivesTheDeathOfItsWorker(t *testing.T) {
 
 func TestExportsThatStartTogetherDoNotShareADirectory(t *testing.T) {
 	t.Parallel()
-	h, _ := startHosts(t, devcluster.Options{ServerCount: 1})
+	h := startHost(t, devcluster.Options{ServerCount: 1})
 	h.importScript("main", "echo first > a")
 	output := h.newDirectory()
 	step := h.pauseAt("export-before-directory")

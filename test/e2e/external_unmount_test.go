@@ -7,12 +7,12 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/nuvola-labs/tine/internal/devcluster"
+	"github.com/nuvola-labs/tine/internal/dev/devcluster"
 )
 
 func TestCheckpointFailsWhileFilesAreBeneathAnUnmountedPath(t *testing.T) {
 	t.Parallel()
-	h, _ := startHosts(t, devcluster.Options{ServerCount: 1})
+	h := startHost(t, devcluster.Options{ServerCount: 1})
 	h.importScript("main", "echo base > base")
 	path := h.runTine("fork", "main", "--name", "job").Path
 	h.runScript(path, "echo inside > inside")
@@ -34,7 +34,7 @@ func TestCheckpointFailsWhileFilesAreBeneathAnUnmountedPath(t *testing.T) {
 
 func TestCheckpointFailsWhileAnotherMountCoversThePath(t *testing.T) {
 	t.Parallel()
-	h, _ := startHosts(t, devcluster.Options{ServerCount: 1})
+	h := startHost(t, devcluster.Options{ServerCount: 1})
 	h.importScript("main", "echo base > base")
 	path := h.runTine("fork", "main", "--name", "job").Path
 
@@ -54,7 +54,7 @@ func TestCheckpointFailsWhileAnotherMountCoversThePath(t *testing.T) {
 
 func TestCheckpointFailsWhileANewDirectoryAtThePathHasFiles(t *testing.T) {
 	t.Parallel()
-	h, _ := startHosts(t, devcluster.Options{ServerCount: 1})
+	h := startHost(t, devcluster.Options{ServerCount: 1})
 	h.importScript("main", "echo base > base")
 	directory := h.newDirectory()
 	h.runTine("fork", "main", directory+"/parent/job", "--name", "job")
@@ -86,7 +86,7 @@ func TestRestartDoesNotHideFilesOutsideTheWorkspace(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			h, _ := startHosts(t, devcluster.Options{ServerCount: 1})
+			h := startHost(t, devcluster.Options{ServerCount: 1})
 			h.importScript("main", "echo base > base")
 			path := filepath.Join(h.newDirectory(), "job")
 			h.runTine("fork", "main", path, "--name", "job", "--control-socket", path+"/socket")

@@ -10,11 +10,11 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/nuvola-labs/tine/internal/devcluster"
+	"github.com/nuvola-labs/tine/internal/dev/devcluster"
 )
 
 // With data_err=ignore no kernel keeps a record of a failed write, as those before 6.15 often do not.
-func TestWriteThatFailsAfterACrashOutlastsAReboot(t *testing.T) {
+func TestWriteThatFailsAfterACrashIsReportedAfterAReboot(t *testing.T) {
 	t.Parallel()
 	poolPath := mountDisk(t, 256<<20)
 	dataDirectory := t.TempDir()
@@ -32,31 +32,25 @@ func TestWriteThatFailsAfterACrashOutlastsAReboot(t *testing.T) {
 	path := h.runTine("fork", "main", "--name", "job").Path
 	file, err := os.Create(path + "/lost")
 	require.NoError(t, err)
-	h.runScript(h.node.Directory, "touch no-abort-on-data-error; mount -o remount,data_err=ignore "+layerDirectory+
+	h.runScript(h.node.Directory, "mount -o remount,data_err=ignore "+layerDirectory+
 		"; sync -f "+layerDirectory)
-	step := h.pauseAt("watchdog-after-crash")
-	require.NoError(t, h.cluster.Kill(t.Context(), h.node.Name))
-	step.waitUntilReached()
+	h.killDaemonAndWatchdog()
 
-	// The pause makes the watchdog miss the failure until the overlay is gone.
 	_, err = file.Write(bytes.Repeat([]byte("data"), 2<<20))
 	require.NoError(t, err)
 	h.runScript(poolPath, "fallocate -l 1G filler || true; cat /dev/zero >> filler || true")
 	require.Error(t, file.Sync())
 	require.NoError(t, errors.Join(file.Close(), os.Remove(poolPath+"/filler")))
 	h.runScript(poolPath, "sync -f .; umount --lazy "+path)
-	step.resume()
-	h.waitUntil("the watchdog's record", func() bool {
-		var record [5]byte
-		_, err := syscall.Getxattr(layerDirectory, "trusted.tine.errors", record[:])
-		return err == nil && bytes.HasPrefix(record[:], make([]byte, 4))
-	})
 	require.NoError(t, h.cluster.DetachMounts(t.Context(), h.node.Name))
-	h.killDaemonAndWatchdog() // A parallel test's copy of the overlay could keep the watchdog running.
-	h.runScript("", "sync -f "+layerDirectory+"; umount --lazy "+layerDirectory)
+	h.runScript("", "sync -f "+layerDirectory+" || true; umount --lazy "+layerDirectory) // It reports the failed write.
 	// A mount namespace of a parallel test may keep the superblock, which mount would reuse for the same image.
 	h.runScript(poolPath, "cp --sparse=always thin copy; mv copy thin; "+mountDevice+layerDirectory)
 
 	require.NoError(t, h.startDaemon())
-	h.requireError("corrupt", `"lost"`, "checkpoint", "job")
+	h.requireError("corrupt", `"lost"`, "checkpoint", "job", "--request-id", "first")
+	h.requireError("corrupt", "", "checkpoint", "job", "--request-id", "first")
+	h.waitForState("job", "writable")
+	h.runScript(path, "rm lost; touch kept")
+	require.EqualValues(t, 1, h.runTine("checkpoint", "job").Sequence)
 }

@@ -9,7 +9,7 @@ import (
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sys/unix"
 
-	"github.com/nuvola-labs/tine/internal/devcluster"
+	"github.com/nuvola-labs/tine/internal/dev/devcluster"
 )
 
 // evictInodes makes the kernel drop the unused inodes of the mount at path and of the host's lower filesystem,
@@ -59,7 +59,7 @@ func TestInodeNumbersAreSignedAndStable(t *testing.T) {
 
 func TestSnapshotFilesListNoExtendedAttributes(t *testing.T) {
 	t.Parallel()
-	h, _ := startHosts(t, devcluster.Options{ServerCount: 1})
+	h := startHost(t, devcluster.Options{ServerCount: 1})
 	local := h.importScript("main", `mkdir directory; echo data > directory/file; ln -s file directory/symlink`)
 	for _, root := range []string{local, h.runTine("fork", "main").Path} {
 		require.Equal(t, "[] [] []\n", h.runScript(root, scriptPrelude+`cd directory

@@ -2,12 +2,18 @@ package e2e
 
 import (
 	"fmt"
+	"os"
+	"path/filepath"
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
+	"google.golang.org/protobuf/proto"
 
-	"github.com/nuvola-labs/tine/internal/devcluster"
-	"github.com/nuvola-labs/tine/internal/residency"
+	"github.com/nuvola-labs/tine/api/controlv1"
+	"github.com/nuvola-labs/tine/internal/dev/devcluster"
+	"github.com/nuvola-labs/tine/internal/host/read/residency"
+	"github.com/nuvola-labs/tine/internal/server"
 )
 
 // trunkScript makes 200 packages of 100 KB, and a chunked file that no layout covers.
@@ -119,13 +125,45 @@ func TestWipedStormReadsEachStoredByteAboutOnce(t *testing.T) {
 	hosts.wipeCaches()
 	hosts.start()
 	// Hosts that disagree on a loader can read one pack twice, which is a quarter of this snapshot.
-	// The simulated storm of internal/peer covers that case.
+	// The simulated storm of internal/host/read/peer covers that case.
 	hosts.waitUntilConnected()
 	hosts.runStorm(source)
 	hosts.waitForTwoCopies(trunkBytes)
 	t.Logf("%v GETs for %.3f times the stored bytes", hosts.sumMetric("tine_store_read_requests_total"),
 		hosts.sumMetric("tine_store_read_bytes_total")/storedBytes)
 	require.LessOrEqual(t, hosts.sumMetric("tine_store_read_bytes_total"), 1.1*storedBytes)
+}
+
+func TestEveryHostCopiesAnImportWithoutAForkAlsoAfterAllCachesAreLost(t *testing.T) {
+	t.Parallel()
+	const byteCount = 2_000_000
+	hosts := startHostGroup(t, devcluster.Options{HostCount: 3})
+	waitForWholeCopies := func() {
+		for _, h := range hosts {
+			h.waitUntil("a whole copy", func() bool { return h.sumMetric("tine_cache_bytes") >= byteCount })
+		}
+	}
+	first := hosts[0]
+	first.importScript("main", fmt.Sprintf("head -c %d /dev/urandom | split -b 20000", byteCount))
+	waitForWholeCopies()
+
+	path := filepath.Join(first.cluster.ListNodes(devcluster.RoleServer)[0].DataDirectory, server.HintFileName)
+	first.waitUntil("the server to save the resident packs", func() bool {
+		const entrySize = 41
+		var saved controlv1.SavedHints
+		encoded, _ := os.ReadFile(path) // It may not exist yet.
+		require.NoError(t, proto.Unmarshal(encoded, &saved))
+		packCount := 0
+		for _, hint := range saved.GetHints() {
+			if strings.HasPrefix(hint.GetKey(), "packs/") {
+				packCount += len(hint.GetValue()) / entrySize
+			}
+		}
+		return float64(packCount*len(hosts)) == hosts.sumMetric("tine_peer_resident_packs")
+	})
+	hosts.wipeCaches()
+	hosts.start()
+	waitForWholeCopies()
 }
 
 func TestImportSucceedsWhileOtherOwnersArePaused(t *testing.T) {

@@ -12,7 +12,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/nuvola-labs/tine/internal/devcluster"
+	"github.com/nuvola-labs/tine/internal/dev/devcluster"
 )
 
 const linkedTreeScript = `mkdir -p a/b c/d e; echo one > a/b/one; seq 90000 > a/two; ln -s one a/b/symlink
@@ -123,7 +123,7 @@ func TestRemovingAndRenamingNamesUploadsNoContent(t *testing.T) {
 // An overlay with metacopy would set each mtime at the open, and reject the last two calls with EXDEV.
 func TestChangesOfMetadataMatchExt4InASnapshotWithHardLinks(t *testing.T) {
 	t.Parallel()
-	h, _ := startHosts(t, devcluster.Options{ServerCount: 1})
+	h := startHost(t, devcluster.Options{ServerCount: 1})
 	long := strings.Repeat("d", 200) + "/" + strings.Repeat("f", 100)
 	local := h.importScript("main", `long=`+long+`; mkdir $(dirname $long)
 		echo data | tee first moved mode linked $long > ${long}2; ln first second; touch -d @1000 *`)

@@ -7,63 +7,50 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/nuvola-labs/tine/internal/knownbug"
+	"github.com/nuvola-labs/tine/internal/dev/devcluster"
+	"github.com/nuvola-labs/tine/internal/dev/devcluster/devclustertest"
 )
 
+// startHostInPIDNamespace returns a host whose daemon sees none of the test's processes, and whose workspace "main" is
+// empty. The shell command enter runs its arguments in the daemon's namespaces, and root leads to its mounts.
 // A new mount namespace has a copy of every test's mounts, so the tests of this file do not run in parallel.
-func TestDrainLeavesJobOutsideThePIDNamespaceOfTheDaemon(t *testing.T) {
-	h, namespacePID := startHostInPIDNamespace(t)
-	h.importScript("main", "echo data > file")
-	mountCount := h.runScript("", fmt.Sprint("nsenter --mount --target ", namespacePID, " unshare --mount-proc ")+
-		`tine run main --name job -- sh -c 'cd /; tine host drain --unmount --json | jq .mount_count'`)
-	require.Equal(t, "1\ntine: saved job@0\n", mountCount, "the drain has unmounted a running job")
+func startHostInPIDNamespace(t *testing.T) (h host, enter, root string) {
+	h, _ = startHosts(t, devcluster.Options{ServerCount: 1})
+	h.importScript("main", "true")
+	h.stopDaemon()
+	daemon := h.newCommand("/", "unshare", "--pid", "--fork", "--kill-child", "--mount-proc",
+		devclustertest.GetBinary(), "host", "--config", h.node.ConfigPath)
+	daemon.Env = append(os.Environ(), "TINE_BPF_DEADLINE=false", "AWS_EC2_METADATA_DISABLED=true")
+	require.NoError(t, daemon.Start())
+	t.Cleanup(func() { _ = daemon.Wait() }) // The end of the test kills it.
+	enter = fmt.Sprintf("nsenter --mount=/proc/%[1]d/ns/mnt --pid=/proc/%[1]d/ns/pid_for_children ", daemon.Process.Pid)
+	h.runScript("", "until "+enter+"tine list; do ((SECONDS < 60)); sleep 0.05; done")
+	return h, enter, fmt.Sprint("/proc/", daemon.Process.Pid, "/root")
 }
 
-func TestLaterWorkspaceIsHiddenFromAJobOutsideThePIDNamespaceOfTheDaemon(t *testing.T) {
-	if knownbug.ExpectFailure(t, "hidden-run-is-unprotected", "the job saw another workspace") {
-		return
+func TestCallerOutsideThePIDNamespaceOfTheDaemonIsRejected(t *testing.T) {
+	h, enter, _ := startHostInPIDNamespace(t)
+	for _, arguments := range [][]string{{"run", "main", "--rm", "--", "true"}, {"fork", "main"}} {
+		rejected := h.tryTine(arguments...)
+		require.Equal(t, "unsupported", rejected.Error.Code)
+		require.Contains(t, rejected.Error.Message, "--pid=host")
 	}
-	h, namespacePID := startHostInPIDNamespace(t)
-	h.importScript("main", "echo data > file")
-	listing := h.runScript("", fmt.Sprintf(`shared=%s enter='nsenter --mount --target %d'
-		$enter mount -n --bind $shared $shared; $enter mount -n --make-shared $shared
-		tine="$enter unshare --mount-proc --propagation slave tine"
-		mkfifo $shared/started $shared/mounted
-		$tine run main --at $shared/job -- sh -c "cd $shared; echo >started; cat mounted; ls later >listing" &
-		read _ <$shared/started; $tine fork main $shared/later; : >$shared/mounted; wait $!
-		echo listing: $(cat $shared/listing)`, h.newDirectory(), namespacePID))
-	require.Contains(t, listing, "listing:")
-	require.Contains(t, listing, "listing:\n", "the job saw another workspace")
+	require.Equal(t, "main\n", h.runScript("", enter+"tine list --json | jq -r '.workspaces[].name'"))
 }
 
-// verifyHiddenWriterIsSaved takes checkpoints while a process outside the daemon's PID namespace repeats statement,
-// which is Python and changes the descriptor table or the mapping memory.
-func verifyHiddenWriterIsSaved(t *testing.T, statement string, checkpointCount int) {
-	h, namespacePID := startHostInPIDNamespace(t)
-	h.importScript("main", "echo data > file")
-	path := fmt.Sprint("/proc/", namespacePID, "/root", h.runTine("fork", "main", "--name", "job").Path)
-	writer := h.newCommand(path, "python3", "-c", `import mmap, os
+func TestBusyWriterOutsideThePIDNamespaceOfTheDaemonIsSaved(t *testing.T) {
+	h, enter, root := startHostInPIDNamespace(t)
+	path := root + h.runScript("", enter+"tine fork main --name job --json | jq -j .path")
+	writer := h.newCommand(path, "python3", "-c", `import os
 table = os.open("table", os.O_RDWR | os.O_CREAT)
 os.write(table, os.urandom(32 << 20))
-memory = mmap.mmap(table, 8)
 os.mkdir("started")
-while True: `+statement)
+while True: os.pwrite(table, os.urandom(8), 0)`)
 	require.NoError(t, writer.Start())
 	t.Cleanup(func() { _ = writer.Wait() }) // The end of the test kills it.
 	h.waitUntil("the writer", func() bool { return os.Remove(path+"/started") == nil })
 	// A checkpoint finds a gap in the writes if the writer is not scheduled.
-	for range checkpointCount {
-		h.runTine("checkpoint", "job")
+	for range 10 {
+		h.runScript("", enter+"tine checkpoint job")
 	}
-}
-
-func TestBusyWriterOutsideThePIDNamespaceOfTheDaemonIsSaved(t *testing.T) {
-	verifyHiddenWriterIsSaved(t, "os.pwrite(table, os.urandom(8), 0)", 10)
-}
-
-func TestBusyMappingOutsideThePIDNamespaceOfTheDaemonIsSaved(t *testing.T) {
-	if knownbug.ExpectFailure(t, "hidden-writer-fails-busy-checkpoints", "outside the daemon's PID namespace") {
-		return
-	}
-	verifyHiddenWriterIsSaved(t, "memory[:] = os.urandom(8)", 100)
 }

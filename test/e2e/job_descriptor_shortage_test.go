@@ -11,7 +11,7 @@ import (
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sys/unix"
 
-	"github.com/nuvola-labs/tine/internal/devcluster"
+	"github.com/nuvola-labs/tine/internal/dev/devcluster"
 )
 
 // exhaustDescriptors leaves the worker no free descriptor until restoreLimit.
@@ -32,7 +32,7 @@ func (h host) hasWorkerDescriptor(directory string, isSelected func(path string)
 
 func TestGitWorksDuringADescriptorShortage(t *testing.T) {
 	t.Parallel()
-	h, _ := startHosts(t, devcluster.Options{ServerCount: 1})
+	h := startHost(t, devcluster.Options{ServerCount: 1})
 	source := h.newDirectory()
 	h.runScript(source, "git init -q; echo 1 >file; git add .; git -c user.name=a -c user.email=a@b commit -qm1")
 	h.runTine("import", "--git", source, "main")
@@ -55,7 +55,7 @@ func TestGitWorksDuringADescriptorShortage(t *testing.T) {
 
 func TestControlSocketReturnsAfterADescriptorShortageInAnUnmount(t *testing.T) {
 	t.Parallel()
-	h, _ := startHosts(t, devcluster.Options{ServerCount: 1})
+	h := startHost(t, devcluster.Options{ServerCount: 1})
 	h.importScript("main", "true")
 	socket := filepath.Join(h.newDirectory(), "socket")
 	path := h.runTine("fork", "main", "--name", "job", "--control-socket", socket).Path
@@ -74,12 +74,12 @@ func TestControlSocketReturnsAfterADescriptorShortageInAnUnmount(t *testing.T) {
 
 func TestForkFailsIfItCannotBeHiddenFromAJob(t *testing.T) {
 	t.Parallel()
-	h, _ := startHosts(t, devcluster.Options{ServerCount: 1})
+	h := startHost(t, devcluster.Options{ServerCount: 1})
 	h.importScript("main", "true")
 	_, kill := h.startRun("job", 0, "--at", h.newDirectory())
 	defer kill()
 	step := h.pauseAt("mount-before-hiding")
-	waitForReply := h.startTine("fork", "main", "--name", "later")
+	waitForReply := h.startTine("fork", "main", h.newDirectory(), "--name", "later")
 	step.waitUntilReached()
 	restoreLimit := h.exhaustDescriptors()
 	step.resume()
@@ -90,7 +90,7 @@ func TestForkFailsIfItCannotBeHiddenFromAJob(t *testing.T) {
 
 func TestCheckpointReportsADiscardDuringItsCheckOfTheMountPoint(t *testing.T) {
 	t.Parallel()
-	h, _ := startHosts(t, devcluster.Options{ServerCount: 1})
+	h := startHost(t, devcluster.Options{ServerCount: 1})
 	h.importScript("main", "true")
 	path := h.newDirectory()
 	mountPoint, err := os.Stat(path)

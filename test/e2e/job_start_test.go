@@ -4,6 +4,8 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/nuvola-labs/tine/internal/dev/devcluster"
 )
 
 func TestJobStartsAtThePathOfAMountThatIsBeingUnmounted(t *testing.T) {
@@ -20,4 +22,15 @@ func TestJobStartsAtThePathOfAMountThatIsBeingUnmounted(t *testing.T) {
 	for _, result := range append(results, waitForReply()) {
 		require.Zero(t, result.exitStatus, result.Error.Message)
 	}
+}
+
+// This also runs on the old kernels, whose overlayfs takes no detached layers.
+func TestIsolatedJobsNestAndWriteBack(t *testing.T) {
+	t.Parallel()
+	h := startHost(t, devcluster.Options{ServerCount: 1})
+	h.importScript("main", "echo data > file")
+	require.Equal(t, "1\ndata\noutput\n", h.runScript(h.newDirectory(), `mkdir home tmp
+		export HOME=$PWD/home TMPDIR=$PWD/tmp; run="tine run main --rm --at $PWD/job --"
+		$run $run $run sh -c 'echo $PPID; cat file >$TMPDIR/output; touch ~/output ~/.state' 2>notices
+		grep -q 'discarded .*/.state' notices || cat notices; cat tmp/output; ls -A home`))
 }

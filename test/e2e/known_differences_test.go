@@ -9,13 +9,13 @@ import (
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sys/unix"
 
-	"github.com/nuvola-labs/tine/internal/devcluster"
-	"github.com/nuvola-labs/tine/internal/knownbug"
+	"github.com/nuvola-labs/tine/internal/dev/devcluster"
+	"github.com/nuvola-labs/tine/internal/dev/knownbug"
 )
 
 func TestSymlinkCannotChangeAfterTheGraceWindow(t *testing.T) {
 	t.Parallel()
-	h, _ := startHosts(t, devcluster.Options{ServerCount: 1, Grace: 4 * time.Second})
+	h := startHost(t, devcluster.Options{ServerCount: 1, Grace: 4 * time.Second})
 	h.importScript("main", "true")
 	path := h.runTine("fork", "main", "--name", "job").Path
 	run, _ := h.startShell(path)
@@ -30,7 +30,7 @@ func TestReadOnlyMappingOfAnyFileSeesLaterWrites(t *testing.T) {
 	if knownbug.ExpectFailure(t, "read-only-mapping-keeps-old-bytes", "the mapping is stale") {
 		return
 	}
-	h, _ := startHosts(t, devcluster.Options{ServerCount: 1})
+	h := startHost(t, devcluster.Options{ServerCount: 1})
 	h.importScript("main", "printf old > file")
 	require.Equal(t, "new", h.readMappingAfterWrite(h.runTine("fork", "main").Path+"/file"), "the mapping is stale")
 }
@@ -40,7 +40,7 @@ func TestParallelFirstChangesKeepTheirDirectorysMtime(t *testing.T) {
 	if knownbug.ExpectFailure(t, "parallel-edit-changes-directory-mtime", "directories have a new mtime") {
 		return
 	}
-	h, _ := startHosts(t, devcluster.Options{ServerCount: 1})
+	h := startHost(t, devcluster.Options{ServerCount: 1})
 	h.importScript("main", "mkdir {1..100}; touch {1..100}/{1..16}; touch -d 2001-01-01 . *")
 	for range 20 { // The race is the kernel's, and usually shows in the first fork.
 		require.Empty(t, h.runScript(h.runTine("fork", "main").Path,

@@ -5,7 +5,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/nuvola-labs/tine/internal/devcluster"
+	"github.com/nuvola-labs/tine/internal/dev/devcluster"
 )
 
 func TestRestoreKeepsTheLastCopyOfALostPack(t *testing.T) {
@@ -27,31 +27,57 @@ func TestUnmountKeepsTheLastCopyOfATruncatedPack(t *testing.T) {
 	t.Parallel()
 	h, path := startHostWithJob(t)
 	h.runScript(path, "head -c 150000 /dev/urandom > saved; tine checkpoint")
+	expected := h.runScript(path, "sha256sum < saved")
 	h.runScript(h.getStoreDirectory(), "truncate -s 75000 "+largestPack)
 	h.requireError("corrupt", "", "verify", "job")
-	require.NotZero(t, h.tryTine("unmount", "job").exitStatus, "the unmount removed the last copy")
-	h.runTine("checkpoint", "job")
 	h.runTine("unmount", "job")
-	h.runTine("verify", "job")
+	h.rescueKeptLayer("job", "may hold its last copy")
+	h.runTine("verify", "rescued")
+	require.Equal(t, expected, h.runScript("", "tine cat rescued saved | sha256sum"))
 }
 
-func TestUnmountRepairsACopiedUpFileWhoseBasePackIsLost(t *testing.T) {
+func TestUnmountKeepsACopiedUpFileWhoseBasePackIsLost(t *testing.T) {
 	t.Parallel()
-	h, _ := startHosts(t, devcluster.Options{ServerCount: 1})
+	h := startHost(t, devcluster.Options{ServerCount: 1})
 	h.importScript("main", "head -c 400000 /dev/urandom > large; echo small > small")
-	h.runScript(h.runTine("fork", "main", "--name", "job").Path, "chmod 600 large; tine checkpoint")
+	path := h.runTine("fork", "main", "--name", "job").Path
+	expected := h.runScript(path, "chmod 600 large; tine checkpoint > /dev/null; sha256sum < large")
 	unchanged := h.runTine("fork", "main").Workspace
 	h.deleteLargestPack()
 	h.runTine("unmount", unchanged)
-	h.requireError("unsaved_changes", "may hold its last copy", "unmount", "job")
-	h.runTine("unmount", "job", "--checkpoint")
-	h.runTine("verify", "job")
+	h.waitForUnmountedLayers(0)
+	require.Len(t, h.listLocalStates(), 1, "a layer with no copy of the file was kept")
+	h.runTine("unmount", "job")
+	h.rescueKeptLayer("job", "may hold its last copy")
+	h.runTine("verify", "rescued")
+	require.Equal(t, expected, h.runScript("", "tine cat rescued large | sha256sum"))
+}
+
+func TestLastCopyOutlastsRestartsBeforeAndAfterItsCheck(t *testing.T) {
+	t.Parallel()
+	h, path := startHostWithJob(t)
+	expected := h.runScript(path, "head -c 150000 /dev/urandom | tee saved | sha256sum; tine checkpoint > /dev/null")
+	h.deleteLargestPack()
+	restartDaemon := func() {
+		require.NoError(t, h.cluster.Kill(t.Context(), h.node.Name))
+		require.NoError(t, h.startDaemon())
+	}
+	step := h.pauseAt("unmounted-before-scan")
+	h.runTine("unmount", "job")
+	step.waitUntilReached()
+	restartDaemon()
+	step.resume()
+	h.waitForState("job", "fenced")
+	restartDaemon()
+	h.rescueKeptLayer("job", "may hold its last copy")
+	h.runTine("verify", "rescued")
+	require.Equal(t, expected, h.runScript("", "tine cat rescued saved | sha256sum"))
 }
 
 func TestAdvanceKeepsTheLastCopyOfALostPack(t *testing.T) {
 	t.Parallel()
 	const commit = " && git add -A && git -c user.name=test -c user.email=test@example.com commit -qm commit"
-	h, _ := startHosts(t, devcluster.Options{ServerCount: 1})
+	h := startHost(t, devcluster.Options{ServerCount: 1})
 	source := t.TempDir()
 	h.runScript(source, "git init -qb trunk && echo first > tracked"+commit)
 	h.runTine("import", "--git", source, "main")
@@ -93,9 +119,11 @@ func TestRescueStoresAFileThatTheHeadHasAtAnotherPath(t *testing.T) {
 
 func TestUnmountDoesNotReadAMovedDirectoryOfItsBase(t *testing.T) {
 	t.Parallel()
-	h, _ := startHosts(t, devcluster.Options{ServerCount: 1})
+	h := startHost(t, devcluster.Options{ServerCount: 1})
 	h.importScript("main", "mkdir old; head -c 400000 /dev/urandom > old/large")
 	h.runScript(h.runTine("mount", "main").Path, "mv old new; tine checkpoint")
 	h.deleteLargestPack() // The layer has no copy of it.
 	h.runTine("unmount", "main")
+	h.waitForUnmountedLayers(0)
+	require.Empty(t, h.listLocalStates())
 }

@@ -14,8 +14,7 @@ import (
 	"github.com/nuvola-labs/tine/api/tinev1"
 	"github.com/nuvola-labs/tine/api/tinev1/tinev1connect"
 	"github.com/nuvola-labs/tine/client"
-	"github.com/nuvola-labs/tine/internal/devcluster"
-	"github.com/nuvola-labs/tine/internal/knownbug"
+	"github.com/nuvola-labs/tine/internal/dev/devcluster"
 )
 
 // checkLateDeletion lets a deletion wait in a paused host's socket, while another host rejects its request id and then
@@ -42,7 +41,8 @@ func checkLateDeletion(t *testing.T, send func(ctx context.Context, socket strin
 	firstTry.Wait()
 	require.Empty(t, other.tryTine("log", "job").Error.Code, "the first try has deleted the workspace")
 
-	paused.runTine("delete", "job", "--request-id", "cleanup")
+	paused.requireError("not_found", "needs a new id", "delete", "job", "--request-id", "cleanup")
+	paused.runTine("delete", "job")
 }
 
 func TestTryInAPausedHostsSocketHasNoEffectAfterARejection(t *testing.T) {
@@ -54,11 +54,8 @@ func TestTryInAPausedHostsSocketHasNoEffectAfterARejection(t *testing.T) {
 	})
 }
 
-func TestTryWithoutASendTimeHasNoEffectAfterARejection(t *testing.T) {
+func TestTryOfAPlainHTTPClientHasNoEffectAfterARejection(t *testing.T) {
 	t.Parallel()
-	if knownbug.ExpectFailure(t, "unread-try-outlasts-rejection", "the first try has deleted the workspace") {
-		return
-	}
 	checkLateDeletion(t, func(ctx context.Context, socket string, request *tinev1.DeleteRequest) {
 		transport := &http.Transport{DialContext: func(ctx context.Context, _, _ string) (net.Conn, error) {
 			return new(net.Dialer).DialContext(ctx, "unix", socket)

@@ -5,7 +5,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/nuvola-labs/tine/internal/devcluster"
+	"github.com/nuvola-labs/tine/internal/dev/devcluster"
 )
 
 // startAfter runs script in the data directory of a stopped daemon, and starts that.
@@ -27,7 +27,7 @@ func (h host) listLocalStates() []string {
 
 func TestHostDoesNotStartWithoutItsLayerFilesystem(t *testing.T) {
 	t.Parallel()
-	h, _ := startHosts(t, devcluster.Options{ServerCount: 1})
+	h := startHost(t, devcluster.Options{ServerCount: 1})
 	h.importScript("main", "true")
 	path := h.runTine("fork", "main", "--name", "job").Path
 	h.runScript(path, "echo unsaved > file")
@@ -47,7 +47,7 @@ func TestHostDoesNotStartWithoutItsLayerFilesystem(t *testing.T) {
 
 func TestOldDataDirectoryDeletesNoLayerAndInventsNone(t *testing.T) {
 	t.Parallel()
-	h, _ := startHosts(t, devcluster.Options{ServerCount: 1})
+	h := startHost(t, devcluster.Options{ServerCount: 1})
 	h.importScript("main", "true")
 	path := h.runTine("fork", "main", "--name", "job").Path
 	h.runScript(path, "echo unsaved > file")
@@ -60,7 +60,8 @@ func TestOldDataDirectoryDeletesNoLayerAndInventsNone(t *testing.T) {
 	require.Equal(t, "unsaved\n", h.runScript(path, "cat file"))
 
 	h.runTine("discard", "job")
-	require.NoError(t, h.startAfter("cp newer/* mounts"))
+	// The record of the discard stays until the catalog has confirmed it.
+	require.NoError(t, h.startAfter("rm mounts/*; cp newer/* mounts"))
 	h.requireError("failed_precondition", "its layer is missing", "status", "job")
 	h.runScript("", "! touch "+path+"/outside || exit 1")
 	h.runTine("discard", "job")
@@ -83,7 +84,7 @@ func TestMissingLayerOfANewMountIsNotReplaced(t *testing.T) {
 	for name, test := range cases {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			h, _ := startHosts(t, devcluster.Options{ServerCount: 1})
+			h := startHost(t, devcluster.Options{ServerCount: 1})
 			h.importScript("main", "true")
 			if test.before != "" {
 				h.stopDaemon()

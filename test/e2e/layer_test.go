@@ -10,13 +10,13 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/nuvola-labs/tine/internal/devcluster"
-	"github.com/nuvola-labs/tine/internal/fd"
+	"github.com/nuvola-labs/tine/internal/dev/devcluster"
+	"github.com/nuvola-labs/tine/internal/linux/fd"
 )
 
 func TestMountsReturnAfterTheirJournalAborts(t *testing.T) {
 	t.Parallel()
-	h, _ := startHosts(t, devcluster.Options{ServerCount: 1})
+	h := startHost(t, devcluster.Options{ServerCount: 1})
 	h.importScript("main", "echo base > file")
 	paths := map[string]string{}
 	for _, name := range []string{"busy", "idle"} {
@@ -47,7 +47,7 @@ func TestMountsReturnAfterTheirJournalAborts(t *testing.T) {
 
 func TestGraceDeadlineStopsWritesToUnlinkedAndMappedFiles(t *testing.T) {
 	t.Parallel()
-	h, _ := startHosts(t, devcluster.Options{ServerCount: 1, Grace: 4 * time.Second})
+	h := startHost(t, devcluster.Options{ServerCount: 1, Grace: 4 * time.Second})
 	h.importScript("main", "touch copied; head -c 4096 /dev/zero > mapped")
 	path := h.runTine("fork", "main", "--name", "job").Path
 	run, _ := h.startShell(path)
@@ -78,7 +78,7 @@ func mapFile(t *testing.T, path string) []byte {
 
 func TestTruncateSucceedsDuringCheckpoints(t *testing.T) {
 	t.Parallel()
-	h, _ := startHosts(t, devcluster.Options{ServerCount: 1})
+	h := startHost(t, devcluster.Options{ServerCount: 1})
 	h.importScript("main", "touch file")
 	path := h.runTine("fork", "main", "--name", "job").Path
 	result := make(chan error, 1)

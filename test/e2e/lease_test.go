@@ -10,11 +10,12 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/nuvola-labs/tine/internal/devcluster"
+	"github.com/nuvola-labs/tine/internal/dev/devcluster"
 )
 
 // startShell returns a function that runs one line in a shell that stays in directory, and returns one line of output.
 func (h host) startShell(directory string) (run func(line string) string, stop func()) {
+	const shellTimeout = 3 * waitTimeout
 	shell := h.newCommand(directory, "bash")
 	input, err := shell.StdinPipe()
 	require.NoError(h, err)
@@ -25,7 +26,8 @@ func (h host) startShell(directory string) (run func(line string) string, stop f
 	run = func(line string) string {
 		_, err := fmt.Fprintln(input, line)
 		require.NoError(h, err)
-		require.True(h, lines.Scan())
+		require.NoError(h, output.(*os.File).SetReadDeadline(time.Now().Add(shellTimeout)))
+		require.True(h, lines.Scan(), "no output for %q: %v", line, lines.Err())
 		return lines.Text()
 	}
 	run("echo started")
@@ -66,7 +68,7 @@ func TestOutageStopsWritesInAContainerAndThenResumesThem(t *testing.T) {
 
 func TestBlockedEstimateDoesNotDelayTheReadOnlySwitch(t *testing.T) {
 	t.Parallel()
-	h, _ := startHosts(t, devcluster.Options{ServerCount: 1, Grace: 4 * time.Second})
+	h := startHost(t, devcluster.Options{ServerCount: 1, Grace: 4 * time.Second})
 	h.importScript("main", "true")
 	path := h.runTine("fork", "main").Path + "/file"
 	estimate := h.pauseAt("switch-estimate")
@@ -74,6 +76,23 @@ func TestBlockedEstimateDoesNotDelayTheReadOnlySwitch(t *testing.T) {
 	require.NoError(t, h.cluster.Kill(t.Context(), "server0"))
 	estimate.waitUntilReached()
 	h.waitUntil("a rejected write", func() bool { return os.WriteFile(path, nil, 0o644) != nil })
+}
+
+func TestLargeLayerIsReportedAsFencedOnlyOnceNoChangeSucceeds(t *testing.T) {
+	t.Parallel()
+	first, second := startHosts(t, devcluster.Options{ServerCount: 1})
+	first.importScript("main", "true")
+	path := first.runTine("fork", "main", "--name", "job").Path
+	run, _ := first.startShell(path)
+	require.Equal(t, "0", run("touch {1..1001} && exec 3> log; echo $?"))
+	step := first.pauseAt("flag-large-layer")
+	second.runTine("mount", "job", "--force")
+	step.waitUntilReached()
+	require.NoError(t, os.Chmod(path+"/7", 0o600))
+	require.Equal(t, "writable", first.runTine("status", "job").State)
+	step.resume()
+	first.waitForState("job", "fenced")
+	require.ErrorIs(t, os.Chmod(path+"/7", 0o644), syscall.EPERM)
 }
 
 func TestFencedChangesCanBeRescued(t *testing.T) {

@@ -11,12 +11,12 @@ import (
 
 	"github.com/nuvola-labs/tine/api/tinev1"
 	"github.com/nuvola-labs/tine/client"
-	"github.com/nuvola-labs/tine/internal/devcluster"
+	"github.com/nuvola-labs/tine/internal/dev/devcluster"
 )
 
 func TestOversizedFieldIsRejectedBeforeItIsUsed(t *testing.T) {
 	t.Parallel()
-	h, _ := startHosts(t, devcluster.Options{ServerCount: 1})
+	h := startHost(t, devcluster.Options{ServerCount: 1})
 	workerPID := h.getWorkerPID()
 	daemon := client.New(client.Config{Socket: h.node.Socket})
 	_, err := daemon.GetStatus(t.Context(), &tinev1.GetStatusRequest{Mount: strings.Repeat("/a", 500_000)})
@@ -27,7 +27,7 @@ func TestOversizedFieldIsRejectedBeforeItIsUsed(t *testing.T) {
 
 func TestStatusAndDiffListMoreChangesThanOnePageHolds(t *testing.T) {
 	t.Parallel()
-	h, _ := startHosts(t, devcluster.Options{ServerCount: 1})
+	h := startHost(t, devcluster.Options{ServerCount: 1})
 	// Each name appears as deleted, and as added.
 	const nameCount = 126_000
 	source := h.newDirectory()
@@ -45,7 +45,7 @@ func TestStatusAndDiffListMoreChangesThanOnePageHolds(t *testing.T) {
 
 func TestDiffPagesKeepTheirCheckpointsWhenAHeadMoves(t *testing.T) {
 	t.Parallel()
-	h, _ := startHosts(t, devcluster.Options{ServerCount: 1})
+	h := startHost(t, devcluster.Options{ServerCount: 1})
 	h.importScript("main", "true")
 	path := h.runTine("fork", "main", "--name", "job").Path
 	h.runScript(path, "touch a b c; tine checkpoint")
@@ -67,7 +67,7 @@ func TestDiffPagesKeepTheirCheckpointsWhenAHeadMoves(t *testing.T) {
 
 func TestStatusListsEveryExcludedChange(t *testing.T) {
 	t.Parallel()
-	h, _ := startHosts(t, devcluster.Options{ServerCount: 1})
+	h := startHost(t, devcluster.Options{ServerCount: 1})
 	h.importScript("main", "true")
 	path := h.runTine("fork", "main", "--name", "job", "--exclude", "*.o").Path
 	h.runScript(path, "mkdir d; touch a b c d/x.o d.o d0.o e.o f.o g.o h.o")

@@ -8,12 +8,12 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/nuvola-labs/tine/internal/devcluster"
+	"github.com/nuvola-labs/tine/internal/dev/devcluster"
 )
 
 func TestWritableMountWithALostBaseHasAStatusAndIsRescued(t *testing.T) {
 	t.Parallel()
-	h, _ := startHosts(t, devcluster.Options{ServerCount: 1})
+	h := startHost(t, devcluster.Options{ServerCount: 1})
 	h.importScript("main", "mkdir directory; echo base > directory/base")
 	listPacks := func() []string {
 		paths, err := filepath.Glob(h.getStoreDirectory() + "/*/packs/*/*")
@@ -24,16 +24,26 @@ func TestWritableMountWithALostBaseHasAStatusAndIsRescued(t *testing.T) {
 	path := h.runTine("fork", "main", "--name", "job", "--no-staging").Path
 	h.runScript(path, "echo saved > directory/saved")
 	h.runTine("unmount", "job", "--checkpoint")
+	h.waitForUnmountedLayers(0) // It would be kept as the last copy of the lost packs.
 	h.runScript(h.runTine("mount", "job").Path, "echo work > directory/unsaved; sync -f .")
 	for _, pack := range listPacks() {
 		if !slices.Contains(mainPacks, pack) {
 			require.NoError(t, os.Remove(pack))
 		}
 	}
+	requireStatusWarning := func(cause string) {
+		require.Contains(t, h.runScript("", "tine status job --json | jq -c '[.changes_truncated, .warnings]'"),
+			`[true,["the unsaved changes cannot be listed: `+cause)
+	}
+	// Until the host has reconciled its leases, a missing pack may be that of a replaced head.
+	require.NoError(t, h.cluster.Kill(t.Context(), "server0"))
 	require.NoError(t, h.startAfter("rm -r cache"))
+	requireStatusWarning(`the head of workspace \"job\" may have moved`)
+	require.NoError(t, h.cluster.Start(t.Context(), "server0"))
+	require.NoError(t, h.cluster.WaitUntilReady(t.Context()))
 
-	require.Contains(t, h.runScript("", "tine status job --json | jq -c '[.changes_truncated, .warnings]'"),
-		`[true,["the unsaved changes cannot be listed`)
+	h.waitForState("job", "writable")
+	requireStatusWarning(`directory \"\": the store has no good copy`)
 	h.requireError("corrupt", "tine rescue", "checkpoint", "job")
 	h.runTine("rescue", "job", "--name", "rescued")
 	exported := h.newDirectory()

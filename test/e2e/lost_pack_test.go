@@ -6,7 +6,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/nuvola-labs/tine/internal/devcluster"
+	"github.com/nuvola-labs/tine/internal/dev/devcluster"
 )
 
 // These scripts run in the embedded store.
@@ -21,7 +21,6 @@ func TestImportOntoAHeadWithALostPackIsIntact(t *testing.T) {
 	first, second := startHosts(t, devcluster.Options{ServerCount: 1})
 	source := first.importScript("main", smallFilesScript)
 	first.deleteLargestPack()
-	first.requireError("corrupt", "", "verify", "main")
 	first.runScript(source, "echo added > added")
 	first.runTine("import", source, "main")
 	require.Zero(t, second.tryTine("verify", "main@2").ErrorCount, "the acknowledged import is corrupt")
@@ -36,6 +35,30 @@ func TestImportOntoAHeadWithALostPackIsIntact(t *testing.T) {
 	require.EqualValues(t, 3, first.runTine("import", source, "main").Sequence)
 	second.runTine("verify", "main")
 	require.EqualValues(t, 3, second.runTine("import", source, "main").Sequence)
+
+	first.runScript(first.getStoreDirectory(), overwritePack)
+	require.EqualValues(t, 4, first.runTine("import", source, "main", "--force").Sequence)
+	second.runTine("verify", "main")
+}
+
+func TestImportReadsNoReusedDataUnlessItIsSuspect(t *testing.T) {
+	t.Parallel()
+	const commit = " && git add -A && git -c user.name=test -c user.email=test@example.com commit -qm commit"
+	first, second := startHosts(t, devcluster.Options{ServerCount: 1})
+	source := t.TempDir()
+	first.runScript(source, "git init -qb trunk && "+smallFilesScript+commit)
+	first.runTine("import", "--git", source, "main")
+	// An import that probed the packs would find them short, and store its source again.
+	first.runScript(first.getStoreDirectory(), `for pack in */packs/*/*; do truncate -s -1 "$pack"; done`)
+	require.EqualValues(t, 1, first.runTine("import", "--git", source, "main").Sequence)
+
+	second.requireError("corrupt", "", "verify", "main")
+	first.runTine("fork", "main") // A verification marks nothing.
+	first.runScript(source, "echo added > added"+commit)
+	require.EqualValues(t, 2, first.runTine("import", "--git", source, "main").Sequence)
+	second.runTine("verify", "main")
+	// The suspect packs are those of the first checkpoint only.
+	require.EqualValues(t, 2, first.runTine("import", "--git", source, "main").Sequence)
 }
 
 func TestGitImportOntoAHeadWithALostPackIsIntact(t *testing.T) {
@@ -54,7 +77,12 @@ func TestGitImportOntoAHeadWithALostPackIsIntact(t *testing.T) {
 		second.runTine("verify", ref)
 		second.runScript(second.runTine("fork", ref).Path, `git fsck --full && test -z "$(git status --porcelain)"`)
 	}
-	requireRepair(overwritePack, "--force")
+	first.runScript(first.getStoreDirectory(), overwritePack)
+	first.runTine("import", "--git", source, "main", "--force")
+	second.runTine("verify", "main")
+	first.runScript(first.getStoreDirectory(), deleteAllPacks)
+	first.runTine("import", "--git", source, "main", "--force")
+	requireRepair(overwritePack)
 	requireRepair(`for pack in */packs/*/*; do truncate -s 100 "$pack"; done`)
 	first.runScript(source, "echo second > added && "+commit)
 	requireRepair(deleteAllPacks)
@@ -101,11 +129,32 @@ func TestUnmountKeepsTheLastCopyOfALostPack(t *testing.T) {
 	first.runScript(path, "head -c 150000 /dev/urandom > saved")
 	first.runTine("checkpoint", "job")
 	first.deleteLargestPack()
-	first.requireError("unsaved_changes", "may hold its last copy", "unmount", "job")
 	first.runScript(path, "echo later > later")
 	first.runTine("unmount", "job", "--checkpoint")
-	second.runTine("verify", "job")
-	second.runScript(second.runTine("fork", "job").Path, "test $(cat saved later | wc -c) = 150006")
+	first.rescueKeptLayer("job", "may hold its last copy")
+	second.runTine("verify", "rescued")
+	second.runScript(second.runTine("fork", "rescued").Path, "test $(cat saved later | wc -c) = 150006")
+}
+
+// rescueKeptLayer waits until the unmounted layer of name is kept because of cause, and saves it as "rescued".
+func (h host) rescueKeptLayer(name, cause string) {
+	h.Helper()
+	h.waitForState(name, "fenced")
+	h.requireError("failed_precondition", cause, "unmount", name)
+	h.runTine("rescue", name, "--name", "rescued")
+}
+
+func TestUnmountOnADrainingHostRepairsALostPack(t *testing.T) {
+	t.Parallel()
+	h, path := startHostWithJob(t)
+	h.runScript(path, "head -c 150000 /dev/urandom > saved; tine checkpoint")
+	_, stop := h.startShell(path)
+	h.runTine("host", "drain")
+	stop()
+	h.deleteLargestPack()
+	h.requireError("unsaved_changes", "may hold its last copy", "unmount", "job")
+	h.runTine("unmount", "job", "--checkpoint")
+	h.runTine("verify", "job")
 }
 
 func TestUnmountOfAFencedMountKeepsTheLastCopyOfALostPack(t *testing.T) {
@@ -118,16 +167,16 @@ func TestUnmountOfAFencedMountKeepsTheLastCopyOfALostPack(t *testing.T) {
 	first.deleteLargestPack()
 	second.runTine("mount", "job", "--force")
 	first.waitForState("job", "fenced")
-	first.requireError("unsaved_changes", "may hold its last copy", "unmount", "job")
-	first.runScript(path, "test $(wc -c < saved) = 150000")
-	first.runTine("rescue", "job", "--name", "rescued")
+	first.runTine("unmount", "job")
+	first.rescueKeptLayer("job", "may hold its last copy")
 	second.runTine("verify", "rescued")
+	second.runScript(second.runTine("fork", "rescued").Path, "test $(wc -c < saved) = 150000")
 }
 
 func TestAncestorOfARepairedTrunkIsIntact(t *testing.T) {
 	t.Parallel()
 	const commit = " && git add -A && git -c user.name=test -c user.email=test@example.com commit -qm commit"
-	h, _ := startHosts(t, devcluster.Options{ServerCount: 1})
+	h := startHost(t, devcluster.Options{ServerCount: 1})
 	source := t.TempDir()
 	h.runScript(source, "git init -qb trunk && "+smallFilesScript+commit)
 	h.runTine("import", "--git", source, "main")
@@ -140,7 +189,7 @@ func TestAncestorOfARepairedTrunkIsIntact(t *testing.T) {
 
 func TestDigestOfARepairedImportSelectsTheIntactCheckpoint(t *testing.T) {
 	t.Parallel()
-	h, _ := startHosts(t, devcluster.Options{ServerCount: 1})
+	h := startHost(t, devcluster.Options{ServerCount: 1})
 	source := h.importScript("main", smallFilesScript)
 	h.runScript(h.getStoreDirectory(), deleteAllPacks)
 	digest := h.runTine("import", source, "main").Digest

@@ -5,7 +5,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/nuvola-labs/tine/internal/devcluster"
+	"github.com/nuvola-labs/tine/internal/dev/devcluster"
 )
 
 func TestLostCheckpointIsNotAcknowledgedAgain(t *testing.T) {
@@ -46,6 +46,7 @@ func TestCorruptCheckpointIsNotAcknowledgedAgain(t *testing.T) {
 		save := []string{"checkpoint", "job", "--request-id", "save"}
 		h.runTine(save...)
 		h.runTine("unmount", "job")
+		h.waitForUnmountedLayers(0)
 		rollBack := h.saveCatalog(method)
 		h.runScript("", "tine delete job; "+collectPastBackupScript)
 		rollBack()

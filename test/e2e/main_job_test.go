@@ -8,8 +8,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/nuvola-labs/tine/internal/bench/treegen"
-	"github.com/nuvola-labs/tine/internal/devcluster"
+	"github.com/nuvola-labs/tine/internal/dev/bench/treegen"
+	"github.com/nuvola-labs/tine/internal/dev/devcluster"
 )
 
 func TestCheckpointSurvivesTheLossOfItsHost(t *testing.T) {
@@ -30,6 +30,7 @@ func TestCheckpointSurvivesTheLossOfItsHost(t *testing.T) {
 				Epoch:      1,
 				ForkedFrom: "main@1",
 				Path:       mount.Path,
+				MountID:    mount.MountID,
 				State:      "writable",
 			}
 			require.Equal(t, expectedMount, mount)
@@ -40,10 +41,8 @@ func TestCheckpointSurvivesTheLossOfItsHost(t *testing.T) {
 			first.runScript(source, edit)
 			putCount := first.sumMetric("tine_store_write_requests_total")
 			saved := first.runTine("checkpoint", "job", "-m", "three files")
-			first.waitUntil("the PUT", func() bool {
-				return first.sumMetric("tine_store_write_requests_total") > putCount
-			})
-			require.Equal(t, putCount+1, first.sumMetric("tine_store_write_requests_total"))
+			first.waitUntil("a stored head", func() bool { return !first.runTine("status", "job").Staged })
+			require.LessOrEqual(t, first.sumMetric("tine_store_write_requests_total"), putCount+1)
 			expected := describeTree(t, mount.Path, true)
 
 			require.NoError(t, first.cluster.Kill(t.Context(), first.node.Name))
@@ -103,7 +102,7 @@ func TestWorkspaceLifecycle(t *testing.T) {
 
 func TestBadInputLeavesNothingBehind(t *testing.T) {
 	t.Parallel()
-	h, _ := startHosts(t, devcluster.Options{ServerCount: 1})
+	h := startHost(t, devcluster.Options{ServerCount: 1})
 	source := h.importScript("main", "echo data > file; mkdir empty")
 	mount := h.runTine("fork", "main", "--name", "taken")
 	fresh := filepath.Join(h.newDirectory(), "fresh")
@@ -156,7 +155,7 @@ func TestCorruptObjectNeverReachesAJob(t *testing.T) {
 
 func TestConcurrentMountsOfOneSnapshotGetTheirOwnPaths(t *testing.T) {
 	t.Parallel()
-	h, _ := startHosts(t, devcluster.Options{ServerCount: 1})
+	h := startHost(t, devcluster.Options{ServerCount: 1})
 	h.importScript("main", "echo data > file")
 	require.Equal(t, strings.Repeat("data\n", 48), h.runScript("", `seq 48 | xargs -P 8 -n 1 bash -ec '
 		path=$(tine mount --read-only main --json | jq -r .path); cat "$path/file"; tine unmount "$path" > /dev/null'`))

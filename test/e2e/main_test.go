@@ -14,8 +14,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/nuvola-labs/tine/internal/devcluster"
-	"github.com/nuvola-labs/tine/internal/devcluster/devclustertest"
+	"github.com/nuvola-labs/tine/internal/dev/devcluster"
+	"github.com/nuvola-labs/tine/internal/dev/devcluster/devclustertest"
 )
 
 const (
@@ -37,8 +37,22 @@ type host struct {
 	prefix []string
 }
 
-// startHosts starts a cluster and returns its first two hosts. Each node takes failpoints from its own directory.
+// startHost starts a cluster, by default with one host, and returns its first.
+func startHost(t *testing.T, options devcluster.Options) host {
+	t.Helper()
+	options.HostCount = max(options.HostCount, 1)
+	return startCluster(t, options)[0]
+}
+
+// startHosts starts a cluster, by default with two hosts, and returns its first two.
 func startHosts(t *testing.T, options devcluster.Options) (first, second host) {
+	t.Helper()
+	hosts := startCluster(t, options)
+	return hosts[0], hosts[1]
+}
+
+// startCluster makes each node take failpoints from its own directory.
+func startCluster(t *testing.T, options devcluster.Options) (hosts []host) {
 	t.Helper()
 	customize := options.CustomizeNode
 	options.CustomizeNode = func(node *devcluster.Node) {
@@ -48,8 +62,10 @@ func startHosts(t *testing.T, options devcluster.Options) (first, second host) {
 		}
 	}
 	cluster := devclustertest.Start(t, options)
-	nodes := cluster.ListNodes(devcluster.RoleHost)
-	return host{T: t, cluster: cluster, node: nodes[0]}, host{T: t, cluster: cluster, node: nodes[1]}
+	for _, node := range cluster.ListNodes(devcluster.RoleHost) {
+		hosts = append(hosts, host{T: t, cluster: cluster, node: node})
+	}
+	return hosts
 }
 
 func (h host) withTest(t *testing.T) host {
@@ -99,12 +115,14 @@ func (h host) runScript(directory, script string) string {
 // reply holds the JSON fields that scripts depend on.
 type reply struct {
 	Workspace, Name, Digest, Message, Path, State, Reason string
+	Host, Token, ID                                       string
+	MountID                                               string `json:"mount_id"`
 	Sequence, Epoch                                       uint64
 	ForkedFrom                                            string `json:"forked_from"`
 	UploadedBytes                                         uint64 `json:"uploaded_bytes"`
 	ObjectCount                                           uint64 `json:"object_count"`
 	ErrorCount                                            uint64 `json:"error_count"`
-	Staged                                                bool
+	Staged, Corrupt                                       bool
 	StagedPackCount                                       uint64 `json:"staged_pack_count"`
 	Changes                                               []change
 	ExcludedChanges                                       []change `json:"excluded_changes"`

@@ -14,7 +14,7 @@ import (
 	"github.com/google/go-cmp/cmp"
 	"github.com/stretchr/testify/require"
 
-	"github.com/nuvola-labs/tine/internal/devcluster"
+	"github.com/nuvola-labs/tine/internal/dev/devcluster"
 )
 
 // generatePolicyPath returns a path at which a rename or a link often changes what a checkpoint leaves out.
@@ -132,8 +132,7 @@ func (m *eventModel) runClone() {
 	require.NoError(m.host, m.host.cluster.Start(m.host.Context(), m.clone.node.Name))
 	m.clone.requireError("fenced", "clone", "checkpoint", m.mount.Workspace)
 	require.NoError(m.host, m.host.cluster.Kill(m.host.Context(), m.clone.node.Name))
-	// DetachMounts goes by mount id, and would take the original's mount too.
-	m.clone.runScript("", "findmnt -rn -o TARGET | grep ^"+m.clone.node.Directory+"/mounts/ | xargs -n 1 umount --lazy")
+	require.NoError(m.host, m.host.cluster.DetachMounts(m.host.Context(), m.clone.node.Name))
 	m.clone.runScript(m.clone.node.Directory, "rm -r data; mkdir data; mv own.pem host.pem")
 	require.NoError(m.host, m.host.cluster.Start(m.host.Context(), m.clone.node.Name))
 }

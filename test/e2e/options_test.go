@@ -5,7 +5,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/nuvola-labs/tine/internal/devcluster"
+	"github.com/nuvola-labs/tine/internal/dev/devcluster"
 )
 
 func TestExcludedFilesAreKeptButNeverSaved(t *testing.T) {
@@ -63,7 +63,7 @@ func TestDrainSavesAndRejectsNewMounts(t *testing.T) {
 
 func TestImportRejectsAnExcludePatternThatTheWorkspaceLacks(t *testing.T) {
 	t.Parallel()
-	h, _ := startHosts(t, devcluster.Options{ServerCount: 1})
+	h := startHost(t, devcluster.Options{ServerCount: 1})
 	source := h.importScript("main", "touch file")
 	h.runScript(source, "echo secret > .env")
 	h.requireError("failed_precondition", "tine set", "import", source, "main", "--exclude", ".env")
@@ -74,7 +74,7 @@ func TestImportRejectsAnExcludePatternThatTheWorkspaceLacks(t *testing.T) {
 
 func TestImportAppliesLabelsAndRetentionToAnExistingWorkspace(t *testing.T) {
 	t.Parallel()
-	h, _ := startHosts(t, devcluster.Options{ServerCount: 1})
+	h := startHost(t, devcluster.Options{ServerCount: 1})
 	source := h.importScript("main", "touch file")
 	h.runTine("set", "main", "--label", "team=build", "--label", "version=1")
 	h.runScript(source, "touch other")

@@ -4,7 +4,7 @@ import (
 	"fmt"
 	"testing"
 
-	"github.com/nuvola-labs/tine/internal/devcluster"
+	"github.com/nuvola-labs/tine/internal/dev/devcluster"
 )
 
 func TestForkOfAHostsOwnCheckpointReadsNoPackFromTheStore(t *testing.T) {

@@ -5,12 +5,12 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/nuvola-labs/tine/internal/devcluster"
+	"github.com/nuvola-labs/tine/internal/dev/devcluster"
 )
 
 func TestRestoreThatPublishesNothingEndsTheTargetOfARejectedOne(t *testing.T) {
 	t.Parallel()
-	h, _ := startHosts(t, devcluster.Options{ServerCount: 1})
+	h := startHost(t, devcluster.Options{ServerCount: 1})
 	h.importScript("main", "echo 1 > file")
 	path := h.runTine("fork", "main", "--name", "job").Path
 	h.runScript(path, "echo 2 > file; exec 7>> file; ! tine restore job job")

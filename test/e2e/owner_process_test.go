@@ -14,8 +14,8 @@ import (
 
 	"github.com/nuvola-labs/tine/api/tinev1"
 	"github.com/nuvola-labs/tine/client"
-	"github.com/nuvola-labs/tine/internal/devcluster"
-	"github.com/nuvola-labs/tine/internal/devcluster/devclustertest"
+	"github.com/nuvola-labs/tine/internal/dev/devcluster"
+	"github.com/nuvola-labs/tine/internal/dev/devcluster/devclustertest"
 )
 
 // startRun returns once the command of `tine run` has written a file. kill sends SIGKILL to `tine run`.
@@ -50,7 +50,7 @@ func (h host) waitForNames(expected []string, flags ...string) {
 
 func TestKilledRunWithRmLeavesNothingAndOtherMountsStay(t *testing.T) {
 	t.Parallel()
-	h, _ := startHosts(t, devcluster.Options{ServerCount: 1})
+	h := startHost(t, devcluster.Options{ServerCount: 1})
 	h.importScript("main", "true")
 	alive, _ := h.startRun("alive", syscall.CLONE_NEWPID, "--rm")
 	_, killKept := h.startRun("kept", 0)
@@ -84,7 +84,7 @@ func TestKilledRunWithRmLeavesNothingAndOtherMountsStay(t *testing.T) {
 
 func TestForkOverHTTPGoesWithItsOwnerProcess(t *testing.T) {
 	t.Parallel()
-	h, _ := startHosts(t, devcluster.Options{ServerCount: 1})
+	h := startHost(t, devcluster.Options{ServerCount: 1})
 	h.importScript("main", "true")
 	const fork = `fork() {
 		curl -s --unix-socket "$TINE_SOCKET" --json "{\"ref\": \"main\", $1}" http://tine/tine.v1.HostService/Fork |
@@ -133,7 +133,7 @@ func (h host) startWaitingRun(flags ...string) (finish func() reply) {
 
 func TestRunLeavesALaterMountOfItsNameAndPath(t *testing.T) {
 	t.Parallel()
-	h, _ := startHosts(t, devcluster.Options{ServerCount: 1})
+	h := startHost(t, devcluster.Options{ServerCount: 1})
 	h.importScript("main", "true")
 	for name, flag := range map[string]string{"removed": "--rm", "saved": "--discard-excluded"} {
 		finish := h.startWaitingRun("--name", name, flag)
@@ -173,7 +173,7 @@ func TestRunWithRmDeletesOnlyItsOwnWork(t *testing.T) {
 
 func TestRepeatedDiscardDeletesItsWorkspaceAfterAnOutage(t *testing.T) {
 	t.Parallel()
-	h, _ := startHosts(t, devcluster.Options{ServerCount: 1})
+	h := startHost(t, devcluster.Options{ServerCount: 1})
 	h.importScript("main", "true")
 	daemon := client.New(client.Config{Socket: h.node.Socket, Timeout: 2 * time.Second})
 	h.runTine("fork", "main", "--name", "job")
@@ -186,16 +186,17 @@ func TestRepeatedDiscardDeletesItsWorkspaceAfterAnOutage(t *testing.T) {
 	_, err = daemon.Discard(t.Context(), &tinev1.DiscardRequest{RequestId: "id", Mount: "job", DeleteWorkspace: true})
 	require.ErrorIs(t, err, client.OutcomeUnknown)
 	require.NoError(t, h.cluster.Start(t.Context(), server))
+	// The first call may outlast the outage, and then the repetition returns its response, which has the mount's usage.
 	h.waitUntil("the repeated discard", func() bool {
 		return h.runScript("", `curl -s --unix-socket "$TINE_SOCKET" http://tine/tine.v1.HostService/Discard \
-			--json '{"request_id": "id", "mount": "job", "delete_workspace": true}'`) == "{}"
+			--json '{"request_id": "id", "mount": "job", "delete_workspace": true}' | jq -c 'del(.usage)'`) == "{}\n"
 	})
 	require.Len(t, h.runTine("list").Workspaces, 1)
 }
 
 func TestListShowsStoredBytes(t *testing.T) {
 	t.Parallel()
-	h, _ := startHosts(t, devcluster.Options{ServerCount: 1})
+	h := startHost(t, devcluster.Options{ServerCount: 1})
 	h.importScript("main", "head -c 300000 /dev/urandom > file")
 	path := h.runTine("fork", "main", "--name", "job").Path
 	listStoredBytes := func() (sizes []uint64) {
@@ -221,7 +222,7 @@ func TestListShowsStoredBytes(t *testing.T) {
 // The owner's id and start time are those of a live process, as they may be after a reboot.
 func TestForkOfAnOwnerFromAnEarlierBootIsRemoved(t *testing.T) {
 	t.Parallel()
-	h, _ := startHosts(t, devcluster.Options{ServerCount: 1})
+	h := startHost(t, devcluster.Options{ServerCount: 1})
 	h.importScript("main", "true")
 	_, err := client.New(client.Config{Socket: h.node.Socket}).Fork(t.Context(),
 		&tinev1.ForkRequest{Ref: "main", Name: "job", OwnerPid: uint32(os.Getpid())})

@@ -5,7 +5,6 @@ import (
 	"net/http"
 	"net/http/httputil"
 	"net/url"
-	"strings"
 	"sync/atomic"
 	"testing"
 
@@ -20,7 +19,7 @@ func TestPackThatTheStoreOnlyAcknowledgesIsNotStored(t *testing.T) {
 			return true
 		},
 		"unreadable pack": func(_ *twoBuckets, writer http.ResponseWriter, request *http.Request) bool {
-			if request.Method != http.MethodGet || !strings.Contains(request.URL.Path, "/packs/") {
+			if request.Method != http.MethodGet || !holdsPacks(request.URL.Path) {
 				return false
 			}
 			writer.Header().Set("Content-Length", "1") // Garage sends the header of a corrupt object, and no body.
@@ -41,7 +40,7 @@ func TestPackThatTheStoreOnlyAcknowledgesIsNotStored(t *testing.T) {
 			b := startTwoBuckets(t)
 			b.first.importScript("main", "echo base > file")
 			b.first.runScript(b.first.runTine("fork", "main", "--name", "small").Path, "echo saved > file")
-			b.first.runScript(b.first.runTine("fork", "main", "--name", "large").Path,
+			b.first.runScript(b.first.runTine("fork", "main", "--name", "large", "--no-staging").Path,
 				"head -c 1500K /dev/urandom > file")
 			b.hostProxy.rejectsPuts.Store(true)
 			b.serverProxy.rejectsPuts.Store(true)
@@ -50,8 +49,7 @@ func TestPackThatTheStoreOnlyAcknowledgesIsNotStored(t *testing.T) {
 			var flushPutCount atomic.Int64
 			for _, proxy := range []*storeProxy{b.hostProxy, b.serverProxy} {
 				proxy.intercept.Store(new(func(writer http.ResponseWriter, request *http.Request) bool {
-					if proxy == b.serverProxy && request.Method == http.MethodPut &&
-						strings.Contains(request.URL.Path, "/packs/") {
+					if proxy == b.serverProxy && request.Method == http.MethodPut && holdsPacks(request.URL.Path) {
 						flushPutCount.Add(1)
 					}
 					return serve(b, writer, request)

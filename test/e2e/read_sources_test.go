@@ -7,7 +7,7 @@ import (
 
 	"github.com/nuvola-labs/tine/api/tinev1"
 	"github.com/nuvola-labs/tine/client"
-	"github.com/nuvola-labs/tine/internal/devcluster"
+	"github.com/nuvola-labs/tine/internal/dev/devcluster"
 )
 
 func (h host) getStatus(mount string) *tinev1.GetStatusResponse {
@@ -76,7 +76,7 @@ func TestStatusShowsEachMountsOwnReadsBySource(t *testing.T) {
 
 func TestStatusCountsCopyUps(t *testing.T) {
 	t.Parallel()
-	h, _ := startHosts(t, devcluster.Options{ServerCount: 1})
+	h := startHost(t, devcluster.Options{ServerCount: 1})
 	h.importScript("main", "mkdir -p a/b; head -c 1000 /dev/zero | tee top a/b/deep a/read a/deleted > /dev/null")
 	path := h.runTine("fork", "main", "--name", "job").Path
 	h.runScript(path, "echo >> top; echo >> a/b/deep; cat a/read; rm a/deleted; mkdir new; seq 9 | tee new/x a/x")

@@ -7,7 +7,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/nuvola-labs/tine/internal/devcluster"
+	"github.com/nuvola-labs/tine/internal/dev/devcluster"
 )
 
 // toolCase runs setup before the import, and then each step. expected is the output of all steps on ext4.
@@ -59,7 +59,7 @@ func listToolCases() map[string]toolCase {
 
 func TestRealToolsAgreeWithExt4(t *testing.T) {
 	t.Parallel()
-	first, _ := startHosts(t, devcluster.Options{ServerCount: 1})
+	first := startHost(t, devcluster.Options{ServerCount: 1})
 	// Each transition runs before a step, in the tree. following is that step and the next.
 	transitions := map[string]string{
 		"ext4": "",

@@ -5,9 +5,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/nuvola-labs/tine/internal/devcluster"
-	"github.com/nuvola-labs/tine/internal/devcluster/devclustertest"
-	"github.com/nuvola-labs/tine/internal/knownbug"
+	"github.com/nuvola-labs/tine/internal/dev/devcluster"
+	"github.com/nuvola-labs/tine/internal/dev/devcluster/devclustertest"
 )
 
 // killForReboot kills the daemon, and gives its data directory a new inode. The next daemon then has another instance
@@ -29,56 +28,86 @@ func (h host) requireNoPins() {
 	h.waitForNames([]string{"main"})
 }
 
-func TestRebootReleasesAForkThatWasInFlight(t *testing.T) {
-	t.Parallel()
-	h, _ := startHosts(t, devcluster.Options{ServerCount: 1})
-	h.importScript("main", "true")
-	step := h.pauseAt("mount-after-lease")
-	fork := h.newCommand("", devclustertest.GetBinary(), "fork", "main", "--label", "kind=job")
-	require.NoError(t, fork.Start())
+// killDuring runs tine with arguments, and at the failpoint stepName kills it and calls killForReboot.
+func (h host) killDuring(stepName string, arguments ...string) {
+	h.Helper()
+	step := h.pauseAt(stepName)
+	command := h.newCommand("", append([]string{devclustertest.GetBinary()}, arguments...)...)
+	require.NoError(h, command.Start())
 	step.waitUntilReached()
-	require.NoError(t, fork.Process.Kill())
-	require.Error(t, fork.Wait())
+	require.NoError(h, command.Process.Kill())
+	require.Error(h, command.Wait())
 	h.killForReboot()
 	step.resume()
+}
+
+func (h host) waitForNoRecords() {
+	h.Helper()
+	h.waitUntil("the deletion of the records", func() bool {
+		return h.runScript(h.node.DataDirectory, "ls mounts") == ""
+	})
+}
+
+func TestRebootFinishesAForkInFlightExactlyIfItHasItsLease(t *testing.T) {
+	t.Parallel()
+	h := startHost(t, devcluster.Options{ServerCount: 1})
+	h.importScript("main", "touch file")
+	fork := []string{"fork", "main", "--name", "job", "--label", "kind=job", "--exclude", "*.tmp"}
+	h.killDuring("mount-before-lease", fork...)
 	require.NoError(t, h.startDaemon())
+	h.waitForNoRecords()
+	h.waitForNames([]string{"main"})
+
+	h.killDuring("mount-after-lease", fork...)
+	require.NoError(t, h.startDaemon())
+	h.waitForNames([]string{"job"}, "--local")
+	h.runScript(h.runTine("status", "job").Path, "test -e file; touch saved excluded.tmp")
+	h.runTine("unmount", "job", "--checkpoint", "--discard-excluded")
+	require.Equal(t, []change{{"saved", "added"}}, h.runTine("diff", "job").Changes)
+	h.requireNoPins()
+}
+
+func TestForkInFlightThatARebootCannotFinishIsListedUntilItIsDiscarded(t *testing.T) {
+	t.Parallel()
+	h := startHost(t, devcluster.Options{ServerCount: 1})
+	h.importScript("main", "true")
+	path := h.newDirectory()
+	h.killDuring("mount-after-lease", "fork", "main", path, "--label", "kind=job")
+	h.runScript(path, "touch obstacle")
+	require.NoError(t, h.startDaemon())
+	h.waitUntil("the failure", func() bool { return h.tryTine("status", path).Error.Code == "failed_precondition" })
+	require.Equal(t, "unrecovered", h.runTine("list", "--local").Workspaces[0].State)
+	h.runTine("discard", path)
+	require.FileExists(t, path+"/obstacle")
 	h.requireNoPins()
 }
 
 func TestRebootReleasesAMountThatWasDiscardedInAnOutage(t *testing.T) {
 	t.Parallel()
-	h, _ := startHosts(t, devcluster.Options{ServerCount: 1})
+	h := startHost(t, devcluster.Options{ServerCount: 1})
 	h.importScript("main", "true")
 	h.runTine("fork", "main", "--name", "job", "--label", "kind=job")
 	h.applyToRole(devcluster.RoleServer, h.cluster.Kill)
 	h.waitForHealth(h.node, "503", "")
 	h.runTine("discard", "job")
-	dataDirectory := h.node.DataDirectory
-	h.waitUntil("the end of the removal", func() bool { return h.runScript(dataDirectory, "ls mounts") == "" })
 	h.killForReboot()
 	h.applyToRole(devcluster.RoleServer, h.cluster.Start)
 	require.NoError(t, h.startDaemon())
 	h.requireNoPins()
-	h.waitUntil("the tombstone's deletion", func() bool { return h.runScript(dataDirectory, "ls tombstones") == "" })
+	h.waitForNoRecords()
 }
 
 func TestCatalogRestoreReleasesAMountThatEndedBeforeAReboot(t *testing.T) {
 	t.Parallel()
-	const failure = "the ended mount has kept its pins"
-	if knownbug.ExpectFailure(t, "restore-after-reboot-leaks-pins", failure) {
-		return
-	}
-	h, _ := startHosts(t, devcluster.Options{ServerCount: 1})
+	h := startHost(t, devcluster.Options{ServerCount: 1})
 	h.importScript("main", "true")
 	h.runTine("fork", "main", "--name", "job")
 	rollBack := h.saveCatalog("restore")
 	h.runTine("discard", "job")
-	h.waitUntil("the deletion of the record and its tombstone", func() bool {
-		return h.runScript(h.node.DataDirectory, "ls mounts; [ ! -d tombstones ] || ls tombstones") == ""
-	})
+	h.waitForNoRecords()
 	h.killForReboot()
 	require.NoError(t, h.startDaemon())
 	rollBack()
 	h.runTine("fork", "main") // This needs a session of the restored catalog.
-	require.NotContains(t, h.runScript("", "tine cluster status"), "replaced-", failure)
+	require.NotContains(t, h.runScript("", "tine cluster status"), "replaced-", "the ended mount has kept its pins")
 }

@@ -5,8 +5,35 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/nuvola-labs/tine/internal/devcluster"
+	"github.com/nuvola-labs/tine/internal/dev/devcluster"
 )
+
+func TestRecoveryTakesAStagedPackFromAHostThatHasForkedIt(t *testing.T) {
+	t.Parallel()
+	first, second := startHosts(t, devcluster.Options{ServerCount: 1, Store: devcluster.StoreMinIO})
+	cluster := first.cluster
+	first.importScript("main", "echo base > base")
+	path := first.runTine("fork", "main", "--name", "job").Path
+	first.applyToRole(devcluster.RoleStore, cluster.Kill)
+	first.runScript(path, "seq 20000 > result")
+	saved := first.runTine("checkpoint", "job")
+	require.True(t, second.runTine("fork", "job", "--name", "child").Staged)
+	require.NoError(t, cluster.Kill(t.Context(), first.node.Name))
+
+	second.applyToRole(devcluster.RoleServer, cluster.Kill)
+	second.applyToRole(devcluster.RoleStore, cluster.Start)
+	serverDirectory := cluster.ListNodes(devcluster.RoleServer)[0].Directory
+	second.runScript(serverDirectory, "rm data/staged-packs; tine cluster recover --config server.toml")
+	second.applyToRole(devcluster.RoleServer, cluster.Start)
+	second.waitUntil("the flush", func() bool {
+		status := second.tryTine("cluster", "status")
+		return status.exitStatus == 0 && status.StagedPackCount == 0
+	})
+	for _, name := range []string{"job", "child"} {
+		require.Equal(t, saved.Digest, second.runTine("fork", name, "--no-mount").Digest)
+		second.runTine("verify", name)
+	}
+}
 
 func TestRecoveryTakesAStagedPackFromItsHost(t *testing.T) {
 	t.Parallel()

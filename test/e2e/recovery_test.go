@@ -12,13 +12,13 @@ import (
 
 	"github.com/nuvola-labs/tine/api/tinev1"
 	"github.com/nuvola-labs/tine/client"
-	"github.com/nuvola-labs/tine/internal/devcluster"
-	"github.com/nuvola-labs/tine/internal/layer"
+	"github.com/nuvola-labs/tine/internal/dev/devcluster"
+	"github.com/nuvola-labs/tine/internal/host/layer"
 )
 
 func TestRestartMountsNothingThroughASymlinkThatAJobPlanted(t *testing.T) {
 	t.Parallel()
-	h, _ := startHosts(t, devcluster.Options{ServerCount: 1})
+	h := startHost(t, devcluster.Options{ServerCount: 1})
 	h.importScript("main", "touch file")
 	home := h.newDirectory()
 	protected := h.newDirectory()
@@ -43,7 +43,7 @@ func TestRestartMountsNothingThroughASymlinkThatAJobPlanted(t *testing.T) {
 
 func TestControlSocketFollowsNoSymlinkThatAJobPlanted(t *testing.T) {
 	t.Parallel()
-	h, _ := startHosts(t, devcluster.Options{ServerCount: 1})
+	h := startHost(t, devcluster.Options{ServerCount: 1})
 	home := h.newDirectory()
 	protected := h.newDirectory()
 	h.importScript("main", "ln -s "+protected+" run")
@@ -78,7 +78,7 @@ func TestRecoveredMountReportsItsOwnEpochDuringAnOutage(t *testing.T) {
 
 func TestStatusThatRacesADiscardFindsTheMountOrNothing(t *testing.T) {
 	t.Parallel()
-	h, _ := startHosts(t, devcluster.Options{ServerCount: 1})
+	h := startHost(t, devcluster.Options{ServerCount: 1})
 	h.importScript("main", "true")
 	daemon := h.cluster.NewClient(0)
 	for range 10 {
@@ -121,7 +121,7 @@ func (h host) cutPower(diskPath string) {
 
 func TestRestartBringsNoDeletedEntryBackUnderAnExcludedPath(t *testing.T) {
 	t.Parallel()
-	h, _ := startHosts(t, devcluster.Options{ServerCount: 1})
+	h := startHost(t, devcluster.Options{ServerCount: 1})
 	h.importScript("main", "mkdir modules; touch modules/old; echo base > kept.log")
 	mount := h.runTine(
 		"fork", "main", "--name", "job", "--exclude", "modules/", "--exclude", "build/", "--exclude", "*.log",

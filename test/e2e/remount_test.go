@@ -11,9 +11,9 @@ import (
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sys/unix"
 
-	"github.com/nuvola-labs/tine/internal/devcluster"
-	"github.com/nuvola-labs/tine/internal/fd"
-	"github.com/nuvola-labs/tine/internal/layer/volume"
+	"github.com/nuvola-labs/tine/internal/dev/devcluster"
+	"github.com/nuvola-labs/tine/internal/host/layer/volume"
+	"github.com/nuvola-labs/tine/internal/linux/fd"
 )
 
 func (h host) startDaemon() error { return h.cluster.Start(h.Context(), h.node.Name) }
@@ -49,7 +49,7 @@ func TestIdleCopyKeepsNoMountFromReturning(t *testing.T) {
 		stop()
 	}
 	h.runTine("unmount", "job", "--checkpoint")
-	require.Empty(t, h.runScript(filepath.Dir(path), "ls -A"))
+	require.Empty(t, h.runScript(filepath.Dir(path), "find . -mindepth 1 ! -path ./.nested"))
 }
 
 func TestStartDoesNotWaitForTheStore(t *testing.T) {
@@ -66,11 +66,18 @@ func TestStartDoesNotWaitForTheStore(t *testing.T) {
 	require.ErrorIs(t, syscall.Access(path+"/second", 0), syscall.ENOTCONN)
 	h.applyToRole(devcluster.RoleStore, h.cluster.Start)
 	h.waitForFile(path+"/second", "new")
+
+	h.waitForState("job", "writable")
+	h.runTine("unmount", "job", "--checkpoint")
+	h.waitUntil("the end of the mount's record", func() bool {
+		records, err := os.ReadDir(h.node.DataDirectory + "/mounts")
+		return err == nil && len(records) == 0
+	})
 }
 
 func TestMountReturnsAfterItsVolumeLosesItsNewLayer(t *testing.T) {
 	t.Parallel()
-	h, _ := startHosts(t, devcluster.Options{ServerCount: 1})
+	h := startHost(t, devcluster.Options{ServerCount: 1})
 	h.importScript("main", "printf base > file")
 	layers := h.openLayerVolume()
 	require.NoError(t, errors.Join(fd.Reconfigure(layers.Root(), "commit=600"), layers.Sync()))
@@ -85,7 +92,7 @@ func TestMountReturnsAfterItsVolumeLosesItsNewLayer(t *testing.T) {
 
 func TestMountReturnsOnceItsImageCanBeOpened(t *testing.T) {
 	t.Parallel()
-	h, _ := startHosts(t, devcluster.Options{ServerCount: 1})
+	h := startHost(t, devcluster.Options{ServerCount: 1})
 	h.importScript("main", "true")
 	path := h.runTine("fork", "main", "--name", "job", "--max-bytes", "8MiB").Path
 	h.runScript(path, "printf saved > file; tine checkpoint")

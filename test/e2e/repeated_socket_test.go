@@ -5,14 +5,12 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/nuvola-labs/tine/internal/devcluster"
-	"github.com/nuvola-labs/tine/internal/devcluster/devclustertest"
-	"github.com/nuvola-labs/tine/internal/knownbug"
+	"github.com/nuvola-labs/tine/internal/dev/devcluster"
 )
 
 func TestRepeatedForkFailsWithoutItsControlSocket(t *testing.T) {
 	t.Parallel()
-	h, _ := startHosts(t, devcluster.Options{ServerCount: 1})
+	h := startHost(t, devcluster.Options{ServerCount: 1})
 	h.importScript("main", "touch file; mkdir directory")
 	forkWithCrash := func(path, socket string) (errorCode string) {
 		step := h.pauseAt("mount-after-overlay")
@@ -31,7 +29,7 @@ func TestRepeatedForkFailsWithoutItsControlSocket(t *testing.T) {
 
 func TestRepeatedForkKeepsAMountThatHasLostItsControlSocket(t *testing.T) {
 	t.Parallel()
-	h, _ := startHosts(t, devcluster.Options{ServerCount: 1})
+	h := startHost(t, devcluster.Options{ServerCount: 1})
 	h.importScript("main", "touch file")
 	directory := h.newDirectory()
 	fork := []string{"fork", "main", "--request-id", "fork", "--control-socket", directory + "/socket"}
@@ -42,23 +40,11 @@ func TestRepeatedForkKeepsAMountThatHasLostItsControlSocket(t *testing.T) {
 
 func TestForkRepeatedAfterARebootFailsWithoutItsControlSocket(t *testing.T) {
 	t.Parallel()
-	if knownbug.ExpectFailure(t, "repeated-fork-lacks-control-socket", "the fork succeeded without its socket") {
-		return
-	}
-	h, _ := startHosts(t, devcluster.Options{ServerCount: 1})
+	h := startHost(t, devcluster.Options{ServerCount: 1})
 	h.importScript("main", "touch file")
 	path := h.newDirectory()
 	arguments := []string{"fork", "main", path, "--request-id", "fork", "--control-socket", path + "/file/socket"}
-	step := h.pauseAt("mount-after-overlay")
-	fork := h.newCommand("", append([]string{devclustertest.GetBinary()}, arguments...)...)
-	require.NoError(t, fork.Start())
-	step.waitUntilReached()
-	require.NoError(t, fork.Process.Kill())
-	require.Error(t, fork.Wait())
-	h.killForReboot()
-	// A reboot empties the runtime directory.
-	require.NotEmpty(t, h.runScript(h.node.Directory, "find . -xdev -name 'pending-socket-*' -print -delete"))
-	step.resume()
+	h.killDuring("mount-after-overlay", arguments...)
 	require.NoError(t, h.startDaemon())
 	h.waitForHealth(h.node, "200", "")
 	code := h.tryTine(arguments...).Error.Code
@@ -68,10 +54,7 @@ func TestForkRepeatedAfterARebootFailsWithoutItsControlSocket(t *testing.T) {
 
 func TestForkThatFailsInItsRepetitionDeletesItsWorkspace(t *testing.T) {
 	t.Parallel()
-	if knownbug.ExpectFailure(t, "failed-repetition-keeps-workspace", "the failed fork has left its workspace") {
-		return
-	}
-	h, _ := startHosts(t, devcluster.Options{ServerCount: 1})
+	h := startHost(t, devcluster.Options{ServerCount: 1})
 	h.importScript("main", "touch file")
 	path := h.newDirectory()
 	step := h.pauseAt("mount-after-overlay")

@@ -11,8 +11,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/nuvola-labs/tine/internal/devcluster"
-	"github.com/nuvola-labs/tine/internal/minio"
+	"github.com/nuvola-labs/tine/internal/dev/devcluster"
+	"github.com/nuvola-labs/tine/internal/dev/minio"
 	"github.com/nuvola-labs/tine/internal/store"
 	"github.com/nuvola-labs/tine/internal/store/backend"
 	"github.com/nuvola-labs/tine/internal/store/storetest"
@@ -143,8 +143,7 @@ func TestBucketThatIsReplacedUnderARunningHostGetsNoCheckpoint(t *testing.T) {
 
 func TestNoCheckpointOfABusyClusterIsAcknowledgedIntoACopyOfTheBucket(t *testing.T) {
 	t.Parallel()
-	// With this setting, the import took the whole budget of confirmations of release 0.2.0.
-	b := startTwoBuckets(t, noStaging, "--confirmations-per-minute", "1")
+	b := startTwoBuckets(t, noStaging)
 	b.first.importScript("main", "echo base > file")
 	b.first.runScript(b.first.runTine("fork", "main", "--name", "job").Path, "echo saved > file")
 	storetest.CopyObjects(t, b.right, b.wrong)
@@ -163,7 +162,8 @@ func TestStagedCheckpointSurvivesAPutToAReplacedBucket(t *testing.T) {
 	t.Parallel()
 	b := startTwoBuckets(t)
 	b.first.importScript("main", "echo base > file")
-	b.first.runScript(b.first.runTine("fork", "main", "--name", "job").Path, "echo saved > file")
+	b.first.runScript(b.first.runTine("fork", "main", "--name", "job").Path,
+		"echo saved > file; head -c 400K /dev/urandom > large") // A smaller pack has no PUT.
 	storetest.CopyObjects(t, b.right, b.wrong)
 	b.setTarget(b.wrongAddress, b.hostProxy)
 	b.serverProxy.rejectsPuts.Store(true)
@@ -183,5 +183,6 @@ func TestStagedCheckpointSurvivesAPutToAReplacedBucket(t *testing.T) {
 	b.serverProxy.rejectsPuts.Store(false)
 	b.second.waitForHealth(b.second.node, "200", "")
 	require.Equal(t, "saved\n", b.second.runScript(b.second.runTine("mount", "job", "--force").Path, "cat file"))
+	b.second.waitUntil("the flush", func() bool { return !b.second.runTine("status", "job").Staged })
 	require.Zero(t, b.second.runTine("verify", "job").StagedPackCount)
 }

@@ -12,12 +12,12 @@ import (
 
 	"github.com/nuvola-labs/tine/api/tinev1"
 	"github.com/nuvola-labs/tine/client"
-	"github.com/nuvola-labs/tine/internal/devcluster"
+	"github.com/nuvola-labs/tine/internal/dev/devcluster"
 )
 
 func TestReusedRequestIDNeverReportsWorkThatWasNotDone(t *testing.T) {
 	t.Parallel()
-	h, _ := startHosts(t, devcluster.Options{ServerCount: 1})
+	h := startHost(t, devcluster.Options{ServerCount: 1})
 	h.importScript("main", "true")
 	h.importScript("release", "touch release")
 	mount := h.runTine("fork", "main", "--name", "job", "--request-id", "fork")
@@ -41,7 +41,7 @@ func TestReusedRequestIDNeverReportsWorkThatWasNotDone(t *testing.T) {
 
 func TestRequestIDIsResolvedAfterTheMountIsGone(t *testing.T) {
 	t.Parallel()
-	h, _ := startHosts(t, devcluster.Options{ServerCount: 1})
+	h := startHost(t, devcluster.Options{ServerCount: 1})
 	h.importScript("main", "true")
 	h.runScript(h.runTine("fork", "main", "--name", "job").Path, "touch file")
 	checkpoint := []string{"checkpoint", "job", "--request-id", "checkpoint"}
@@ -63,7 +63,7 @@ func TestRequestIDIsResolvedAfterTheMountIsGone(t *testing.T) {
 
 func TestRepeatedRunSavesOnceAndUnmounts(t *testing.T) {
 	t.Parallel()
-	h, _ := startHosts(t, devcluster.Options{ServerCount: 1})
+	h := startHost(t, devcluster.Options{ServerCount: 1})
 	h.importScript("main", "true")
 	for _, expectedCode := range []string{"", "already_exists"} {
 		result := h.tryTine("run", "main", "--name", "job", "--request-id", "run", "--", "sh", "-c", "echo line >> log")
@@ -75,7 +75,7 @@ func TestRepeatedRunSavesOnceAndUnmounts(t *testing.T) {
 
 func TestDiscardDoesNotReportAMountThatIsBeingMadeAsMissing(t *testing.T) {
 	t.Parallel()
-	h, _ := startHosts(t, devcluster.Options{ServerCount: 1})
+	h := startHost(t, devcluster.Options{ServerCount: 1})
 	h.importScript("main", "true")
 	path := h.newDirectory()
 	step := h.pauseAt("mount-after-record")
@@ -107,7 +107,7 @@ func TestRepeatedMountOfARestoredWorkspaceReportsThatItIsFenced(t *testing.T) {
 
 func TestRepeatedDiscardKeepsALaterMountAfterManyOtherCalls(t *testing.T) {
 	t.Parallel()
-	h, _ := startHosts(t, devcluster.Options{ServerCount: 1})
+	h := startHost(t, devcluster.Options{ServerCount: 1})
 	h.importScript("main", "true")
 	h.runTine("fork", "main", "--name", "job")
 	h.runTine("discard", "job", "--request-id", "discard")
@@ -163,7 +163,7 @@ func TestRequestIDIsBoundToItsKindAndArguments(t *testing.T) {
 
 func TestRepeatedCallReturnsItsFirstResultInAnOutageToo(t *testing.T) {
 	t.Parallel()
-	h, _ := startHosts(t, devcluster.Options{ServerCount: 1})
+	h := startHost(t, devcluster.Options{ServerCount: 1})
 	h.importScript("main", "true")
 	path := h.runTine("fork", "main", "--name", "job").Path
 	h.runTine("fork", "main", "--name", "short")
@@ -188,7 +188,7 @@ func TestRepeatedCallReturnsItsFirstResultInAnOutageToo(t *testing.T) {
 
 func TestRunWithALongRequestIDIsSaved(t *testing.T) {
 	t.Parallel()
-	h, _ := startHosts(t, devcluster.Options{ServerCount: 1})
+	h := startHost(t, devcluster.Options{ServerCount: 1})
 	h.importScript("main", "true")
 	saved := h.runTine("run", "main", "--request-id", strings.Repeat("a", 80), "--", "touch", "file")
 	require.EqualValues(t, 1, saved.Sequence)
@@ -211,7 +211,7 @@ func TestRepeatedForkLeavesAnotherWorkspaceOfItsNameAlone(t *testing.T) {
 
 func TestRequestThatNamedItsMountByDirectoryCanBeRepeated(t *testing.T) {
 	t.Parallel()
-	h, _ := startHosts(t, devcluster.Options{ServerCount: 1})
+	h := startHost(t, devcluster.Options{ServerCount: 1})
 	h.importScript("main", "true")
 	h.runScript(h.newDirectory(), `
 		repeat() { first=$(tine "$@" --json --request-id $1); test "$(tine "$@" --json --request-id $1)" = "$first"; }
@@ -223,7 +223,7 @@ func TestRequestThatNamedItsMountByDirectoryCanBeRepeated(t *testing.T) {
 
 func TestRequestIDOfTheCurrentMountAcknowledgesNoOtherWorkspace(t *testing.T) {
 	t.Parallel()
-	h, _ := startHosts(t, devcluster.Options{ServerCount: 1})
+	h := startHost(t, devcluster.Options{ServerCount: 1})
 	h.importScript("main", "mkdir other")
 	h.runTine("fork", "main", "--name", "other")
 	require.Equal(t, "invalid_argument\n", h.runScript(h.runTine("fork", "main", "--name", "job").Path, `

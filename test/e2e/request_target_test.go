@@ -5,13 +5,13 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/nuvola-labs/tine/internal/devcluster"
-	"github.com/nuvola-labs/tine/internal/devcluster/devclustertest"
+	"github.com/nuvola-labs/tine/internal/dev/devcluster"
+	"github.com/nuvola-labs/tine/internal/dev/devcluster/devclustertest"
 )
 
 func TestRepeatedCallNeverActsOnALaterMountOfItsWorkspace(t *testing.T) {
 	t.Parallel()
-	h, _ := startHosts(t, devcluster.Options{ServerCount: 1})
+	h := startHost(t, devcluster.Options{ServerCount: 1})
 	h.importScript("main", "true")
 	oldPath := h.runTine("fork", "main", "--name", "job").Path
 	h.runScript(oldPath, "touch first")
@@ -44,7 +44,7 @@ func TestRepeatedCallNeverActsOnALaterMountOfItsWorkspace(t *testing.T) {
 
 func TestRepeatedRestoreKeepsTheTargetOfItsFirstTry(t *testing.T) {
 	t.Parallel()
-	h, _ := startHosts(t, devcluster.Options{ServerCount: 1})
+	h := startHost(t, devcluster.Options{ServerCount: 1})
 	h.importScript("main", "echo good > file")
 	path := h.runTine("fork", "main", "--name", "job").Path
 	run, _ := h.startShell(path)
@@ -73,7 +73,7 @@ func TestRepeatedRestoreKeepsTheTargetOfItsFirstTry(t *testing.T) {
 
 func TestRepetitionMayUseAMountIDOrAShortRef(t *testing.T) {
 	t.Parallel()
-	h, _ := startHosts(t, devcluster.Options{ServerCount: 1})
+	h := startHost(t, devcluster.Options{ServerCount: 1})
 	h.importScript("main", "true")
 	h.runScript(h.runTine("fork", "main", "--name", "job").Path, "touch file")
 	mountID := h.getStatus("job").GetMount().GetMountId()

@@ -7,13 +7,13 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/nuvola-labs/tine/internal/devcluster"
-	"github.com/nuvola-labs/tine/internal/devcluster/devclustertest"
+	"github.com/nuvola-labs/tine/internal/dev/devcluster"
+	"github.com/nuvola-labs/tine/internal/dev/devcluster/devclustertest"
 )
 
 // Each case hides something in a namespace of its own, so this test must not run in parallel with others.
 func TestHostNamesAMissingRequirementAndKeepsItsLayers(t *testing.T) {
-	h, _ := startHosts(t, devcluster.Options{ServerCount: 1})
+	h := startHost(t, devcluster.Options{ServerCount: 1})
 	h.importScript("main", "true")
 	mount := h.runTine("fork", "main", "--name", "job")
 	h.runScript(mount.Path, "echo unsaved > file")

@@ -9,12 +9,12 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/nuvola-labs/tine/internal/devcluster"
+	"github.com/nuvola-labs/tine/internal/dev/devcluster"
 )
 
 func TestRescueWithoutItsBaseEqualsTheCheckpoint(t *testing.T) {
 	t.Parallel()
-	h, _ := startHosts(t, devcluster.Options{ServerCount: 1})
+	h := startHost(t, devcluster.Options{ServerCount: 1})
 	rollBack := h.saveCatalog("restore")
 	h.importScript("main", `mkdir -p build moved/inner gone replaced empty; seq 500000 > large; ln -s large link
 		for name in build/rules build/edited moved/inner/file moved/x.log gone/file replaced/old linked renamed; do

@@ -6,7 +6,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/nuvola-labs/tine/internal/devcluster"
+	"github.com/nuvola-labs/tine/internal/dev/devcluster"
 )
 
 // The catalog returns to a backup that lacks the mount's base, so the rescue must upload all that the mount shows.
@@ -20,7 +20,7 @@ func TestWholeMountRescueHandlesAnInterruptedRestore(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			first, second := startHosts(t, devcluster.Options{ServerCount: 1})
-			first.runTine("cluster", "backup")
+			backupName := first.runTine("cluster", "backup").Name
 			source := first.importScript(
 				"main", fmt.Sprint("mkdir sub; echo old > sub/b; head -c ", untouchedBytes, " /dev/urandom > a"),
 			)
@@ -41,9 +41,8 @@ func TestWholeMountRescueHandlesAnInterruptedRestore(t *testing.T) {
 
 			server := first.cluster.ListNodes(devcluster.RoleServer)[0]
 			require.NoError(t, first.cluster.Kill(t.Context(), server.Name))
-			first.runScript(
-				server.Directory, "rm -r "+server.DataDirectory+"; tine cluster restore --config server.toml",
-			)
+			first.runScript(server.Directory,
+				"rm -r "+server.DataDirectory+"; tine cluster restore --config server.toml --backup "+backupName)
 			require.NoError(t, first.cluster.Start(t.Context(), server.Name))
 			require.NoError(t, first.cluster.WaitUntilReady(t.Context()))
 			first.killWorker()

@@ -7,7 +7,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/nuvola-labs/tine/internal/devcluster"
+	"github.com/nuvola-labs/tine/internal/dev/devcluster"
 )
 
 const (
@@ -130,7 +130,7 @@ func (h host) runBuildScript(directory, output, script string) string {
 
 func TestNoBuildIsStaleAfterARestore(t *testing.T) {
 	t.Parallel()
-	first, _ := startHosts(t, devcluster.Options{ServerCount: 1})
+	first := startHost(t, devcluster.Options{ServerCount: 1})
 	for name, test := range listBuildCases() {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()

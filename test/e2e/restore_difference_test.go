@@ -8,7 +8,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/nuvola-labs/tine/internal/devcluster"
+	"github.com/nuvola-labs/tine/internal/dev/devcluster"
 )
 
 // requireRestore restores the checkpoint saved, whose files a plain copy has at controlPath.
@@ -23,7 +23,7 @@ func (h host) requireRestore(mount, saved reply, controlPath string) {
 
 func TestRestoreIsAllOrNothing(t *testing.T) {
 	t.Parallel()
-	first, _ := startHosts(t, devcluster.Options{ServerCount: 1})
+	first := startHost(t, devcluster.Options{ServerCount: 1})
 	source := first.importScript("main", "mkdir d e; head -c 4M /dev/urandom > d/a; echo old | tee a z server.log")
 	start := func(t *testing.T, arguments ...string) (host, reply) {
 		t.Parallel()
@@ -136,7 +136,7 @@ func TestRestoreIsAllOrNothing(t *testing.T) {
 
 func TestRestoreOfTheBaseDoesNotFillTheLayer(t *testing.T) {
 	t.Parallel()
-	first, _ := startHosts(t, devcluster.Options{ServerCount: 1})
+	first := startHost(t, devcluster.Options{ServerCount: 1})
 	// The files need 30 MiB of blocks, and the layer has 8.
 	source := first.importScript("main", `mkdir top; cd top; for directory in {1..30}; do
 		mkdir -p $directory/sub; head -c 1000000 /dev/urandom | split -b 10000 - $directory/sub/; done`)
@@ -181,7 +181,7 @@ func TestRestoreOfTheBaseDoesNotFillTheLayer(t *testing.T) {
 
 func TestRestoreFitsInAFullLayerIfItsResultDoes(t *testing.T) {
 	t.Parallel()
-	h, _ := startHosts(t, devcluster.Options{ServerCount: 1, HostArguments: []string{"--max-layer-inodes=16384"}})
+	h := startHost(t, devcluster.Options{ServerCount: 1, HostArguments: []string{"--max-layer-inodes=16384"}})
 	source := h.importScript("main", "mkdir top; echo base | tee top/file file")
 
 	mount := h.runTine("fork", "main", "--max-bytes", "16MiB")
@@ -203,7 +203,7 @@ func TestRestoreFitsInAFullLayerIfItsResultDoes(t *testing.T) {
 
 func TestRestoredDirectoriesSurviveRestarts(t *testing.T) {
 	t.Parallel()
-	h, _ := startHosts(t, devcluster.Options{ServerCount: 1})
+	h := startHost(t, devcluster.Options{ServerCount: 1})
 	control := h.importScript("main", "mkdir -p top/{a,b}; echo data | tee top/{a,b}/file")
 	mount := h.runTine("fork", "main", "--name", "job")
 	h.runScript(mount.Path, "rm -r top")
@@ -266,7 +266,7 @@ func TestRandomRestoresEqualTheirCheckpoints(t *testing.T) {
 	for seed := range uint64(3) {
 		t.Run(fmt.Sprint("seed=", seed), func(t *testing.T) {
 			t.Parallel()
-			h, _ := startHosts(t, devcluster.Options{ServerCount: 1})
+			h := startHost(t, devcluster.Options{ServerCount: 1})
 			random := rand.New(rand.NewPCG(seed, 0))
 			// The large sparse files make restores swap live directories too.
 			copies := []string{

@@ -7,14 +7,14 @@ import (
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sys/unix"
 
-	"github.com/nuvola-labs/tine/internal/devcluster"
-	"github.com/nuvola-labs/tine/internal/knownbug"
-	"github.com/nuvola-labs/tine/internal/layer/volume"
+	"github.com/nuvola-labs/tine/internal/dev/devcluster"
+	"github.com/nuvola-labs/tine/internal/dev/knownbug"
+	"github.com/nuvola-labs/tine/internal/host/layer/volume"
 )
 
 // restoreWithNoFreeInode rolls back a job that has edited fileCount files and taken every inode.
 func restoreWithNoFreeInode(t *testing.T, fileCount int) {
-	h, _ := startHosts(t, devcluster.Options{ServerCount: 1})
+	h := startHost(t, devcluster.Options{ServerCount: 1})
 	source := h.importScript("main", fmt.Sprintf("for name in {1..%d}; do echo base > $name; done", fileCount))
 	mount := h.runTine("fork", "main", "--max-bytes", "16MiB")
 	getFreeInodeCount := func() uint64 {

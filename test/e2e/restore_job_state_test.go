@@ -5,12 +5,12 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/nuvola-labs/tine/internal/devcluster"
+	"github.com/nuvola-labs/tine/internal/dev/devcluster"
 )
 
 func TestRestoreKeepsWritesBesideARemovedWorkingDirectory(t *testing.T) {
 	t.Parallel()
-	h, _ := startHosts(t, devcluster.Options{ServerCount: 1})
+	h := startHost(t, devcluster.Options{ServerCount: 1})
 	h.importScript("main", "mkdir -p project/src; touch project/taken project/src/a")
 	for setup, keptPaths := range map[string]string{
 		"rm -r project/src": "project/result project/dist/a tine-conflict-*-taken",
@@ -31,7 +31,7 @@ func TestRestoreKeepsWritesBesideARemovedWorkingDirectory(t *testing.T) {
 
 // A new mount namespace has a copy of every test's mounts, so this does not run in parallel.
 func TestRestoreDetachesNoVolumeOfAnotherNamespace(t *testing.T) {
-	h, _ := startHosts(t, devcluster.Options{ServerCount: 1})
+	h := startHost(t, devcluster.Options{ServerCount: 1})
 	h.importScript("main", "echo base > secret")
 	path := h.runTine("fork", "main", "--name", "job").Path
 	h.runScript(path, "mkdir data; echo edit > secret")
@@ -55,7 +55,7 @@ func TestRestoreDetachesNoVolumeOfAnotherNamespace(t *testing.T) {
 
 func TestHalfRestoredMountIsNotPublished(t *testing.T) {
 	t.Parallel()
-	h, _ := startHosts(t, devcluster.Options{ServerCount: 1})
+	h := startHost(t, devcluster.Options{ServerCount: 1})
 	path, step, waitForReply := h.startPausedRestore()
 	h.runScript(path, "mount --bind a a; echo job >> b")
 	step.resume()
@@ -72,7 +72,7 @@ func TestHalfRestoredMountIsNotPublished(t *testing.T) {
 
 func TestRestoreKeepsAnExcludedFileOfTheBase(t *testing.T) {
 	t.Parallel()
-	h, _ := startHosts(t, devcluster.Options{ServerCount: 1})
+	h := startHost(t, devcluster.Options{ServerCount: 1})
 	h.importScript("empty", "true")
 	h.importScript("main", "mkdir -p tests/deep; echo fixture > tests/deep/expected.log; echo 1 > tests/a.c")
 	path := h.runTine("fork", "main", "--name", "job", "--exclude", "*.log").Path
@@ -92,7 +92,7 @@ func TestRestoreKeepsAnExcludedFileOfTheBase(t *testing.T) {
 
 func TestRestoreHandlesFlagsOnEntriesThatStay(t *testing.T) {
 	t.Parallel()
-	h, _ := startHosts(t, devcluster.Options{ServerCount: 1})
+	h := startHost(t, devcluster.Options{ServerCount: 1})
 	h.importScript("main", "echo base | tee a newer; touch -d yesterday a")
 	path := h.runTine("fork", "main", "--name", "job").Path
 	h.runScript(path, "echo edit > a; : >> newer; chattr +a . newer")
@@ -100,6 +100,7 @@ func TestRestoreHandlesFlagsOnEntriesThatStay(t *testing.T) {
 	h.requireError("failed_precondition", "append-only", "restore", "job", "main")
 	h.runTine("checkpoint", "job")
 	h.runScript(path, "chattr -a .")
-	require.Contains(t, h.runScript(path, "tine restore job main 2>&1"), `"newer" is immutable or append-only`)
+	h.requireError("failed_precondition", `"newer" is immutable or append-only`, "restore", "job", "main")
+	h.runTine("restore", "job", "main", "--mtimes=now")
 	require.Equal(t, "base\n", h.runScript(path, "cat a"))
 }

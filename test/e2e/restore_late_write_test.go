@@ -11,12 +11,12 @@ import (
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sys/unix"
 
-	"github.com/nuvola-labs/tine/internal/devcluster"
+	"github.com/nuvola-labs/tine/internal/dev/devcluster"
 )
 
 func TestRestoreKeepsWritesInARemovedWorkingDirectory(t *testing.T) {
 	t.Parallel()
-	h, _ := startHosts(t, devcluster.Options{ServerCount: 1})
+	h := startHost(t, devcluster.Options{ServerCount: 1})
 	h.importScript("main", "mkdir -p out/deep out/other; echo base | tee out/base out/deep/base out/other/base")
 	h.importScript("empty", "true")
 	h.importScript("file", "touch out")
@@ -55,7 +55,7 @@ func TestRestoreKeepsWritesInARemovedWorkingDirectory(t *testing.T) {
 
 func TestRestoreIsRejectedWhileAnOpenForWritingWaits(t *testing.T) {
 	t.Parallel()
-	h, _ := startHosts(t, devcluster.Options{ServerCount: 1})
+	h := startHost(t, devcluster.Options{ServerCount: 1})
 	h.importScript("main", "echo old > log")
 	path := h.runTine("fork", "main", "--name", "job").Path
 	h.runScript(path, "echo new > log; tine checkpoint")
@@ -80,7 +80,7 @@ func TestRestoreIsRejectedWhileAnOpenForWritingWaits(t *testing.T) {
 // An O_PATH descriptor is what a thread holds between the lookup of its open and the open itself.
 func TestOpenThatResolvedItsPathBeforeARestoreLosesNoWrite(t *testing.T) {
 	t.Parallel()
-	h, _ := startHosts(t, devcluster.Options{ServerCount: 1})
+	h := startHost(t, devcluster.Options{ServerCount: 1})
 	h.importScript("main", "mkdir out; echo base | tee replaced edited removed out/{base,edited,a}; ln out/a out/b")
 	h.importScript("target", "echo target | tee replaced edited")
 	path := h.runTine("fork", "main", "--name", "job").Path
@@ -104,7 +104,7 @@ func TestOpenThatResolvedItsPathBeforeARestoreLosesNoWrite(t *testing.T) {
 
 func TestRestoreRejectsAnImmutableFileAndCheckpointsGoOn(t *testing.T) {
 	t.Parallel()
-	h, _ := startHosts(t, devcluster.Options{ServerCount: 1})
+	h := startHost(t, devcluster.Options{ServerCount: 1})
 	h.importScript("main", "true")
 	path := h.runTine("fork", "main", "--name", "job").Path
 	h.runScript(path, "mkdir test; touch test/file; chattr +i test/file")

@@ -5,7 +5,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/nuvola-labs/tine/internal/devcluster"
+	"github.com/nuvola-labs/tine/internal/dev/devcluster"
 )
 
 // startDirectoryRemoval starts a restore of the workspace job that removes its directory out, and returns once that has
@@ -50,7 +50,7 @@ func TestRescueKeepsWritesOfAMountThatIsFencedInTheCleanUp(t *testing.T) {
 
 func TestWriteOutlastsAFailedCleanUp(t *testing.T) {
 	t.Parallel()
-	h, _ := startHosts(t, devcluster.Options{ServerCount: 1})
+	h := startHost(t, devcluster.Options{ServerCount: 1})
 	slotPath, step, waitForReply := h.startDirectoryRemoval("restore-before-commit")
 	h.runScript(slotPath, "echo job > new; mount --bind volume volume")
 	step.resume()
@@ -72,7 +72,7 @@ func TestRestoreKeepsARenameOverAFileOfTheBaseThatItDeletes(t *testing.T) {
 	} {
 		t.Run(stepName, func(t *testing.T) {
 			t.Parallel()
-			h, _ := startHosts(t, devcluster.Options{ServerCount: 1})
+			h := startHost(t, devcluster.Options{ServerCount: 1})
 			slotPath, step, waitForReply := h.startDirectoryRemoval(stepName)
 			h.runScript(slotPath, "echo job > draft; "+test.script)
 			step.resume()
@@ -87,7 +87,7 @@ func TestCrashAmongTheUnlinksOfARestoreLeavesNoFlag(t *testing.T) {
 	for name, crash := range map[string]func(host){"worker": host.killWorker, "daemon": host.restartDaemon} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			h, _ := startHosts(t, devcluster.Options{ServerCount: 1})
+			h := startHost(t, devcluster.Options{ServerCount: 1})
 			slotPath, step, waitForReply := h.startDirectoryRemoval("restore-before-base-unlink")
 			h.runScript(slotPath, "echo job > new")
 			crash(h)

@@ -5,7 +5,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/nuvola-labs/tine/internal/devcluster"
+	"github.com/nuvola-labs/tine/internal/dev/devcluster"
 )
 
 // remountOn moves a workspace to target, and returns the new path.
@@ -80,7 +80,7 @@ func TestMountOfARestoredWorkspaceCopiesNoLargeDirectory(t *testing.T) {
 
 func TestWorkerCrashDuringTheMountOfARestoredWorkspace(t *testing.T) {
 	t.Parallel()
-	h, _ := startHosts(t, devcluster.Options{ServerCount: 1})
+	h := startHost(t, devcluster.Options{ServerCount: 1})
 	local := h.importScript("main", "mkdir one two; echo 1 | tee file one/a two/b; touch -d @1000 file */* one two")
 	mount := h.runTine("fork", "main")
 	h.runScript(mount.Path, "rm -r file one two")

@@ -5,12 +5,13 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/nuvola-labs/tine/internal/devcluster"
+	"github.com/nuvola-labs/tine/internal/dev/devcluster"
+	"github.com/nuvola-labs/tine/internal/dev/devcluster/devclustertest"
 )
 
 func TestMountKeepsTheLinksAndTimeOfAChangedRestoredFile(t *testing.T) {
 	t.Parallel()
-	h, _ := startHosts(t, devcluster.Options{ServerCount: 1})
+	h := startHost(t, devcluster.Options{ServerCount: 1})
 	h.importScript("main", `mkdir src; echo 1 | tee src/a pair tool; ln pair other; ln -s a src/symlink
 		find . -exec touch -h -d @1000 {} +`)
 	path := h.runTine("fork", "main", "--name", "job").Path
@@ -26,7 +27,7 @@ func TestMountKeepsTheLinksAndTimeOfAChangedRestoredFile(t *testing.T) {
 
 func TestMountFindsARestoreAfterAGapOfSequences(t *testing.T) {
 	t.Parallel()
-	h, _ := startHosts(t, devcluster.Options{ServerCount: 1})
+	h := startHost(t, devcluster.Options{ServerCount: 1})
 	h.importScript("main", "touch base")
 	h.runScript(h.runTine("fork", "main", "--name", "job").Path, "touch abandoned")
 	h.runTine("unmount", "job", "--checkpoint")
@@ -36,4 +37,30 @@ func TestMountFindsARestoreAfterAGapOfSequences(t *testing.T) {
 	h.runScript(path, "touch -d @1000 extracted")
 	h.runTine("checkpoint", "job")
 	require.Equal(t, "1000\n", h.runScript(h.remountOn(h, "job"), "stat -c %Y extracted"))
+}
+
+// The replay has left the mtime of a directory changed, which is no job's write.
+func TestUnmountOfAMountThatWasFencedInItsReplayKeepsNoLayer(t *testing.T) {
+	t.Parallel()
+	h, other := startHosts(t, devcluster.Options{ServerCount: 1})
+	h.importScript("main", "mkdir sub; touch sub/edited sub/removed")
+	h.runScript(h.runTine("fork", "main", "--name", "job").Path, "echo new > sub/edited; rm sub/removed")
+	h.runTine("restore", "job", "main")
+	h.runTine("unmount", "job")
+
+	path := h.newDirectory()
+	step := h.pauseAt("restore-directory-mtime")
+	mount := h.newCommand("", devclustertest.GetBinary(), "mount", "job", path)
+	require.NoError(t, mount.Start())
+	step.waitUntilReached()
+	require.NoError(t, mount.Process.Kill()) // A repetition would remove the mount.
+	require.Error(t, mount.Wait())
+	other.runTine("mount", "job", "--force")
+	h.waitForState(path, "fenced")
+	h.killWorker()
+	step.resume()
+
+	h.runTine("unmount", path)
+	h.waitForUnmountedLayers(0)
+	require.Empty(t, h.listLocalStates())
 }

@@ -6,17 +6,17 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/nuvola-labs/tine/internal/catalog"
-	"github.com/nuvola-labs/tine/internal/devcluster"
-	"github.com/nuvola-labs/tine/internal/devcluster/devclustertest"
+	"github.com/nuvola-labs/tine/internal/dev/devcluster"
+	"github.com/nuvola-labs/tine/internal/dev/devcluster/devclustertest"
+	"github.com/nuvola-labs/tine/internal/protocol/limits"
 )
 
 func TestCrashAfterARollBackTrimsNothingThatARestoreOverwrote(t *testing.T) {
 	t.Parallel()
-	h, _ := startHosts(t, devcluster.Options{ServerCount: 1})
+	h := startHost(t, devcluster.Options{ServerCount: 1})
 	h.importScript("main", "touch work")
 	path := h.runTine("fork", "main", "--name", "job", "--keep-last", "1").Path
-	for index := range catalog.MaxExemptCount {
+	for index := range limits.MaxExemptCount {
 		h.runScript(path, fmt.Sprintf("echo %d > work; tine restore job main", index))
 	}
 	h.runScript(path, "echo edit > work")

@@ -5,12 +5,12 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/nuvola-labs/tine/internal/devcluster"
+	"github.com/nuvola-labs/tine/internal/dev/devcluster"
 )
 
 func TestCrashedRestoreLeavesNoMtimeOfItsOwnOnTheRoot(t *testing.T) {
 	t.Parallel()
-	h, _ := startHosts(t, devcluster.Options{ServerCount: 1})
+	h := startHost(t, devcluster.Options{ServerCount: 1})
 	h.importScript("main", "echo old > file")
 	// The first precedes the creation of the restore's directory, and the second its removal.
 	for _, stepName := range []string{"restore-after-intent", "restore-before-commit"} {

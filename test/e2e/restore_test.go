@@ -2,6 +2,7 @@ package e2e
 
 import (
 	"errors"
+	"fmt"
 	"os"
 	"testing"
 
@@ -9,8 +10,8 @@ import (
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sys/unix"
 
-	"github.com/nuvola-labs/tine/internal/devcluster"
-	"github.com/nuvola-labs/tine/internal/devcluster/devclustertest"
+	"github.com/nuvola-labs/tine/internal/dev/devcluster"
+	"github.com/nuvola-labs/tine/internal/dev/devcluster/devclustertest"
 )
 
 func TestRestoreKeepsARunningShellAndSavesFirst(t *testing.T) {
@@ -95,7 +96,7 @@ func TestPowerLossAfterARolledBackRestoreLeavesNoStagingDirectory(t *testing.T) 
 
 func TestRestoreBeyondTheQuotaChangesNothing(t *testing.T) {
 	t.Parallel()
-	h, _ := startHosts(t, devcluster.Options{ServerCount: 1})
+	h := startHost(t, devcluster.Options{ServerCount: 1})
 	h.importScript("main", "true")
 	h.importScript("target", "echo new > a; mkdir new; head -c 8M /dev/urandom > new/large")
 	mount := h.runTine("fork", "main", "--name", "job", "--owner", jobOwner, "--max-bytes", "4MiB")
@@ -106,7 +107,7 @@ func TestRestoreBeyondTheQuotaChangesNothing(t *testing.T) {
 
 func TestRestoreWithNoSpaceForTheExchangeLeavesNoTemporaryFile(t *testing.T) {
 	t.Parallel()
-	h, _ := startHosts(t, devcluster.Options{ServerCount: 1})
+	h := startHost(t, devcluster.Options{ServerCount: 1})
 	h.importScript("main", "head -c 200M < <(yes) > large")
 	h.importScript("target", "echo small > large")
 	mount := h.runTine("fork", "main", "--name", "job", "--max-bytes", "4MiB")
@@ -116,11 +117,11 @@ func TestRestoreWithNoSpaceForTheExchangeLeavesNoTemporaryFile(t *testing.T) {
 
 func TestRestoreBeyondTheInodeLimitIsRejected(t *testing.T) {
 	t.Parallel()
-	h, _ := startHosts(t, devcluster.Options{ServerCount: 1, HostArguments: []string{"--max-layer-inodes=16384"}})
+	h := startHost(t, devcluster.Options{ServerCount: 1, HostArguments: []string{"--max-layer-inodes=16384"}})
 	h.importScript("main", "true")
 	h.importScript("target", "mkdir new; cd new; seq 30000 | xargs touch")
 	mount := h.runTine("fork", "main", "--name", "job")
-	h.requireError("no_space", "new/", "restore", "job", "target")
+	h.requireError("no_space", `30001 of them at or below "new"`, "restore", "job", "target")
 	require.Empty(t, h.runScript(mount.Path, "ls -A"))
 	h.runScript(mount.Path, "echo data > later; tine checkpoint")
 	requireEqualTrees(t, mount.Path, h.runTine("fork", "job").Path)
@@ -150,16 +151,22 @@ func TestCrashedRestoreKeepsEveryWrite(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			h, _ := startHosts(t, devcluster.Options{ServerCount: 1})
+			h := startHost(t, devcluster.Options{ServerCount: 1})
 			path, step, waitForReply := h.startPausedRestore()
 			h.runScript(path, test.script)
 			h.killWorker()
 			step.resume()
-			waitForReply()
+			expected := test.expected
+			// A repetition that follows the daemon's own rollback starts again, and saves the write before it restores.
+			if restored := waitForReply(); restored.exitStatus == 0 && test.script != "true" {
+				replaced := h.runTine("fork", fmt.Sprint("job@", restored.Sequence-1))
+				assert.Equal(t, expected, h.runScript(replaced.Path, "cat $(ls -A)"))
+				expected = "new\nnew\n"
+			}
 
 			saved := h.runTine("checkpoint", "job")
-			assert.Equal(t, test.expected, h.runScript(path, "cat $(ls -A)"))
-			assert.Equal(t, test.expected, h.runScript(h.runTine("fork", "job").Path, "cat $(ls -A)"))
+			assert.Equal(t, expected, h.runScript(path, "cat $(ls -A)"))
+			assert.Equal(t, expected, h.runScript(h.runTine("fork", "job").Path, "cat $(ls -A)"))
 			h.runScript(path, "echo edit > b")
 			require.Equal(t, saved.Digest, h.runTine("restore", "job", saved.Digest).Digest)
 		})
@@ -183,7 +190,7 @@ func TestRestoreThatIsFencedInTheMiddleEnds(t *testing.T) {
 
 func TestRestoreStopsAtAFileWithOnlyAWritableMapping(t *testing.T) {
 	t.Parallel()
-	h, _ := startHosts(t, devcluster.Options{ServerCount: 1})
+	h := startHost(t, devcluster.Options{ServerCount: 1})
 	h.importScript("main", "mkdir sub; echo old > sub/file")
 	h.importScript("target", "mkdir sub; echo new > sub/file")
 	path := h.runTine("fork", "main", "--name", "job").Path + "/sub/file"
@@ -268,7 +275,7 @@ func TestRescueOmitsASlotThatASnapshotHolds(t *testing.T) {
 // The read-only switch may be undone between a failed rollback and the daemon's look at the mount's state.
 func TestRestoreWhoseRollBackIsRejectedInAWritableMountIsFinishedLater(t *testing.T) {
 	t.Parallel()
-	h, _ := startHosts(t, devcluster.Options{ServerCount: 1})
+	h := startHost(t, devcluster.Options{ServerCount: 1})
 	path, step, waitForReply := h.startPausedRestore()
 	h.runScript(path, "chattr +i .")
 	step.resume()

@@ -8,8 +8,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/nuvola-labs/tine/internal/devcluster"
-	"github.com/nuvola-labs/tine/internal/devcluster/devclustertest"
+	"github.com/nuvola-labs/tine/internal/dev/devcluster"
+	"github.com/nuvola-labs/tine/internal/dev/devcluster/devclustertest"
 )
 
 func TestWhatARestoreOverwritesOutlivesKeepLast(t *testing.T) {
@@ -40,7 +40,7 @@ func TestWhatARestoreOverwritesOutlivesKeepLast(t *testing.T) {
 
 func TestUndeletablePackStopsNoOtherCollection(t *testing.T) {
 	t.Parallel()
-	first, _ := startHosts(t, devcluster.Options{ServerCount: 1})
+	first := startHost(t, devcluster.Options{ServerCount: 1})
 	listPacks := func() []string {
 		return strings.Fields(first.runScript("", "find "+first.getStoreDirectory()+" -path '*/packs/*' -type f"))
 	}

@@ -9,7 +9,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/nuvola-labs/tine/internal/devcluster"
+	"github.com/nuvola-labs/tine/internal/dev/devcluster"
 )
 
 const rollbackMessage = "has lost any change that was neither checkpointed nor synced"
@@ -43,7 +43,7 @@ func TestFirstSaveAfterARollbackFails(t *testing.T) {
 
 func TestRunFailsAfterARollbackThatAnotherCallerWasToldOf(t *testing.T) {
 	t.Parallel()
-	h, _ := startHosts(t, devcluster.Options{ServerCount: 1})
+	h := startHost(t, devcluster.Options{ServerCount: 1})
 	h.importScript("main", "true")
 	signals := h.newDirectory()
 	waitForReply := h.startTine("run", "main", "--name", "job", "--", "sh", "-ec",
@@ -111,7 +111,7 @@ func TestKilledStopReportsARollbackOnlyIfTheDiskHasFailed(t *testing.T) {
 
 func TestFirstRestoreAdvanceOrDrainAfterARollbackFails(t *testing.T) {
 	t.Parallel()
-	h, _ := startHosts(t, devcluster.Options{ServerCount: 1})
+	h := startHost(t, devcluster.Options{ServerCount: 1})
 	source := t.TempDir()
 	h.runScript(source, "git init -qb trunk; echo snapshot > file; git add file; "+
 		"git -c user.name=test -c user.email=test@example.com commit -qm first")

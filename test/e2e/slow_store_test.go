@@ -7,8 +7,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/nuvola-labs/tine/internal/devcluster"
-	"github.com/nuvola-labs/tine/internal/devcluster/devclustertest"
+	"github.com/nuvola-labs/tine/internal/dev/devcluster"
+	"github.com/nuvola-labs/tine/internal/dev/devcluster/devclustertest"
 )
 
 func (p *storeProxy) setDelay(delay time.Duration) {
@@ -50,16 +50,19 @@ func TestOptionalRewriteDoesNotKeepACheckpointFromBeingStaged(t *testing.T) {
 	h.runScript(path, "mkdir out; head -c 1500K /dev/urandom > out/app; head -c 2000K /dev/urandom > out/app.o")
 	h.runTine("checkpoint", "job")
 	h.runScript(path, "rm out/app.o")
-	h.runTine("unmount", "job", "--checkpoint")
-	h.runTine("unmount", h.runTine("mount", "job", "--read-only").Path) // This waits until the head is stored.
+	h.runTine("checkpoint", "job")
+	h.waitUntil("a stored head", func() bool { return !h.runTine("status", "job").Staged })
+	h.runTine("unmount", "job")
 	h.runTine("gc")
 	path = h.runTine("mount", "job").Path
 	h.runScript(path, "cat out/app > /dev/null; echo line > notes")
 	h.applyToRole(devcluster.RoleStore, h.cluster.Pause)
 	putCount := h.sumMetric("tine_store_write_requests_total")
-	require.True(t, h.runTine("checkpoint", "job").Staged)
-	h.waitUntil("a PUT with the rewrite, and one without", func() bool {
-		return h.sumMetric("tine_store_write_requests_total") >= putCount+2
+	saved := h.runTine("checkpoint", "job")
+	require.True(t, saved.Staged)
+	require.Less(t, int(saved.UploadedBytes), 100<<10)
+	h.waitUntil("the PUT with the rewrite", func() bool {
+		return h.sumMetric("tine_store_write_requests_total") > putCount
 	})
 }
 

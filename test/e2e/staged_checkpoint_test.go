@@ -2,12 +2,13 @@ package e2e
 
 import (
 	"context"
+	"os"
 	"path/filepath"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/nuvola-labs/tine/internal/devcluster"
+	"github.com/nuvola-labs/tine/internal/dev/devcluster"
 )
 
 // noStaging is for the tests of checkpoints that wait for the store, or fail with it.
@@ -42,7 +43,7 @@ func TestCheckpointInAStoreOutageSurvivesTheLossOfItsHost(t *testing.T) {
 		require.True(t, second.runTine("checkpoint", "job").Staged)
 	}
 	require.True(t, second.runTine("status", "job").Staged)
-	second.runScript(mountPath, "head -c 2000000 /dev/urandom > large")
+	second.runScript(mountPath, "head -c 20000000 /dev/urandom > large")
 	second.requireError("unavailable", "store", "checkpoint", "job", "--timeout", "2s")
 	require.NoError(t, cluster.Kill(t.Context(), second.node.Name))
 
@@ -52,15 +53,81 @@ func TestCheckpointInAStoreOutageSurvivesTheLossOfItsHost(t *testing.T) {
 	first.runTine("export", "job", exportPath)
 	require.Equal(t, expected, first.runScript(exportPath, checkScript))
 	require.Equal(t, []change{{"other/new", "added"}}, first.runTine("diff", "job@1", "job@2").Changes)
-	first.requireError("unavailable", "not yet in the object store", "mount", "job", "--force", "--timeout", "3s")
+	require.Equal(t, expected, first.runScript(first.runTine("mount", "job", "--force").Path, checkScript))
 
 	first.applyToRole(devcluster.RoleStore, cluster.Start)
-	require.Equal(t, expected, first.runScript(first.runTine("mount", "job", "--force").Path, checkScript))
-	require.False(t, first.runTine("status", "job").Staged)
+	first.waitUntil("a stored head", func() bool { return !first.runTine("status", "job").Staged })
 	require.Zero(t, first.runTine("verify", "--all").StagedPackCount)
 }
 
-func TestResidentOrUnstagedHeadStaysForkableInAStoreOutage(t *testing.T) {
+func TestStagedHeadIsUsableWithoutItsWriterTheStoreOrTheServers(t *testing.T) {
+	t.Parallel()
+	first, second, mountPath := startStagingHosts(t)
+	cluster := first.cluster
+	restoredPath := first.runTine("fork", "main", "--name", "restored").Path
+	first.applyToRole(devcluster.RoleStore, cluster.Kill)
+	for _, name := range []string{"one", "two"} {
+		second.runScript(mountPath, "mkdir "+name+"; seq 20000 | sed s/^/"+name+"/ > "+name+"/file")
+		require.True(t, second.runTine("checkpoint", "job").Staged)
+	}
+	require.NoError(t, cluster.Kill(t.Context(), second.node.Name))
+
+	childPath := first.runTine("fork", "job", "--name", "child").Path
+	first.runScript(childPath, "echo three > three")
+	require.True(t, first.runTine("checkpoint", "child").Staged)
+	require.True(t, first.runTine("fork", "child", "--name", "grandchild", "--no-mount").Staged)
+	exportPath := filepath.Join(first.newDirectory(), "export")
+	first.runTine("export", "grandchild", exportPath)
+	first.runTine("restore", "restored", "child")
+	paths := []string{
+		exportPath, childPath, restoredPath, first.runTine("mount", "grandchild").Path,
+		first.runTine("mount", "job", "--force").Path, first.runTine("mount", "job@2", "--read-only").Path,
+	}
+
+	// Neither the kernel nor the disk cache has the files then.
+	first.applyToRole(devcluster.RoleServer, cluster.Kill)
+	require.NoError(t, cluster.WipeCache(t.Context(), first.node.Name))
+	require.NoError(t, cluster.Start(t.Context(), first.node.Name))
+	for _, path := range paths {
+		first.runScript(path, "for name in one two; do seq 20000 | sed s/^/$name/ | cmp $name/file || exit 1; done")
+	}
+
+	first.applyToRole(devcluster.RoleStore, cluster.Start)
+	first.applyToRole(devcluster.RoleServer, cluster.Start)
+	first.waitUntil("the deletion of the copies", func() bool {
+		entries, err := os.ReadDir(filepath.Join(first.node.DataDirectory, "staged-packs"))
+		return err == nil && len(entries) == 0
+	})
+	require.False(t, first.runTine("fork", "grandchild", "--no-mount").Staged)
+	require.Zero(t, first.runTine("verify", "--all").StagedPackCount)
+}
+
+func TestLargeAndRecentCheckpointsOutliveTheirHostAndTheStore(t *testing.T) {
+	t.Parallel()
+	first, second, mountPath := startStagingHosts(t)
+	cluster := first.cluster
+	second.runScript(mountPath, "mkdir small large; seq 1000 > small/file")
+	second.runTine("checkpoint", "job")
+	second.runScript(mountPath, "head -c 2000000 /dev/urandom > large/stored")
+	second.runTine("checkpoint", "job")
+	second.waitUntil("a stored head", func() bool { return !second.runTine("status", "job").Staged })
+	second.waitUntil("a copy of each pack", func() bool {
+		return hostGroup{second}.sumMetric("tine_host_offered_pack_bytes") == 0
+	})
+	first.applyToRole(devcluster.RoleStore, cluster.Pause)
+	second.runScript(mountPath, "head -c 16M /dev/urandom > large/staged")
+	require.True(t, second.runTine("checkpoint", "job").Staged)
+	const checkScript = "sha256sum small/* large/*"
+	expected := second.runScript(mountPath, checkScript)
+	require.NoError(t, cluster.Kill(t.Context(), second.node.Name))
+
+	require.Equal(t, expected, first.runScript(first.runTine("mount", "job", "--force").Path, checkScript))
+	first.applyToRole(devcluster.RoleStore, func(_ context.Context, name string) error { return cluster.Resume(name) })
+	first.waitUntil("a stored head", func() bool { return !first.runTine("status", "job").Staged })
+	require.Zero(t, first.runTine("verify", "--all").StagedPackCount)
+}
+
+func TestOftenForkedWorkspaceSavesAndStaysForkableInAStoreOutage(t *testing.T) {
 	t.Parallel()
 	first, second, mountPath := startStagingHosts(t)
 	trunkPath := second.runTine("fork", "main", "--name", "trunk", "--no-staging").Path
@@ -78,20 +145,15 @@ func TestResidentOrUnstagedHeadStaysForkableInAStoreOutage(t *testing.T) {
 	first.applyToRole(devcluster.RoleStore, first.cluster.Pause)
 
 	second.runScript(mountPath, "echo two >> sub/new")
-	second.requireError("unavailable", "", "checkpoint", "job", "--timeout", "2s")
-	require.Equal(t, "one\n", first.runScript(first.runTine("fork", "job").Path, "cat sub/new"))
+	require.True(t, second.runTine("checkpoint", "job").Staged)
+	require.Equal(t, "one\ntwo\n", first.runScript(first.runTine("fork", "job").Path, "cat sub/new"))
 	second.runScript(trunkPath, "echo one > sub/new")
 	second.requireError("unavailable", "", "checkpoint", "trunk", "--timeout", "2s")
 	require.Equal(t, "file\n", first.runScript(first.runTine("fork", "trunk").Path, "ls sub"))
-	attemptPath := second.runTine("fork", "job", "--name", "attempt").Path
-	second.runScript(attemptPath, "echo three >> sub/new")
-	require.True(t, second.runTine("checkpoint", "attempt").Staged, "a fork of a resident workspace")
 
 	first.applyToRole(devcluster.RoleStore, func(_ context.Context, name string) error {
 		return first.cluster.Resume(name)
 	})
-	require.False(t, second.runTine("checkpoint", "job").Staged)
-	require.Equal(t, "one\ntwo\n", first.runScript(first.runTine("fork", "job").Path, "cat sub/new"))
 	first.runTine("verify", "--all")
 }
 
@@ -134,5 +196,7 @@ func TestVerifyCountsThePacksThatOnlyTheServersHave(t *testing.T) {
 	b.serverProxy.rejectsPuts.Store(true)
 	require.True(t, b.first.runTine("checkpoint", "job").Staged)
 	require.EqualValues(t, 1, b.second.runTine("verify", "job").StagedPackCount)
+	b.second.runTine("fork", "job", "--name", "child", "--no-mount")
+	require.EqualValues(t, 1, b.second.runTine("verify", "child").StagedPackCount)
 	require.EqualValues(t, 1, b.second.runTine("verify", "--all").StagedPackCount)
 }

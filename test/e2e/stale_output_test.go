@@ -5,8 +5,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/nuvola-labs/tine/internal/devcluster"
-	"github.com/nuvola-labs/tine/internal/knownbug"
+	"github.com/nuvola-labs/tine/internal/dev/devcluster"
+	"github.com/nuvola-labs/tine/internal/dev/knownbug"
 )
 
 const (
@@ -27,17 +27,14 @@ func TestRestoredOutputOfAnExcludedInputIsRebuilt(t *testing.T) {
 	require.Equal(t, "2\n", h.runScript(path, buildOutputScript), staleOutputMessage)
 }
 
-func TestExcludedOutputIsRebuiltInAForkOfARestore(t *testing.T) {
+func TestRestoreThatWouldSaveAStaleExcludedOutputIsRejected(t *testing.T) {
 	t.Parallel()
-	if knownbug.ExpectFailure(t, "fork-of-restore-stale", staleOutputMessage) {
-		return
-	}
 	h, _ := startHosts(t, devcluster.Options{ServerCount: 1})
 	h.importScript("built", copyRuleScript+"echo 1 > input; make")
 	h.importScript("built", copyRuleScript+"echo 2 > input; make")
 	h.runTine("fork", "built", "--name", "job", "--exclude", "output")
-	h.runTine("restore", "job", "built@1")
-	require.Equal(t, "1\n", h.runScript(h.runTine("fork", "job").Path, buildOutputScript), staleOutputMessage)
+	h.requireError("failed_precondition", "fork the checkpoint", "restore", "job", "built@1")
+	require.Equal(t, "2\n2\n", h.runScript(h.runTine("fork", "job").Path, "cat input; "+buildOutputScript))
 }
 
 func TestOutputOfARestoredSymlinkThatLeavesTheMountIsRebuilt(t *testing.T) {

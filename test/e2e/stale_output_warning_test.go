@@ -7,8 +7,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/nuvola-labs/tine/internal/devcluster"
-	"github.com/nuvola-labs/tine/internal/devcluster/devclustertest"
+	"github.com/nuvola-labs/tine/internal/dev/devcluster"
+	"github.com/nuvola-labs/tine/internal/dev/devcluster/devclustertest"
 )
 
 // requireWarning runs a command that must succeed with one warning that has text, or with none if text is empty.
@@ -29,7 +29,7 @@ func (h host) requireWarning(text string, arguments ...string) {
 
 func TestOutputThatCanLookFreshIsReported(t *testing.T) {
 	t.Parallel()
-	first, _ := startHosts(t, devcluster.Options{ServerCount: 1})
+	first := startHost(t, devcluster.Options{ServerCount: 1})
 	first.importScript("main", `echo 'wait: ; @echo started; cat' > Makefile; echo 1 > a.c`)
 
 	t.Run("a build during a restore", func(t *testing.T) {
@@ -75,7 +75,7 @@ func TestOutputThatCanLookFreshIsReported(t *testing.T) {
 		h.importScript("built", "mkdir out; echo 1 | tee a.c out/a")
 		h.importScript("built", "mkdir out; echo 2 | tee a.c out/a")
 		mount := h.runTine("fork", "built", "--exclude", "out/")
-		h.requireWarning("can look fresh in a fork", "restore", mount.Workspace, "built@1")
+		h.requireWarning("can look fresh in a fork", "restore", mount.Workspace, "built@1", "--mtimes=now")
 	})
 
 	t.Run("a symlink that leaves the mount", func(t *testing.T) {

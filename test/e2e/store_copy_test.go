@@ -13,7 +13,8 @@ func TestHostOnACopyOfTheStoreSavesNothingWhileTheLeaderCannotRead(t *testing.T)
 	t.Parallel()
 	b := startTwoBuckets(t)
 	b.first.importScript("main", "echo base > file")
-	b.first.runScript(b.first.runTine("fork", "main", "--name", "job").Path, "head -c 2M /dev/urandom > file")
+	unstagedPath := b.first.runTine("fork", "main", "--name", "job", "--no-staging").Path
+	b.first.runScript(unstagedPath, "head -c 2M /dev/urandom > file")
 	b.first.runScript(b.first.runTine("fork", "main", "--name", "small").Path, "echo saved > file")
 	storetest.CopyObjects(t, b.right, b.wrong)
 	b.setTarget(b.wrongAddress, b.hostProxy)
@@ -36,7 +37,8 @@ func TestWaitForConfirmationEndsAtTheTimeoutOnABusyHost(t *testing.T) {
 	t.Parallel()
 	b := startTwoBuckets(t)
 	b.first.importScript("main", "echo base > file")
-	b.first.runScript(b.first.runTine("fork", "main", "--name", "job").Path, "head -c 2M /dev/urandom > file")
+	unstagedPath := b.first.runTine("fork", "main", "--name", "job", "--no-staging").Path
+	b.first.runScript(unstagedPath, "head -c 2M /dev/urandom > file")
 	otherPath := b.first.runTine("fork", "main", "--name", "other").Path
 	b.serverProxy.intercept.Store(new(func(writer http.ResponseWriter, _ *http.Request) bool {
 		writer.WriteHeader(http.StatusServiceUnavailable)

@@ -3,12 +3,12 @@ package e2e
 import (
 	"testing"
 
-	"github.com/nuvola-labs/tine/internal/devcluster"
+	"github.com/nuvola-labs/tine/internal/dev/devcluster"
 )
 
 func TestNewWorkerOutlastsAnUnusableCredentialsFile(t *testing.T) {
 	t.Parallel()
-	h, _ := startHosts(t, devcluster.Options{ServerCount: 1, Store: devcluster.StoreLimited})
+	h := startHost(t, devcluster.Options{ServerCount: 1, Store: devcluster.StoreLimited})
 	h.importScript("main", "true")
 	h.runScript(h.node.Directory, `file=$(sed -n "s/^store_credentials_file = '\(.*\)'/\1/p" `+h.node.ConfigPath+`)
 		sed -i '1s/^/\xef\xbb\xbf/' "$file"`)

@@ -7,7 +7,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/nuvola-labs/tine/internal/devcluster"
+	"github.com/nuvola-labs/tine/internal/dev/devcluster"
 )
 
 func (h host) getStoreDirectory() string {
@@ -38,7 +38,7 @@ func TestHostRejectsAnotherStore(t *testing.T) {
 	t.Parallel()
 	for name, test := range map[string]struct{ script, reason string }{
 		"misspelled": {"true", "no marker"},
-		"copied":     {"cp -a $STORE $OTHER", "copy of the store"},
+		"copied":     {"mkdir $OTHER; cp -a $STORE/* $OTHER", "copy of the store"},
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
@@ -77,7 +77,7 @@ func (h host) newDirectoryWithFile() string {
 
 func TestServerRejectsAnotherStore(t *testing.T) {
 	t.Parallel()
-	first, _ := startHosts(t, devcluster.Options{ServerCount: 1})
+	first := startHost(t, devcluster.Options{ServerCount: 1})
 	first.importScript("garbage", "echo data > file")
 	first.runTine("delete", "garbage")
 	server := first.cluster.ListNodes(devcluster.RoleServer)[0]
@@ -136,7 +136,7 @@ func TestStoreThatIsReplacedUnderARunningHostGetsNoCheckpoint(t *testing.T) {
 
 func TestHostThatIsLeftOnAMovedStoreSavesNothing(t *testing.T) {
 	t.Parallel()
-	h, _ := startHosts(t, devcluster.Options{ServerCount: 1})
+	h := startHost(t, devcluster.Options{ServerCount: 1})
 	h.importScript("main", "echo base > file")
 	h.runScript(h.runTine("fork", "main", "--name", "job").Path, "echo edited > file")
 	server := h.cluster.ListNodes(devcluster.RoleServer)[0]

@@ -10,8 +10,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/nuvola-labs/tine/internal/devcluster"
-	"github.com/nuvola-labs/tine/internal/devcluster/devclustertest"
+	"github.com/nuvola-labs/tine/internal/dev/devcluster"
+	"github.com/nuvola-labs/tine/internal/dev/devcluster/devclustertest"
 )
 
 func TestCheckpointsWaitForAPausedStoreAndAreUploadedOnce(t *testing.T) {
@@ -53,10 +53,13 @@ func TestUncachedReadFailsAfterOneTimeoutInAStoreOutage(t *testing.T) {
 			t.Parallel()
 			first, second := startHosts(t, devcluster.Options{ServerCount: 1, Store: devcluster.StoreLimited})
 			hosts := hostGroup{first, second}
-			first.importScript("main", "head -c 40M /dev/urandom > large")
+			// The owners would load an import's packs as they start. They leave those of one job's checkpoint alone.
+			first.importScript("main", "true")
+			first.runScript(first.runTine("fork", "main", "--name", "job").Path, "head -c 40M /dev/urandom > large")
+			require.False(t, first.runTine("checkpoint", "job").Staged)
 			hosts.wipeCaches()
 			hosts.start()
-			file, err := os.Open(filepath.Join(second.runTine("fork", "main").Path, "large"))
+			file, err := os.Open(filepath.Join(second.runTine("fork", "job").Path, "large"))
 			require.NoError(t, err)
 			defer func() { require.NoError(t, file.Close()) }()
 
@@ -83,7 +86,7 @@ func TestUncachedReadFailsAfterOneTimeoutInAStoreOutage(t *testing.T) {
 func TestCheckpointOfAFewMegabytesDoesNotWaitForLargeNeighbours(t *testing.T) {
 	t.Parallel()
 	const neighbourCount = 5
-	h, _ := startHosts(t, devcluster.Options{ServerCount: 1})
+	h := startHost(t, devcluster.Options{ServerCount: 1})
 	source := h.newDirectory()
 	h.runScript(source, "head -c 16M /dev/urandom > large")
 	h.importScript("main", "true")

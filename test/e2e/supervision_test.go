@@ -9,7 +9,7 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
-	"github.com/nuvola-labs/tine/internal/devcluster"
+	"github.com/nuvola-labs/tine/internal/dev/devcluster"
 )
 
 func TestGraceDeadlineHoldsWhileNoWorkerCanStart(t *testing.T) {
@@ -22,7 +22,7 @@ func TestGraceDeadlineHoldsWhileNoWorkerCanStart(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			h, _ := startHosts(t, devcluster.Options{ServerCount: 1, Grace: 4 * time.Second})
+			h := startHost(t, devcluster.Options{ServerCount: 1, Grace: 4 * time.Second})
 			h.importScript("main", "true")
 			log, err := os.Create(h.runTine("fork", "main", "--name", "job").Path + "/log")
 			require.NoError(t, err)
@@ -48,7 +48,7 @@ func TestGraceDeadlineHoldsWhileNoWorkerCanStart(t *testing.T) {
 
 func TestDaemonThatStopsWithNoWorkerLeavesNoWritableMount(t *testing.T) {
 	t.Parallel()
-	h, _ := startHosts(t, devcluster.Options{ServerCount: 1})
+	h := startHost(t, devcluster.Options{ServerCount: 1})
 	h.importScript("main", "true")
 	log, err := os.Create(h.runTine("fork", "main").Path + "/log")
 	require.NoError(t, err)
@@ -66,7 +66,7 @@ func TestDaemonThatStopsWithNoWorkerLeavesNoWritableMount(t *testing.T) {
 
 func TestSlowForkAttachesNothingAfterTheDaemonBeganToStop(t *testing.T) {
 	t.Parallel()
-	h, _ := startHosts(t, devcluster.Options{ServerCount: 1})
+	h := startHost(t, devcluster.Options{ServerCount: 1})
 	h.importScript("main", "true")
 	path := h.newDirectory()
 	fork := h.pauseAt("mount-after-record")
@@ -94,7 +94,7 @@ func TestGraceDeadlineHoldsWhileAReadyWorkerHangs(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			h, _ := startHosts(t, devcluster.Options{ServerCount: 1, Grace: 12 * time.Second})
+			h := startHost(t, devcluster.Options{ServerCount: 1, Grace: 12 * time.Second})
 			h.importScript("main", "true")
 			log, err := os.Create(h.runTine("fork", "main", "--name", "job").Path + "/log")
 			require.NoError(t, err)
@@ -136,7 +136,7 @@ func TestGraceDeadlineHoldsWhileAReadyWorkerHangs(t *testing.T) {
 
 func TestWorkerThatKeepsTheGraceDeadlineIsNotReplaced(t *testing.T) {
 	t.Parallel()
-	h, _ := startHosts(t, devcluster.Options{ServerCount: 1, Grace: 20 * time.Second})
+	h := startHost(t, devcluster.Options{ServerCount: 1, Grace: 20 * time.Second})
 	h.importScript("main", "true")
 	h.runTine("fork", "main", "--name", "job")
 	pid := h.getWorkerPID()

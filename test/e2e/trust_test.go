@@ -7,14 +7,14 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/nuvola-labs/tine/internal/devcluster"
+	"github.com/nuvola-labs/tine/internal/dev/devcluster"
 )
 
 const operatorGroup = "4300"
 
 func TestOperatorsActOnlyWithTheirOwnRights(t *testing.T) {
 	t.Parallel()
-	root, _ := startHosts(t, devcluster.Options{
+	root := startHost(t, devcluster.Options{
 		ServerCount:   1,
 		HostArguments: []string{"--operator-group", operatorGroup},
 	})
@@ -49,7 +49,7 @@ func TestOperatorsActOnlyWithTheirOwnRights(t *testing.T) {
 
 func TestControlSocketReachesOnlyItsWorkspace(t *testing.T) {
 	t.Parallel()
-	root, _ := startHosts(t, devcluster.Options{ServerCount: 1})
+	root := startHost(t, devcluster.Options{ServerCount: 1})
 	root.importScript("main", "echo base > file")
 	socket := filepath.Join(root.newDirectory(), "control.sock")
 	mount := root.runTine("fork", "main", "--name", "mine", "--owner", jobOwner, "--control-socket", socket)

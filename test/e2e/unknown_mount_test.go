@@ -5,12 +5,12 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/nuvola-labs/tine/internal/devcluster"
+	"github.com/nuvola-labs/tine/internal/dev/devcluster"
 )
 
 func TestMountThatARestoredCatalogLacksKeepsItsBase(t *testing.T) {
 	t.Parallel()
-	h, _ := startHosts(t, devcluster.Options{ServerCount: 1})
+	h := startHost(t, devcluster.Options{ServerCount: 1})
 	h.importScript("main", "echo first > file")
 	rollBack := h.saveCatalog("restore")
 	h.runTine("fork", "main", "--name", "job")

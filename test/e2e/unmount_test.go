@@ -12,7 +12,7 @@ import (
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sys/unix"
 
-	"github.com/nuvola-labs/tine/internal/devcluster"
+	"github.com/nuvola-labs/tine/internal/dev/devcluster"
 )
 
 func TestRemovalThatCannotDeleteItsRecordLeavesAUsableMount(t *testing.T) {
@@ -174,19 +174,19 @@ func TestUnrelatedMountNamespaceDelaysNoUnmount(t *testing.T) {
 
 func TestWriteThroughAMappingAfterAnUnmountCanBeRescued(t *testing.T) {
 	h, _ := startHosts(t, devcluster.Options{ServerCount: 1})
-	h.importScript("main", "echo 0 > db-shm")
+	h.importScript("main", `printf '\xde\xc0\xef\xbe0\n' > lock.mdb`)
 	path := h.newDirectory()
 	h.runTine("fork", "main", path, "--name", "job")
 	run, stop := h.inNewNamespace().startShell("/")
 	// The daemon cannot see this use of the copy, which is by a process of another namespace.
-	file, err := os.OpenFile("/proc/"+run("echo $$")+"/root"+path+"/db-shm", os.O_RDWR, 0)
+	file, err := os.OpenFile("/proc/"+run("echo $$")+"/root"+path+"/lock.mdb", os.O_RDWR, 0)
 	require.NoError(t, err)
-	mapping, err := unix.Mmap(int(file.Fd()), 0, 1, unix.PROT_READ|unix.PROT_WRITE, unix.MAP_SHARED)
+	mapping, err := unix.Mmap(int(file.Fd()), 0, 5, unix.PROT_READ|unix.PROT_WRITE, unix.MAP_SHARED)
 	require.NoError(t, errors.Join(err, file.Close()))
-	mapping[0] = '1'
+	mapping[4] = '1'
 
 	h.runTine("unmount", "job", "--checkpoint")
-	mapping[0] = '2'
+	mapping[4] = '2'
 	require.NoError(t, unix.Munmap(mapping))
 	stop()
 	h.waitForState("job", "fenced")
@@ -194,8 +194,8 @@ func TestWriteThroughAMappingAfterAnUnmountCanBeRescued(t *testing.T) {
 	h.waitForState("job", "fenced")
 	h.runTine("rescue", "job", "--name", "rescued")
 	h.runTine("discard", "job")
-	require.Equal(t, "1\n", h.runScript(h.runTine("mount", "job").Path, "cat db-shm"))
-	require.Equal(t, "2\n", h.runScript(h.runTine("mount", "rescued").Path, "cat db-shm"))
+	require.Equal(t, "1\n", h.runScript(h.runTine("mount", "job").Path, "tail -c +5 lock.mdb"))
+	require.Equal(t, "2\n", h.runScript(h.runTine("mount", "rescued").Path, "tail -c +5 lock.mdb"))
 }
 
 func TestUnrelatedMountNamespaceKeepsNoMountFromReturning(t *testing.T) {

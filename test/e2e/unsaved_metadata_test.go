@@ -5,12 +5,12 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/nuvola-labs/tine/internal/devcluster"
+	"github.com/nuvola-labs/tine/internal/dev/devcluster"
 )
 
 func TestUnsavedOwnersAndAttributesAreReported(t *testing.T) {
 	t.Parallel()
-	h, _ := startHosts(t, devcluster.Options{ServerCount: 1})
+	h := startHost(t, devcluster.Options{ServerCount: 1})
 	require.Equal(t, `import:
 import: owners ./top/file extended ./empty
 import: owners ./top/file extended ./top/file
@@ -49,7 +49,7 @@ owners ./empty`, h.runScript(h.newDirectory(), `
 
 func TestExtendedAttributeIsUnsavedAndOwnerIsNot(t *testing.T) {
 	t.Parallel()
-	h, _ := startHosts(t, devcluster.Options{ServerCount: 1})
+	h := startHost(t, devcluster.Options{ServerCount: 1})
 	h.importScript("main", "echo data > result")
 	h.runScript("", "tine run main -- chown "+jobOwner+" result")
 	path := h.runTine("fork", "main", "--name", "job").Path

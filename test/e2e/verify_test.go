@@ -8,7 +8,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/nuvola-labs/tine/internal/devcluster"
+	"github.com/nuvola-labs/tine/internal/dev/devcluster"
 )
 
 const smallFilesScript = "head -c 150000 /dev/urandom | split -a 3 -b 500"
@@ -33,7 +33,7 @@ func TestImportThatVerifyAdvisesIsIntact(t *testing.T) {
 
 func TestVerifySearchesForAMissingPackOnlyOnce(t *testing.T) {
 	t.Parallel()
-	h, _ := startHosts(t, devcluster.Options{ServerCount: 1})
+	h := startHost(t, devcluster.Options{ServerCount: 1})
 	h.importScript("main", smallFilesScript)
 	h.deleteLargestPack()
 	require.EqualValues(t, 300, h.tryTine("verify", "main").ErrorCount)
@@ -76,7 +76,7 @@ func TestVerifyAllSkipsAWorkspaceThatIsCollectedMeanwhile(t *testing.T) {
 
 func TestVerifyAllNamesEachCheckpointThatSharesACorruptDirectory(t *testing.T) {
 	t.Parallel()
-	h, _ := startHosts(t, devcluster.Options{ServerCount: 1})
+	h := startHost(t, devcluster.Options{ServerCount: 1})
 	h.importScript("intact", "echo intact > file")
 	h.importScript("main", "mkdir -p shared/inner; head -c 200000 /dev/urandom > shared/inner/file")
 	for _, name := range []string{"first", "second"} {

@@ -9,15 +9,11 @@ import (
 	"github.com/prometheus/procfs"
 	"github.com/stretchr/testify/require"
 
-	"github.com/nuvola-labs/tine/internal/devcluster"
-	"github.com/nuvola-labs/tine/internal/knownbug"
+	"github.com/nuvola-labs/tine/internal/dev/devcluster"
 )
 
 func TestWatchdogReplacesTheDeadlockedWorkerOfAStoppedSupervisor(t *testing.T) {
 	t.Parallel()
-	if knownbug.ExpectFailure(t, "watchdog-kills-healthy-worker", "a write succeeded past the grace window") {
-		return
-	}
 	const grace = 8 * time.Second
 	h, _ := startHosts(t, devcluster.Options{ServerCount: 1, Grace: grace})
 	h.importScript("main", "true")

@@ -13,8 +13,7 @@ import (
 	"github.com/prometheus/procfs"
 	"github.com/stretchr/testify/require"
 
-	"github.com/nuvola-labs/tine/internal/devcluster"
-	"github.com/nuvola-labs/tine/internal/knownbug"
+	"github.com/nuvola-labs/tine/internal/dev/devcluster"
 )
 
 func TestWatchdogStopsWritesWhileTheDaemonIsPausedOrDead(t *testing.T) {
@@ -57,6 +56,21 @@ func TestDatabaseReaderOutlastsTheGraceWindow(t *testing.T) {
 	require.NoError(t, h.cluster.Kill(t.Context(), "server0"))
 	h.waitForState("job", "read_only")
 	require.Equal(t, "2", run("select count(*) from rows;"))
+}
+
+func TestStoresOfADatabaseReaderInAFencedMountChangeNoRescuedRow(t *testing.T) {
+	t.Parallel()
+	first, second := startHosts(t, devcluster.Options{ServerCount: 1})
+	first.importScript("main", `sqlite3 db "pragma journal_mode = wal; create table rows as select 7"`)
+	run, _ := first.startShell(first.runTine("fork", "main", "--name", "job").Path)
+	require.Equal(t, "7", run("exec sqlite3 -cmd 'insert into rows values (1); select 7' db"))
+	second.runTine("mount", "job", "--force")
+	first.waitForState("job", "fenced")
+	require.Equal(t, "2", run("select count(*) from rows;"))
+	require.Equal(t, "2", run("insert into rows values (2);\nselect count(*) from rows;"))
+	first.runTine("rescue", "job", "--name", "rescued")
+	path := second.runTine("mount", "rescued").Path
+	require.Equal(t, "ok\n7\n1\n", second.runScript(path, "sqlite3 db 'pragma integrity_check; select * from rows'"))
 }
 
 func TestWatchdogStopsWritesWhileACreationLocksTheRoot(t *testing.T) {
@@ -166,9 +180,6 @@ func TestWatchdogStopsWritesToAnOverlayThatHasLeftItsPath(t *testing.T) {
 
 func TestWritesResumeInASealedOverlayThatLeftItsPath(t *testing.T) {
 	t.Parallel()
-	if knownbug.ExpectFailure(t, "lazy-mount-stays-sealed", "writes did not resume") {
-		return
-	}
 	h, _ := startHosts(t, devcluster.Options{ServerCount: 1, Grace: 8 * time.Second})
 	h.importScript("main", "true")
 	path := h.runTine("fork", "main", "--name", "job").Path

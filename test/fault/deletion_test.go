@@ -20,8 +20,9 @@ func TestDeletions(t *testing.T) {
 	} {
 		t.Run(faults[0], func(t *testing.T) {
 			t.Parallel()
+			round := scenario.NewRandomSchedule(15*time.Second, faults...)
 			schedule := deletion.NewSchedule(deletion.Config{
-				Faults: scenario.NewRandomSchedule(15*time.Second, faults...), Directory: t.TempDir(),
+				Faults: scenario.RepeatUntil(round, hasFaults(faults[0])), Directory: t.TempDir(),
 				LosesDisks: slices.Contains(faults, "host-old-disk"),
 			})
 			config := scenario.Config{Seed: uint64(50 + index), AgentCount: 1, Schedule: schedule}

@@ -15,8 +15,8 @@ import (
 
 	"github.com/nuvola-labs/tine/api/tinev1"
 	"github.com/nuvola-labs/tine/client"
-	"github.com/nuvola-labs/tine/internal/devcluster"
-	"github.com/nuvola-labs/tine/internal/devcluster/devclustertest"
+	"github.com/nuvola-labs/tine/internal/dev/devcluster"
+	"github.com/nuvola-labs/tine/internal/dev/devcluster/devclustertest"
 	"github.com/nuvola-labs/tine/test/fault/inject"
 	"github.com/nuvola-labs/tine/test/fault/scenario"
 	"github.com/nuvola-labs/tine/test/fault/traffic"

@@ -49,3 +49,10 @@ func TestRestoreOfTheNewestBackupCorruptsNoCheckpoint(t *testing.T) {
 	report := requireNoViolation(t, scenario.Config{Seed: 40, HostCount: 2, Schedule: schedule})
 	require.Equal(t, 1, report.FaultCounts["newest-backup-restore"])
 }
+
+func TestRestoreOfTheLogKeepsEveryEarlierCheckpoint(t *testing.T) {
+	t.Parallel()
+	schedule := scenario.NewRandomSchedule(6*time.Second, "server-kill", "log-restore")
+	report := requireNoViolation(t, scenario.Config{Seed: 42, HostCount: 2, Schedule: schedule})
+	require.Equal(t, 1, report.FaultCounts["log-restore"])
+}

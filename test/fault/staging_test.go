@@ -7,7 +7,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/nuvola-labs/tine/internal/devcluster"
+	"github.com/nuvola-labs/tine/internal/dev/devcluster"
 	"github.com/nuvola-labs/tine/test/fault/scenario"
 	"github.com/nuvola-labs/tine/test/fault/validate"
 )
@@ -25,13 +25,13 @@ func TestRandomFaultsWithoutStaging(t *testing.T) {
 
 func TestStagedCheckpointsSurviveLostDisksInAStoreOutage(t *testing.T) {
 	t.Parallel()
-	requireNoViolation(t, scenario.Config{
+	requireExercised(t, scenario.Config{
 		Seed: 31, Store: devcluster.StoreGarage, AgentCount: 2,
 		Schedule: scenario.NewStagingSchedule(
 			"store-outage-with-server-empty-disk", "store-outage-with-server-old-disk",
 			"store-outage-with-all-servers-power-loss",
 		),
-	})
+	}, func(counts *validate.Report) bool { return counts.StagedMountCount > 0 })
 }
 
 func TestStagedCheckpointsSurviveAReplacedServerAndEveryDisk(t *testing.T) {

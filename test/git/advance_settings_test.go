@@ -4,8 +4,6 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
-
-	"github.com/nuvola-labs/tine/internal/knownbug"
 )
 
 func TestAdvanceAppliesAGlobalConversionOrIsRejected(t *testing.T) {
@@ -66,13 +64,19 @@ func TestAdvanceIgnoresANestedRepositoryAndHarmlessAttributes(t *testing.T) {
 func TestForcedAdvanceConvertsAFileAfterTheJobHasDeletedItsAttributes(t *testing.T) {
 	t.Parallel()
 	const failure = "the file keeps the line ending of the old commit"
-	if knownbug.ExpectFailure(t, "advance-keeps-converted-file", failure) {
-		return
-	}
 	content := newImportedFixture(t).runCommits(`
 		{ push 'printf "d1/f1 eol=crlf\n*.bin binary\n" >.gitattributes'; tine fork main job --name job
 			push 'echo "*.bin binary" >.gitattributes'
 			rm job/.gitattributes; tine advance job main --force; } >&2
 		cat -v job/d1/f1`)
 	require.Equal(t, "1.1", content, failure)
+}
+
+func TestAdvanceConvertsAFileAfterTheJobHasCopiedTheTargetsAttributes(t *testing.T) {
+	t.Parallel()
+	newImportedFixture(t).runCommits(`
+		push 'echo "d1/f1 eol=crlf" >.gitattributes'; tine fork main job --name job
+		push 'echo "d2/f1 eol=crlf" >.gitattributes'
+		cp author/.gitattributes job; tine advance job main
+		expect '1.1 2.1^M' "$(cat -v job/d1/f1 job/d2/f1 | xargs)"`)
 }

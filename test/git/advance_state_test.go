@@ -4,8 +4,8 @@ import (
 	"os"
 	"testing"
 
-	"github.com/nuvola-labs/tine/internal/devcluster"
-	"github.com/nuvola-labs/tine/internal/gitrepo/gittest"
+	"github.com/nuvola-labs/tine/internal/dev/devcluster"
+	"github.com/nuvola-labs/tine/internal/git/gittest"
 )
 
 // newImportedFixture has run setupScript, with the newest git.

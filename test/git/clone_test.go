@@ -21,13 +21,13 @@ func TestDiffAgainstATreeNeverReportsDeletions(t *testing.T) {
 func TestOnlyAnOldGitLosesTheMonitor(t *testing.T) {
 	t.Parallel()
 	runWithCluster(t, func(f fixture) {
-		expected := "success success success"
+		expected := "0 0 0"
 		if f.shell.Git == "" {
-			expected = "success success failure"
+			expected = "0 0 1"
 		}
-		require.Equal(f, expected, f.run(`tine fork main job >&2; cd job
+		require.Equal(f, expected, f.run(`tine fork main job >&2; cd job; expect 0 $(count_examined .)
 			echo $(for command in status 'diff --stat' 'diff HEAD'; do
-				GIT_TRACE_FSMONITOR=1 git $command 2>&1 | sed -n 's/.* returned //p'; done)`))
+				GIT_TRACE2_PERF=1 git $command 2>&1 | grep -c query/trivial-response || true; done)`))
 	})
 }
 

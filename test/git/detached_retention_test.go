@@ -3,7 +3,7 @@ package git_test
 import (
 	"testing"
 
-	"github.com/nuvola-labs/tine/internal/gitrepo/gittest"
+	"github.com/nuvola-labs/tine/internal/git/gittest"
 )
 
 func TestDetachedImportKeepsItsCommitForItsTTL(t *testing.T) {

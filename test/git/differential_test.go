@@ -12,8 +12,8 @@ import (
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sys/unix"
 
-	"github.com/nuvola-labs/tine/internal/gitrepo/gitindex"
-	"github.com/nuvola-labs/tine/internal/gitrepo/gittest"
+	"github.com/nuvola-labs/tine/internal/git/gitindex"
+	"github.com/nuvola-labs/tine/internal/git/gittest"
 )
 
 const (
@@ -31,10 +31,7 @@ const (
 	buildScript = `make -s; cat saved.o build/output
 		until touch ../clock; [ ../clock -nt saved.o -a ../clock -nt build/output ]; do :; done`
 
-	// statusWithoutMonitor takes the untracked files from a second command, which has no untracked cache and writes
-	// nothing. Without a monitor, git on any filesystem can miss a directory's second change within one second.
-	statusWithoutMonitor = `git -c core.fsmonitor=false status --porcelain >../status; sed '/^??/d' ../status
-		git -c core.fsmonitor=false -c core.untrackedCache=false --no-optional-locks status --porcelain`
+	statusWithoutMonitor = `git -c core.fsmonitor=false status --porcelain`
 
 	// listFiles prints the type, execute bit and content of every file that is not git's or the build's.
 	listFiles = `find . -name .git -prune -o -name build -prune -o -name saved.o -o ! -type d -printf '%p %y %l' \

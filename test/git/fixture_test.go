@@ -8,9 +8,9 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/nuvola-labs/tine/internal/devcluster"
-	"github.com/nuvola-labs/tine/internal/devcluster/devclustertest"
-	"github.com/nuvola-labs/tine/internal/gitrepo/gittest"
+	"github.com/nuvola-labs/tine/internal/dev/devcluster"
+	"github.com/nuvola-labs/tine/internal/dev/devcluster/devclustertest"
+	"github.com/nuvola-labs/tine/internal/git/gittest"
 )
 
 func TestMain(m *testing.M) { devclustertest.RunTests(m) }

@@ -59,9 +59,6 @@ func TestOutsideWorktreeIsKeptAfterARestartAndInAReadOnlyMount(t *testing.T) {
 			saved=$(tine checkpoint parent --quiet); tine unmount parent
 			kill -9 $(tine host status --json | jq .worker_pid)
 			tine fork $saved child
-			# A new worker watches a repository once it has read its directories.
-			for repository in child child/nested; do
-				wait_until "git -C $repository worktree list | grep -q prunable"; done
 			tine mount $saved reader --read-only
 			for repository in child child/nested reader reader/nested; do
 				git -C $repository worktree list; git -C $repository worktree repair || true
@@ -80,7 +77,8 @@ func TestOutsideWorktreeFollowsRestoresRescuesAndExplicitRepairs(t *testing.T) {
 			tine restore job job@0; tine restore job $saved; expect_owner job
 			tine mount job taken --force; tine rescue $PWD/job --name rescued
 			tine discard $PWD/job; tine discard $PWD/taken
-			tine mount rescued rescued; expect_owner rescued; tine unmount rescued --checkpoint
+			tine mount rescued rescued; git -C rescued worktree prune; git -C rescued worktree repair $PWD/topic
+			expect_owner rescued; tine unmount rescued --checkpoint
 			tine fork rescued child --name child; git -C child worktree repair $PWD/topic; expect_owner child
 			tine unmount child --checkpoint; tine mount child later; expect_owner later`)
 	})

@@ -150,6 +150,22 @@ func TestRestoreKeepsGitRightAndFast(t *testing.T) {
 	})
 }
 
+func TestRestoreOfPathsHidesNoDifferenceFromGit(t *testing.T) {
+	t.Parallel()
+	runWithCluster(t, func(f fixture) {
+		f.run(`
+			tine fork main other --name other; tine fork main job --name job
+			(cd other; echo 1.x >d1/f1; rm -r d2/f1 d3; mkdir -p d4/new; echo 1 >d4/new/file; git commit -qam other)
+			tine checkpoint other; git -C job status; tine restore job other -- d1/f1 d2 d4/new/file
+			tine fork job later
+			for directory in job later; do
+				expect "$(printf ' M d1/f1\n D d2/f1\n?? d4/new/')" "$(git -C $directory status --porcelain)"; done
+			tine restore job main -- .; expect '' "$(git -C job status --porcelain)"
+			tine restore job other -- .; diff -r -x .git job other; expect first "$(git -C job log -1 --format=%s)"
+			tine fork job last; expect 13 $(git -C last status --porcelain | wc -l)`)
+	})
+}
+
 func TestRestoreAroundExcludedFilesHidesNoDifference(t *testing.T) {
 	t.Parallel()
 	runWithCluster(t, func(f fixture) {

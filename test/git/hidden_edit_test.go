@@ -3,7 +3,7 @@ package git_test
 import (
 	"testing"
 
-	"github.com/nuvola-labs/tine/internal/devcluster"
+	"github.com/nuvola-labs/tine/internal/dev/devcluster"
 )
 
 func TestForkSeesEditsAfterGitRanWithManyVolumes(t *testing.T) {

@@ -5,7 +5,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/nuvola-labs/tine/internal/knownbug"
+	"github.com/nuvola-labs/tine/internal/dev/knownbug"
 )
 
 // `git worktree move` of git 2.39 leaves the .git file as it is, like mv.

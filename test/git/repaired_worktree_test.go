@@ -4,8 +4,6 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
-
-	"github.com/nuvola-labs/tine/internal/knownbug"
 )
 
 // removeWorktreeScript removes the worktree "topic" of the directory $repository in a fork of the mount "parent".
@@ -87,9 +85,6 @@ func TestRemovingARepairedWorktreeOfAnUnmountedParentKeepsItsFiles(t *testing.T)
 
 func TestRemovingARepairedWorktreeOfARenamedRepositoryKeepsTheParentsFiles(t *testing.T) {
 	t.Parallel()
-	if knownbug.ExpectFailure(t, "fork-removes-parent-worktree", "the parent's file is gone") {
-		return
-	}
 	content := newImportedFixture(t).run(`
 		{ tine fork main parent --name parent; git clone -q origin.git parent/nested
 			git -C parent/nested worktree add -q $PWD/topic; echo unsaved > topic/work

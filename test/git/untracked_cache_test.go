@@ -2,10 +2,6 @@ package git_test
 
 import (
 	"testing"
-
-	"github.com/stretchr/testify/require"
-
-	"github.com/nuvola-labs/tine/internal/knownbug"
 )
 
 // untrackedCacheFunctions precede the scripts of this file, which run in a mount below the scratch directory.
@@ -37,18 +33,33 @@ func TestUntrackedCacheIsValidWithoutTheMonitor(t *testing.T) {
 	})
 }
 
+// twoChangesScript repeats until a listing of d1 by the command $git lies between two of its changes in one second.
+// In a later second, a command that lists nothing rewrites the index.
+const twoChangesScript = untrackedCacheFunctions + `
+	touch d1/new
+	until rm d1/new; listed=$(stat -c %Y.%Z d1); $git status; touch d1/new
+		[ $listed = $(stat -c %Y.%Z d1) ]; do :; done
+	wait_for_next_second; echo edit >>d2/f1; $git add d2/f1
+	expect 'M d2/f1 ?? d1/new' "$($git status --porcelain | xargs)"; rm d1/new; git reset -q --hard
+`
+
 func TestStatusWithoutTheMonitorSeesTwoChangesInOneSecond(t *testing.T) {
 	t.Parallel()
-	const failure = "the status omits the new file"
-	if knownbug.ExpectFailure(t, "untracked-cache-misses-same-second", failure) {
-		return
-	}
-	// The loop repeats until the listing of d1 lies between two of its changes in one second.
-	status := newImportedFixture(t).run(untrackedCacheFunctions + `
-		{ tine fork main job; cd job; touch d1/new
-			until rm d1/new; listed=$(stat -c %Y.%Z d1); run_without_monitor status; touch d1/new
-				[ $listed = $(stat -c %Y.%Z d1) ]; do :; done
-			wait_for_next_second; echo edit >>d2/f1; run_without_monitor add d2/f1; } >&2
-		run_without_monitor status --porcelain`)
-	require.Contains(t, status, "?? d1/new", failure)
+	runWithCluster(t, func(f fixture) {
+		f.run("tine fork main job; cd job; git=run_without_monitor" + twoChangesScript)
+		f.run("cd job; git=git; git config core.fsmonitor false" + twoChangesScript)
+		f.run("tine fork main other; cd other; git worktree add -q ../linked; cd ../linked; git=git" + twoChangesScript)
+	})
+}
+
+// No daemon watches a copy of a mount, so its hook gets no reply, as while a worker restarts.
+func TestStatusWithoutAReplySeesTwoChangesInOneSecond(t *testing.T) {
+	t.Parallel()
+	runWithCluster(t, func(f fixture) {
+		f.run(importOldLayoutScript + "tine fork main new; tine fork old old; tine fork main restored --name restored")
+		f.run("tine restore restored old; for directory in new old restored; do cp -a $directory $directory-copy; done")
+		for _, directory := range []string{"new", "old", "restored"} {
+			f.run("cd " + directory + "-copy; git=git" + twoChangesScript)
+		}
+	})
 }

@@ -25,25 +25,13 @@ const (
 	// bootMessage is what testdata/init.sh prints before it runs the script.
 	bootMessage  = "the guest has booted"
 	maxBootCount = 3
-	// heartbeatScript writes to the second serial port for as long as the guest's kernel runs processes.
-	heartbeatScript  = "while echo >/dev/ttyS1; do sleep 5; done &\n"
-	heartbeatTimeout = 90 * time.Second
 )
 
-var errGuestLockedUp = errors.New("the guest's kernel has stopped running processes")
-
-// watchHeartbeat calls cancel once the file at path has grown, and then has not grown for heartbeatTimeout.
-func watchHeartbeat(ctx context.Context, path string, cancel context.CancelCauseFunc) {
-	for {
-		select {
-		case <-ctx.Done():
-			return
-		case <-time.After(time.Second):
-		}
-		if info, err := os.Stat(path); err == nil && info.Size() > 0 && time.Since(info.ModTime()) > heartbeatTimeout {
-			cancel(errGuestLockedUp)
-		}
-	}
+// guest is a virtual machine. version names a kernel that scripts/install-tools.sh has unpacked.
+type guest struct {
+	version         string
+	coreCount       int
+	kernelArguments string
 }
 
 func runCommand(t *testing.T, directory string, arguments ...string) {
@@ -55,23 +43,23 @@ func runCommand(t *testing.T, directory string, arguments ...string) {
 	require.NoError(t, err, "%q: %s", arguments, output)
 }
 
-// runGuest boots the kernel that scripts/install-tools.sh unpacked for version, and runs a bash script that must
-// succeed. The guest has a copy of the directory programs as /guest/programs, and no network. It returns the console.
+// runGuest boots machine, and runs a bash script that must succeed.
+// The guest has a copy of the directory programs as /guest/programs, and no network. It returns the console.
 //
-// A guest that ends before bootMessage has run none of Tine's code, so it boots again. So does one that has started
-// heartbeatScript, and whose whole kernel locks up before any test has failed. A test that hangs keeps the heartbeat.
-func runGuest(t *testing.T, version, programs string, coreCount int, script string) string {
+// A guest boots again only for a fault of the emulator: if it ends before bootMessage, and so has run none of Tine's
+// code, or for errStaleBreakpoint before any test has failed. Every other lockup or panic of the kernel fails the test.
+func runGuest(t *testing.T, machine guest, programs, script string) string {
 	t.Helper()
-	console, err := bootGuest(t, version, programs, coreCount, script)
+	console, err := bootGuest(t, machine, programs, script)
 	needsBoot := func() bool {
-		if errors.Is(err, errGuestLockedUp) {
+		if errors.Is(err, errStaleBreakpoint) {
 			return !strings.Contains(console, "--- FAIL: ") && !strings.Contains(console, "\npanic: ")
 		}
 		return err == nil && !strings.Contains(console, bootMessage)
 	}
 	for count := 1; count < maxBootCount && needsBoot(); count++ {
-		t.Logf("the guest ended or locked up in boot %d (qemu: %v):\n%s", count, err, console)
-		console, err = bootGuest(t, version, programs, coreCount, script)
+		t.Logf("the emulator failed in boot %d (qemu: %v):\n%s", count, err, console)
+		console, err = bootGuest(t, machine, programs, script)
 	}
 	if err != nil || !strings.Contains(console, "\nexit status 0\n") {
 		t.Fatalf("the guest failed (qemu: %v):\n%s", err, console)
@@ -79,9 +67,9 @@ func runGuest(t *testing.T, version, programs string, coreCount int, script stri
 	return console
 }
 
-func bootGuest(t *testing.T, version, programs string, coreCount int, script string) (console string, err error) {
+func bootGuest(t *testing.T, machine guest, programs, script string) (console string, err error) {
 	t.Helper()
-	kernel, err := filepath.Abs(filepath.Join(repositoryRoot, ".tools/kernels", version))
+	kernel, err := filepath.Abs(filepath.Join(repositoryRoot, ".tools/kernels", machine.version))
 	require.NoError(t, err)
 	initScript, err := filepath.Abs("testdata/init.sh")
 	require.NoError(t, err)
@@ -100,13 +88,16 @@ func bootGuest(t *testing.T, version, programs string, coreCount int, script str
 	defer cancel()
 	ctx, cancelWithCause := context.WithCancelCause(ctx)
 	defer cancelWithCause(nil)
-	go watchHeartbeat(ctx, filepath.Join(directory, "heartbeat"), cancelWithCause)
+	go watchHeartbeat(ctx, directory, cancelWithCause)
 	arguments := []string{
-		"-accel", "tcg,tb-size=512", "-cpu", "Westmere", "-smp", strconv.Itoa(coreCount), "-m", guestMemory,
-		"-nodefaults", "-display", "none", "-serial", "stdio", "-serial", "file:heartbeat", "-no-reboot",
+		"-accel", "tcg,tb-size=512", "-cpu", "Westmere", "-smp", strconv.Itoa(machine.coreCount),
+		"-m", guestMemory,
+		"-nodefaults", "-display", "none", "-serial", "stdio", "-serial", "file:" + heartbeatName, "-no-reboot",
+		"-monitor", "unix:" + monitorName + ",server,nowait", "-D", exceptionLogName,
 		"-kernel", filepath.Join(kernel, "vmlinuz"), "-initrd", "initrd",
 		// qemu caches translated code by address, so random addresses make each exec about six times slower.
-		"-append", "console=ttyS0 loglevel=1 panic=-1 mitigations=off no_timer_check init_on_alloc=0 norandmaps",
+		"-append", "console=ttyS0 loglevel=1 panic=-1 mitigations=off no_timer_check init_on_alloc=0 norandmaps " +
+			"unknown_nmi_panic panic_print=0x40 " + machine.kernelArguments, // An NMI prints every stack.
 		"-drive", "file=disk,if=virtio,format=raw,cache=unsafe,discard=unmap,detect-zeroes=unmap",
 	}
 	for _, name := range []string{"usr", "etc"} {
@@ -118,5 +109,9 @@ func bootGuest(t *testing.T, version, programs string, coreCount int, script str
 	// A guest's clock runs while it waits for a processor. In a session of its own it has a whole share of CPU time.
 	qemu.SysProcAttr = &syscall.SysProcAttr{Setsid: true, Pdeathsig: syscall.SIGKILL}
 	output, err := qemu.CombinedOutput()
-	return strings.ReplaceAll(string(output), "\r", ""), errors.Join(err, context.Cause(ctx))
+	console = strings.ReplaceAll(string(output), "\r", "")
+	if machine.coreCount > 1 && hasBreakpointPanic(console) {
+		return console, errStaleBreakpoint
+	}
+	return console, errors.Join(err, context.Cause(ctx))
 }

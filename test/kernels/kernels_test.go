@@ -13,14 +13,15 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/nuvola-labs/tine/internal/devcluster/devclustertest"
+	"github.com/nuvola-labs/tine/internal/dev/devcluster/devclustertest"
 )
 
 const (
-	layerGuestCount = 4
-	layerCoreCount  = 2
-	// bpfCoreCount is for the guests that attach BPF programs, which patches the kernel's code. With two emulated
-	// processors such a guest sometimes locks up.
+	layerGuestCount          = 5
+	daemonDeadlineGuestCount = 2
+	layerCoreCount           = 2
+	// bpfCoreCount is for most guests that attach BPF programs. That patches the kernel's code, which with several
+	// processors risks errStaleBreakpoint.
 	bpfCoreCount = 1
 )
 
@@ -40,13 +41,14 @@ var slowLayerTests = []string{
 	"TestLargeGrowingFileIsSavedWithoutCopy",
 	"TestLargeLayerLosesItsUnmarkedFlagsInTheBackground",
 	"TestLargeLayerStopsWritesBeforeItsFilesAreFlagged",
-	"TestLargeLayerTakesNoChmodAfterTheSwitch",
+	"TestLargeLayerReportsItsUnflaggedFiles",
 	"TestLargeWriteSurvivesDiskFilledByAnotherProgram",
 	"TestLayerWithNoFreeInodeIsSavedAndMounted",
 	"TestManyWritersSurviveFullDiskWithStalledAllocator",
 	"TestRepeatedRewritesSurviveStalledAllocator",
 	"TestReplacedFileSurvivesStalledAllocator",
 	"TestSyncedLayerSurvivesPowerLoss",
+	"TestWalkIsEstimatedByTheLayersOwnFiles",
 	"TestWriteThatStallsAsFreezeStartsHoldsNoNeighbour",
 }
 
@@ -84,9 +86,6 @@ var abortTests = []string{
 // xfsTests need a module that the guests lack.
 var xfsTests = []string{"TestHeadroomSurvivesRestartOnXFS"}
 
-// kernelIndependentTests show nothing that depends on the kernel's version.
-var kernelIndependentTests = []string{"TestSealStopsChangesThroughADirectoryDescriptorOfADetachedOverlay"}
-
 // testCase is one top-level test of the package whose import path ends in program.
 type testCase struct{ program, name string }
 
@@ -94,18 +93,27 @@ var (
 	mainJobTests = []testCase{
 		{"e2e", "TestWorkspaceLifecycle"},
 		{"e2e", "TestMountSurvivesCrashesOfItsDaemon"},
+		{"e2e", "TestIsolatedJobsNestAndWriteBack"},
 	}
 	// The first of deadlineTests expects a kernel with no BPF program.
 	deadlineTests = []testCase{
 		{"layer", "TestDeadlineEndsWithItsOverlay"},
 		{"layer", "TestDeadlineRejectsEveryWriteWithNoManager"},
 		{"layer", "TestDeadlineDoesNotReverseTheReadOnlySwitch"},
+		{"layer", "TestDeadlineStopsConcurrentWritersOnEveryProcessor"},
+		{"layer", "TestDeadlineCoversAHeldSymlinkInBothDirections"},
+		{"layer", "TestDeadlineStopsChangesBeforeALargeLayerIsFlagged"},
+	}
+	daemonDeadlineTests = []testCase{
+		{"e2e", "TestDaemonExitsUnlessItLoadsTheBPFDeadline"},
+		{"e2e", "TestWritesStopWhileTheDaemonAndItsWatchdogAreDead"},
 		{"e2e", "TestGraceDeadlineHoldsWhileTheDaemonIsPausedOrDead"},
 		{"e2e", "TestRenewalsExtendTheKernelsDeadline"},
 	}
 	// pauseTests are slow too, but only an old kernel has coarse ctimes, so each gets a guest of its own.
 	pauseTests = []testCase{
 		{"layer", "TestCheckpointIsPointInTimeUnderEveryWriter"},
+		{"layer", "TestCheckpointIsPointInTimeWithoutNotification"},
 		{"layer", "TestWritersResumeAfterWorkerDiesInPause"},
 		{"layer", "TestBusyLayersOfOneVolumeAreSavedConcurrently"},
 	}
@@ -123,6 +131,12 @@ var (
 		{"lowerfs", "TestSharedDirectoryExcludesHardLinks"},
 		{"lowerfs", "TestSharedDirectoryMovesDuringEvictionsAndRestarts"},
 	}
+	// batchTests depend on the kernel passing on a directory offset that its cached listing does not have.
+	batchTests = []testCase{
+		{"lowerfs", "TestPreloadFillsOnlyWhatItIsGiven"},
+		{"lowerfs", "TestListingGivesFilesInodesOnlyWhileJobUsesThem"},
+		{"lowerfs", "TestJobThatSeeksToBatchOffsetGetsEndOfDirectory"},
+	}
 	// leaseTests depend on the order of the steps of an open.
 	leaseTests = []testCase{
 		{"gate", "TestNoWriteLeaseIsGrantedBetweenCheckAndOpen"},
@@ -139,7 +153,8 @@ func buildPrograms(t *testing.T) (directory string) {
 	flags := []string{"-tags", "failpoint,guest", "-buildvcs=false", "-ldflags=-w", "-o", directory + "/"}
 	runCommand(t, repositoryRoot, slices.Concat([]string{"go", "build"}, flags, []string{"./cmd/tine"})...)
 	packages := []string{
-		"./internal/layer", "./internal/lowerfs", "./internal/supervisor", "./internal/writers/gate",
+		"./internal/host/layer", "./internal/host/read/lowerfs",
+		"./internal/host/supervisor", "./internal/host/layer/writers/gate",
 		"./test/e2e",
 	}
 	runCommand(t, repositoryRoot, slices.Concat([]string{"go", "test", "-c"}, flags, packages)...)
@@ -161,32 +176,40 @@ func listLayerTests(t *testing.T, programs string, excluded []string) (tests []t
 	return tests
 }
 
-// runTests runs tests one after another in one guest.
-func runTests(t *testing.T, version, programs string, coreCount int, tests []testCase) {
-	script := fmt.Sprintf("cd /guest/programs; export %s=$PWD/tine; uname -r\n", devclustertest.BinaryVariable)
-	if coreCount > 1 { // Only these have locked up in the emulator.
-		script += heartbeatScript
+func divideTests(tests []testCase, shardCount int) [][]testCase {
+	shards := make([][]testCase, shardCount)
+	for index, test := range tests {
+		shards[index%shardCount] = append(shards[index%shardCount], test)
 	}
+	return shards
+}
+
+// runTests runs tests one after another in one guest.
+func runTests(t *testing.T, machine guest, programs string, tests []testCase) {
+	script := fmt.Sprintf("cd /guest/programs; export %s=$PWD/tine; uname -r\n", devclustertest.BinaryVariable)
+	script += heartbeatScript
 	for _, test := range tests {
 		// The timeout makes a test that hangs print its stacks.
 		script += fmt.Sprintf("./%s.test -test.v -test.timeout=6m -test.run '^%s$' || status=1\n",
 			test.program, test.name)
 	}
-	console := runGuest(t, version, programs, coreCount, script+"exit $status")
+	console := runGuest(t, machine, programs, script+"exit $status")
 	t.Log(console)
-	require.Contains(t, "\n"+console, "\n"+version+".")
+	require.Contains(t, "\n"+console, "\n"+machine.version+".")
 	for _, test := range tests {
 		require.Contains(t, console, "--- PASS: "+test.name+" ")
 	}
 }
 
 func TestOldKernels(t *testing.T) {
+	t.Parallel()
 	programs := buildPrograms(t)
 	var guests sync.WaitGroup // Unlike t.Parallel, it starts every guest at once.
 	defer guests.Wait()
-	startGuest := func(version, name string, coreCount int, tests []testCase) {
+	startGuest := func(version, name string, coreCount int, tests []testCase, kernelArguments ...string) {
+		machine := guest{version, coreCount, strings.Join(kernelArguments, " ")}
 		guests.Go(func() {
-			t.Run(version+"/"+name, func(t *testing.T) { runTests(t, version, programs, coreCount, tests) })
+			t.Run(version+"/"+name, func(t *testing.T) { runTests(t, machine, programs, tests) })
 		})
 	}
 	startGuest("6.1", "replacement", bpfCoreCount, slices.Concat(placeholderTests, noResendTests, leaseTests))
@@ -197,16 +220,16 @@ func TestOldKernels(t *testing.T) {
 		for index, test := range mainJobTests {
 			startGuest(version, fmt.Sprint("main-job", index), bpfCoreCount, []testCase{test})
 		}
-		startGuest(version, "deadline", bpfCoreCount, deadlineTests)
-		startGuest(version, "shared-directory", layerCoreCount, sharedDirectoryTests)
+		startGuest(version, "deadline", layerCoreCount, deadlineTests, "lsm=bpf", "preempt=full")
+		startGuest(version, "tracing-deadline", layerCoreCount, deadlineTests, "lsm=yama", "preempt=voluntary")
+		for index, tests := range divideTests(daemonDeadlineTests, daemonDeadlineGuestCount) {
+			startGuest(version, fmt.Sprint("daemon-deadline", index), bpfCoreCount, tests)
+		}
+		startGuest(version, "shared-directory", layerCoreCount, slices.Concat(sharedDirectoryTests, batchTests))
 		for index, test := range pauseTests {
 			startGuest(version, fmt.Sprint("pause", index), layerCoreCount, []testCase{test})
 		}
-		var shards [layerGuestCount][]testCase
-		for index, test := range listLayerTests(t, programs, slices.Concat(excluded, kernelIndependentTests)) {
-			shards[index%layerGuestCount] = append(shards[index%layerGuestCount], test)
-		}
-		for index, tests := range shards {
+		for index, tests := range divideTests(listLayerTests(t, programs, excluded), layerGuestCount) {
 			startGuest(version, fmt.Sprint("layer", index), layerCoreCount, tests)
 		}
 	}

@@ -1,23 +1,28 @@
 package operations_test
 
 import (
+	"fmt"
 	"os"
 	"path/filepath"
+	"strconv"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/nuvola-labs/tine/internal/dev/devcluster"
 )
 
 func TestMountsKeepWhatARestoredCatalogHasLost(t *testing.T) {
 	f := newFixture(t)
-	f.requireSuccess("cluster backup")
+	backupName, _ := f.requireSuccess("cluster backup")["name"].(string)
 	f.requireSuccess("fork main late --name late")
 	for _, name := range []string{"job", "late"} {
 		f.writeFile(name+"/saved", "after the backup")
 		f.requireSuccess("checkpoint " + name)
 	}
 	f.killServers(0)
-	f.requireSuccess("cluster restore --config cluster/nodes/server0/server.toml")
+	f.requireSuccess("cluster restore --config cluster/nodes/server0/server.toml --backup " + backupName)
 	f.requireSuccess("dev up --dir cluster")
 	f.waitForMountState("fenced")
 
@@ -39,4 +44,45 @@ func TestMountsKeepWhatARestoredCatalogHasLost(t *testing.T) {
 			require.NoError(t, err)
 		})
 	}
+}
+
+// waitForBackup returns once the store has the changes from before the call.
+func (f fixture) waitForBackup() {
+	calledAt := time.Now()
+	f.requireSuccess("set main --label marked=" + strconv.FormatInt(calledAt.UnixNano(), 10))
+	require.Eventually(f.t, func() bool {
+		_, status := f.runTine("cluster status")
+		backup, _ := status["backup"].(map[string]any)
+		text, _ := backup["newest_change_at"].(string)
+		changedAt, _ := time.Parse(time.RFC3339, text) // The zero time follows an error.
+		return changedAt.After(calledAt)
+	}, waitTimeout, pollInterval)
+}
+
+func TestRestoreNeedsNoNamedBackupAndStopsAtACorruptSegmentOnlyIfAsked(t *testing.T) {
+	f := newFixture(t)
+	f.writeFile("source/file", "imported later")
+	digest := f.requireSuccess("import source main")["digest"]
+	f.waitForBackup()
+	pattern := filepath.Join(f.ListNodes(devcluster.RoleStore)[0].DataDirectory, "*/backups/log/segments/*/*")
+	intactPaths, err := filepath.Glob(pattern)
+	require.NoError(t, err)
+	f.requireSuccess("import source other")
+	f.waitForBackup()
+	f.killServers(0)
+	paths, err := filepath.Glob(pattern)
+	require.NoError(t, err)
+	for _, path := range paths[len(intactPaths):] {
+		require.NoError(t, os.Truncate(path, 20))
+	}
+
+	const restore = "cluster restore --config cluster/nodes/server0/server.toml"
+	_, result := f.runTine(restore)
+	require.Contains(t, fmt.Sprint(result), "add --stop-at-gap")
+	require.Len(t, f.requireSuccess(restore + " --stop-at-gap")["warnings"], 1)
+	f.requireSuccess("dev up --dir cluster")
+	require.Equal(t, digest, f.requireSuccess("fork main copy")["digest"])
+	require.Equal(t, "imported later", f.readFile("copy/file"))
+	status, _ := f.runTine("log other")
+	require.NotZero(t, status)
 }

@@ -13,17 +13,17 @@ import (
 	"golang.org/x/sync/semaphore"
 
 	"github.com/nuvola-labs/tine/api/controlv1"
-	"github.com/nuvola-labs/tine/internal/caller"
-	"github.com/nuvola-labs/tine/internal/catalog"
-	"github.com/nuvola-labs/tine/internal/errcode"
+	"github.com/nuvola-labs/tine/internal/base/errcode"
+	"github.com/nuvola-labs/tine/internal/format/pack"
 	"github.com/nuvola-labs/tine/internal/host/call"
 	"github.com/nuvola-labs/tine/internal/host/checkpoint"
 	"github.com/nuvola-labs/tine/internal/host/unconfirmed"
-	"github.com/nuvola-labs/tine/internal/pack"
+	"github.com/nuvola-labs/tine/internal/linux/caller"
+	"github.com/nuvola-labs/tine/internal/protocol/contract"
 	"github.com/nuvola-labs/tine/internal/store"
 	"github.com/nuvola-labs/tine/internal/store/limit"
+	"github.com/nuvola-labs/tine/internal/store/storeid"
 	"github.com/nuvola-labs/tine/internal/store/storesim"
-	"github.com/nuvola-labs/tine/internal/storeid"
 )
 
 // The tests of this file send every request of a checkpoint that is not staged, through a host's real uploaders and
@@ -70,7 +70,7 @@ func (l *simulatedLeader) ConfirmPack(
 		return nil, errcode.Unavailable.Errorf("the control service is overloaded")
 	}
 	defer l.slots.Release(1)
-	state, err := l.confirmer.ConfirmReadBack(ctx, catalog.DecodePackID(request.GetId()))
+	state, err := l.confirmer.ConfirmReadBack(ctx, contract.DecodePackID(request.GetId()))
 	return &controlv1.ConfirmPackResponse{State: state}, err
 }
 

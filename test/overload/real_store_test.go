@@ -10,8 +10,8 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/stretchr/testify/require"
 
-	"github.com/nuvola-labs/tine/internal/garage/garagetest"
-	"github.com/nuvola-labs/tine/internal/minio"
+	"github.com/nuvola-labs/tine/internal/dev/garage/garagetest"
+	"github.com/nuvola-labs/tine/internal/dev/minio"
 	"github.com/nuvola-labs/tine/internal/store/backend"
 	"github.com/nuvola-labs/tine/internal/store/limit"
 	"github.com/nuvola-labs/tine/internal/store/storetest"

@@ -11,8 +11,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/nuvola-labs/tine/internal/devcluster"
-	"github.com/nuvola-labs/tine/internal/devcluster/devclustertest"
+	"github.com/nuvola-labs/tine/internal/dev/devcluster"
+	"github.com/nuvola-labs/tine/internal/dev/devcluster/devclustertest"
 )
 
 const (
@@ -30,7 +30,10 @@ expect_status() {
 `
 )
 
-func TestMain(m *testing.M) { devclustertest.RunTests(m) }
+func TestMain(m *testing.M) {
+	runStandInIfRequested()
+	devclustertest.RunTests(m)
+}
 
 // fixture is a cluster whose workspace "main" is the commit of the git repository "repository"
 // in the scratch directory.

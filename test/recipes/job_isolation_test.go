@@ -5,7 +5,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/nuvola-labs/tine/internal/devcluster"
+	"github.com/nuvola-labs/tine/internal/dev/devcluster"
 )
 
 func TestRenameOfAnAncestorOfItsPathSendsNoWriteOfAJobElsewhere(t *testing.T) {
@@ -101,7 +101,8 @@ func TestLaterWorkspaceIsHiddenFromEveryProcessOfAJob(t *testing.T) {
 	`
 	for name, script := range map[string]string{
 		"a process that outlives a killed runner": `
-			start_job killed 'setsid --fork --wait bash $SCRATCH/list killed shared/later' main --at workspace
+			start_job killed 'setsid --fork --wait bash $SCRATCH/list killed shared/later' \
+				main --at workspace --no-isolation
 			touch killed.continue; wait_until test -e killed.ready; kill -9 $(cat killed.pid); wait || true
 			tine fork main shared/later >&2; list_names killed; tine discard killed >&2`,
 		"a command that has left the job's namespace": `

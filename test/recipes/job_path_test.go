@@ -8,7 +8,7 @@ import (
 
 	"github.com/nuvola-labs/tine/api/tinev1"
 	"github.com/nuvola-labs/tine/client"
-	"github.com/nuvola-labs/tine/internal/devcluster"
+	"github.com/nuvola-labs/tine/internal/dev/devcluster"
 )
 
 // createVirtualEnvironment installs the project in the current directory for editing, and one package from a wheel.
@@ -65,9 +65,9 @@ func TestAttemptHitsGoBuildCache(t *testing.T) {
 	f.runScript(`cd repository; printf 'module example.com/cached\ngo 1.21\n' >go.mod
 		echo 'package cached' >src/cached.go
 		git add .; git commit -qm Go; tine import --git . main`)
-	const build = `GOFLAGS= GOCACHE=$(dirname $PWD)/cache go build -v ./... 2>&1 | wc -l`
+	const build = `GOENV=off GOFLAGS= GOCACHE=$(dirname $PWD)/cache go build -v ./... 2>&1 | wc -l`
 	f.requireAsInPlace("0", "test $("+build+") = 1",
-		"GOFLAGS= GOCACHE="+f.ScratchDirectory+"/cache go build -v ./... 2>&1 | wc -l")
+		"GOENV=off GOFLAGS= GOCACHE="+f.ScratchDirectory+"/cache go build -v ./... 2>&1 | wc -l")
 }
 
 func TestImportRecordsItsPathOnlyIfAFileMentionsIt(t *testing.T) {
@@ -171,15 +171,12 @@ func TestRunWithoutRoot(t *testing.T) {
 	}
 
 	// Mount events do not reach this namespace.
-	require.Contains(t,
-		f.runScript(`expect_status 125 unshare --mount setpriv --reuid 4242 --regid 4242 --clear-groups \
-		tine run child --rm -- true 2>&1`), "is not visible in this mount namespace")
+	require.Equal(t, "child", f.runScript(`unshare --mount setpriv --reuid 4242 --regid 4242 --clear-groups \
+		tine run child --rm -- cat file`))
 
-	// They reach this one, but a process in a chroot cannot create a user namespace.
-	message := f.runScript(`mounts=cluster/nodes/host0/mounts; mount --bind $mounts $mounts; mount --make-shared $mounts
-		mkdir root
-		trap 'umount -l $mounts' EXIT
-		expect_status 125 unshare --mount --propagation slave sh -ec '
+	// A process in a chroot cannot create a user namespace.
+	message := f.runScript(`mkdir root
+		expect_status 125 unshare --mount sh -ec '
 			mount --rbind / root; exec chroot --userspec 4242:4242 root tine run child --rm -- true' 2>&1`)
 	require.Contains(t, message, "unprivileged user namespaces")
 	require.Contains(t, message, "--no-namespace")

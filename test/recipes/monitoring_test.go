@@ -17,7 +17,7 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
-	"github.com/nuvola-labs/tine/internal/devcluster"
+	"github.com/nuvola-labs/tine/internal/dev/devcluster"
 )
 
 var selectorPattern = regexp.MustCompile(`\b(tine_\w+|up\b)(\{[^}]*\})?`)
@@ -33,7 +33,7 @@ type prometheus string
 // startPrometheus scrapes the cluster and evaluates the alert rules.
 func (f fixture) startPrometheus() prometheus {
 	configuration := "global: {scrape_interval: 1s, evaluation_interval: 1s}\nscrape_configs:\n"
-	for _, role := range []string{devcluster.RoleServer, devcluster.RoleHost} {
+	for _, role := range []string{devcluster.RoleServer, devcluster.RoleHost, devcluster.RoleGateway} {
 		configuration += fmt.Sprintf(
 			"- {job_name: tine-%s, static_configs: [{targets: ['%s']}]}\n", role, f.ListNodes(role)[0].MetricsAddress,
 		)
@@ -87,16 +87,22 @@ func (p prometheus) waitForSeries(t *testing.T, queries ...string) {
 func TestMonitoringUsesExportedMetricsAndSeesAnOutage(t *testing.T) {
 	t.Parallel()
 	f := newFixture(t, devcluster.Options{
-		ServerCount: 1,
-		HostCount:   1,
-		Store:       devcluster.StoreGarage,
-		Grace:       4 * time.Second,
+		ServerCount:     1,
+		HostCount:       1,
+		MinGatewayCount: 1,
+		Store:           devcluster.StoreGarage,
+		Grace:           4 * time.Second,
 	})
 	server := f.startPrometheus()
 	// A metric with labels appears at its first event, so each kind of event happens once.
 	f.runScript(`
 		wait_until tine fork main job --name job; wait_until touch job/new; wait_until tine checkpoint job
 		expect_status 1 tine fork missing
+		url=$(tine dev status --dir cluster --json | jq -r '.nodes[] | select(.role == "gateway").url')
+		token=$(tine token create --dir cluster --write '*')
+		tine host drain
+		TINE_ENDPOINT=$url TINE_TOKEN=$token expect_status 3 tine fork main --host host0
+		tine host resume
 		for node in store0 store1 store2; do tine dev kill --dir cluster $node; done
 		if tine verify main; then exit 1; fi`)
 
@@ -118,7 +124,7 @@ func TestMonitoringUsesExportedMetricsAndSeesAnOutage(t *testing.T) {
 	for _, name := range []string{"TineNoLeader", "TineServerDown", "TineHostDisconnected", "TineMountsReadOnly"} {
 		alerts = append(alerts, fmt.Sprintf("ALERTS{alertname=%q}", name))
 	}
-	server.waitForSeries(t, alerts...)
+	server.waitForSeries(t, append(alerts, "tine_gateway_control_contact_age_seconds > 1")...)
 }
 
 func TestEveryAlertHasARunbook(t *testing.T) {

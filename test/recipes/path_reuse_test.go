@@ -4,8 +4,6 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
-
-	"github.com/nuvola-labs/tine/internal/knownbug"
 )
 
 func TestControlSocketPathBelongsToOneMount(t *testing.T) {
@@ -32,7 +30,7 @@ func TestGeneratedPathOfAnInterruptedRunIsNotReused(t *testing.T) {
 		done`)
 }
 
-func TestJobPathOfAKilledRunIsNotGeneratedWhileItsChildSurvives(t *testing.T) {
+func TestSurvivorOfARemovedJobCannotReachTheNextMountAtItsJobPath(t *testing.T) {
 	t.Parallel()
 	for name, removeJob := range map[string]string{
 		"killed":                "kill -KILL $!; wait_until is_deleted job",
@@ -40,43 +38,36 @@ func TestJobPathOfAKilledRunIsNotGeneratedWhileItsChildSurvives(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
+			// An isolated job has no survivor.
 			newSmallFixture(t).runScript(jobFunctions + `
 				is_deleted() { ! tine log $1 >/dev/null 2>&1; }
 				is_stopped() { grep -q '^State:.T' /proc/$1/status; }
-				has_first_path() { tine unmount parent; test $(tine mount parent --json | jq -r .path) = $path; }
 				path=$(tine run main --name parent -- sh -c 'touch edit; pwd')
 				child='touch $SCRATCH/started
 					until [ -e $SCRATCH/continue ] || ((SECONDS > 120)); do sleep 0.05; done
 					echo late >$0/late; touch $SCRATCH/ended'
-				tine run parent --rm --name job -- setsid --fork --wait bash -c "$child" $path >/dev/null 2>&1 &
+				tine run parent --rm --name job --no-isolation -- \
+					setsid --fork --wait bash -c "$child" $path >/dev/null 2>&1 &
 				wait_until test -e started; ` + removeJob + `
-				next_path=$(tine mount parent --json | jq -r .path)
+				test $(tine mount parent --json | jq -r .path) = $path
 				touch continue; wait_until test -e ended
-				test $next_path != $path; test -e $next_path/edit; test ! -e $next_path/late
-				wait_until has_first_path`)
+				test -e $path/edit; test ! -e $path/late`)
 		})
 	}
 }
 
 func TestParentKeepsItsJobPathAfterTheDiscardOfARunningFork(t *testing.T) {
 	t.Parallel()
-	const failure = "the parent's job path has moved"
-	if knownbug.ExpectFailure(t, "discard-moves-parent-path", failure) {
-		return
-	}
-	// The stop keeps run from ending its job before the parent's mount.
 	result := newSmallFixture(t).runScript(jobFunctions + `
-		is_stopped() { grep -q '^State:.T' /proc/$1/status; }
 		path=$(tine run main --name parent -- sh -c 'touch edit; pwd')
-		tine run parent --rm --name job -- sh -c 'touch $SCRATCH/started; exec sleep 1200' >/dev/null 2>&1 &
-		wait_until test -e started; kill -STOP $!; wait_until is_stopped $!
+		start_job job 'echo late >$PWD/late' parent --rm
 		tine discard job >&2
 		next_path=$(tine mount parent --json | jq -r .path)
-		kill -CONT $!; wait $! || true
+		expect_status 125 finish_job job; test ! -e $next_path/late
 		echo new >$next_path/edit; tine unmount parent --checkpoint >&2
 		later_path=$(tine run parent --rm -- pwd)
 		if [ $later_path = $path ]; then echo same; else echo $later_path; fi`)
-	require.Equal(t, "same", result, failure)
+	require.Equal(t, "same", result, "the parent's job path has moved")
 }
 
 func TestRepeatedCallKeepsItsResultAfterItsSymlinkChanges(t *testing.T) {

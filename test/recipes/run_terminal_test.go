@@ -6,7 +6,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/nuvola-labs/tine/internal/knownbug"
+	"github.com/nuvola-labs/tine/internal/dev/knownbug"
 )
 
 // terminalFunctions gives a script run_in_terminal, which runs the shell script in its argument on a new terminal. Each
@@ -31,10 +31,24 @@ export SCRATCH=$PWD
 // runWithAndWithoutChildren runs script twice. Its word TINE starts tine, the second time with an inherited child.
 func runWithAndWithoutChildren(t *testing.T, script, expectedOutput string) {
 	t.Helper()
-	for name, command := range map[string]string{"no child": "tine", "inherited child": "tine 9> >(cat)"} {
+	runVariants(t, script, expectedOutput,
+		map[string]string{"no child": "tine run", "inherited child": "tine 9> >(cat) run"})
+}
+
+// runWithAndWithoutIsolation adds an isolated job to runWithAndWithoutChildren, for a script that passes no pid out.
+func runWithAndWithoutIsolation(t *testing.T, script, expectedOutput string) {
+	t.Helper()
+	runWithAndWithoutChildren(t, script, expectedOutput)
+	runVariants(t, script, expectedOutput, map[string]string{"isolated": "tine run --at workspace"})
+}
+
+// runVariants runs script with each of commands in place of the words "TINE run".
+func runVariants(t *testing.T, script, expectedOutput string, commands map[string]string) {
+	t.Helper()
+	for name, command := range commands {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			output := newSmallFixture(t).runScript(terminalFunctions + strings.ReplaceAll(script, "TINE", command))
+			output := newSmallFixture(t).runScript(terminalFunctions + strings.ReplaceAll(script, "TINE run", command))
 			require.Equal(t, expectedOutput, output)
 		})
 	}
@@ -42,7 +56,7 @@ func runWithAndWithoutChildren(t *testing.T, script, expectedOutput string) {
 
 func TestBackgroundJobInATerminalHasItsOwnProcessGroup(t *testing.T) {
 	t.Parallel()
-	runWithAndWithoutChildren(t, `run_in_terminal '
+	runWithAndWithoutIsolation(t, `run_in_terminal '
 		TINE run main --rm -- sh -c "kill 0" &
 		expect_status 143 wait $!; echo survived >result'; cat result`, "survived")
 }
@@ -62,7 +76,7 @@ func TestSignalsReachAJobInATerminalWithStdinRedirected(t *testing.T) {
 
 func TestTerminalReturnsToTheCallerAfterAPrompt(t *testing.T) {
 	t.Parallel()
-	runWithAndWithoutChildren(t, `run_in_terminal '
+	runWithAndWithoutIsolation(t, `run_in_terminal '
 		TINE run main --rm -- sh -c "head -1 /dev/tty >$SCRATCH/answers" </dev/null
 		TINE run main --rm -- sh -c "head -1 >>$SCRATCH/answers"
 		head -1 >>answers' . $'first\nsecond\nthird\n'; cat answers`, "first\nsecond\nthird")
@@ -77,7 +91,7 @@ const pagerScript = `cat >job <<-'END'
 
 func TestJobOfATypedPipelineSignalsOnlyItsOwnProcesses(t *testing.T) {
 	t.Parallel()
-	runWithAndWithoutChildren(t, `echo 'trap "kill 0" EXIT; echo output' >job
+	runWithAndWithoutIsolation(t, `echo 'trap "kill 0" EXIT; echo output' >job
 		run_in_terminal 'set -m +e; TINE run main --rm -- sh $SCRATCH/job </dev/null | sort >answers; :'
 		cat answers`, "output")
 }
@@ -96,7 +110,7 @@ func TestPagerOfAScriptReadsTheTerminalAfterAPrompt(t *testing.T) {
 
 func TestSuspendedPromptReturnsToTheShell(t *testing.T) {
 	t.Parallel()
-	runWithAndWithoutChildren(t, `cat >job <<-'END'
+	runWithAndWithoutIsolation(t, `cat >job <<-'END'
 		read -r first </dev/tty; : >$SCRATCH/prompted
 		read -r second </dev/tty; echo $first $second >$SCRATCH/answers
 		END
@@ -124,7 +138,7 @@ func TestSignalToTheCallersGroupReachesTheCommandOnce(t *testing.T) {
 
 func TestSuspendedCommandContinuesInTheBackground(t *testing.T) {
 	t.Parallel()
-	runWithAndWithoutChildren(t, `cat >job <<-'END'
+	runWithAndWithoutIsolation(t, `cat >job <<-'END'
 		read -r answer </dev/tty; : >$SCRATCH/prompted
 		until test -e $SCRATCH/suspended; do :; done; echo $answer >$SCRATCH/answer
 		END
@@ -136,11 +150,34 @@ func TestSuspendedCommandContinuesInTheBackground(t *testing.T) {
 
 func TestKeyboardInterruptsACommandThatLeavesTheForegroundGroup(t *testing.T) {
 	t.Parallel()
-	runWithAndWithoutChildren(t, `cat >job <<-'END'
+	runWithAndWithoutIsolation(t, `cat >job <<-'END'
 		trap ': >$SCRATCH/interrupted; exit' INT; : >$SCRATCH/started
 		while :; do sleep 0.01; done
 		END
 		run_in_terminal 'set -m +e; trap : INT
 			TINE run main --rm -- timeout 600 sh $SCRATCH/job; ls interrupted >result' started $'\x03'
 		cat result`, "interrupted")
+}
+
+func TestInteractiveShellOfAnIsolatedJobReturnsTheTerminal(t *testing.T) {
+	t.Parallel()
+	// With -m, run leads its process group, as if it were typed.
+	for shell, jobControl := range map[string]string{
+		"bash --norc -i": "+m", "env dash -i": "-m", "dash -i": "+m", "dash": "+m",
+	} {
+		runVariants(t, `run_in_terminal 'set +e `+jobControl+`; TINE run main --rm -- `+shell+`
+			echo $? >status; head -1 >>status' . $'sh -c ": >$SCRATCH/started; exec sleep 600"\n' \
+				started $'\x03' . $'exit 7\n' status $'typed\n'
+			cat status`, "7\ntyped", map[string]string{shell: "tine run --at workspace"})
+	}
+}
+
+func TestTypedIsolatedJobIsSuspendedAndInterruptedFromTheKeyboard(t *testing.T) {
+	t.Parallel()
+	runVariants(t, `cat >job <<-'END'
+		: >$SCRATCH/started; read -r line; echo $line >$SCRATCH/answer; exec sleep 600
+		END
+		run_in_terminal 'set -m +e; TINE run main --rm -- sh $SCRATCH/job
+			echo $? >suspended; fg; echo $? >interrupted' started $'\x1a' suspended $'typed\n' answer $'\x03'
+		cat suspended answer interrupted`, "148\ntyped\n130", map[string]string{"isolated": "tine run --at workspace"})
 }

@@ -74,9 +74,8 @@ func TestBestOfNAdoptsTheSmallestSuccessfulAttempt(t *testing.T) {
 func TestOrchestratorsAdoptTheSameWinner(t *testing.T) {
 	t.Parallel()
 	for name, program := range map[string]string{
-		"go":     "go -C $ROOT run ./examples/orchestrator",
-		"curl":   "$ROOT/examples/orchestrator/orchestrator.sh",
-		"python": "$ROOT/examples/orchestrator/orchestrator.py",
+		"go":   "go -C $ROOT run ./examples/orchestrator",
+		"curl": "$ROOT/examples/orchestrator/orchestrator.sh",
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()

@@ -1,12 +1,15 @@
 #!/usr/bin/env bash
-# Upgrades a running cluster with unsaved changes by the steps in CHANGELOG.md, and checks that nothing is lost.
+# Upgrades a running cluster with unsaved changes and a staged pack by the steps in CHANGELOG.md, and checks that
+# nothing is lost.
 # run.sh calls it in private mount and PID namespaces. OLD_BINARY needs the failpoint tag. SIGNAL stops the old daemons.
-# Usage: live.sh OLD_BINARY NEW_BINARY SIGNAL
+# With FIRST_BINARY, that earlier release writes the cluster, and every node is then upgraded to OLD_BINARY first.
+# Usage: live.sh OLD_BINARY NEW_BINARY SIGNAL [FIRST_BINARY]
 # shellcheck disable=SC2016 # The scripts in single quotes expand their own variables.
 set -Eeuo pipefail
 old_binary=$1
 new_binary=$2
 signal=$3
+first_binary=${4:-$old_binary}
 export LC_ALL=C GIT_CONFIG_GLOBAL=/dev/null
 export GIT_{AUTHOR,COMMITTER}_NAME=Test GIT_{AUTHOR,COMMITTER}_EMAIL=test@example.com
 
@@ -17,7 +20,8 @@ mkfs.ext4 -q -m 0 -E lazy_itable_init=1,lazy_journal_init=1 "$disk"
 mount -o loop,noinit_itable "$disk" /mnt
 rm "$disk"
 cd /mnt
-mkdir bin logs expected jobs failpoints
+mkdir -p bin logs expected jobs failpoints cluster/store
+mount -t tmpfs tmpfs cluster/store # A remount makes it reject writes.
 export PATH=/mnt/bin:$PATH TINE_FAILPOINT_DIR=/mnt/failpoints
 exec 3>&1 >logs/commands
 trap 'echo "line $LINENO failed: $BASH_COMMAND" >&2; tail -n 15 /mnt/logs/* >&2' ERR
@@ -25,6 +29,7 @@ trap 'tine dev down --dir /mnt/cluster' EXIT
 
 declare -A process_ids
 servers=(server0 server1 server2)
+hosts=(host0 host1 host2)
 # Each is HOST/NAME, and is mounted at jobs/NAME.
 mounts=(host0/plain host0/limited host0/owned host0/restored host0/git host0/fenced host1/other)
 
@@ -34,6 +39,7 @@ get_socket() { echo "/mnt/cluster/nodes/$1/tine.sock"; }
 call_host() { TINE_SOCKET=$(get_socket "$1") tine "${@:2}"; }
 has_state() { [[ $(call_host "$1" status "/mnt/jobs/$2" --json | jq -r .state) == "$3" ]]; }
 is_connected() { call_host "$1" host status --json | jq -e .connected; }
+has_cluster_status() { tine cluster status --dir cluster --json | jq -e "$1"; }
 
 wait_until() {
   local deadline=$((SECONDS + 120))
@@ -63,6 +69,19 @@ kill_session() {
   ids=$(ps -o pid= -s "$1") || return 0
   xargs kill -KILL <<<"$ids" 2>/dev/null
   return 1
+}
+
+# upgrade_servers BINARY
+upgrade_servers() {
+  local server
+  for server in "${servers[@]}"; do stop_node "$server"; done
+  install_binary "$1"
+  for server in "${servers[@]}"; do start_node "$server"; done
+}
+
+# The embedded store has no staging by default.
+enable_staging() {
+  sed -i -e '1i staging_size = "64MiB"' -e '/^staging_size/d' cluster/nodes/server*/server.toml
 }
 
 # describe_files DIRECTORY lists every name, type, mode, mtime, target and digest.
@@ -111,13 +130,12 @@ edit_files() (
 )
 
 report_step "Write a cluster with the old release"
-install_binary "$old_binary"
-tine dev up --dir cluster --servers 3 --hosts 2 2>&1
+install_binary "$first_binary"
+tine dev up --dir cluster --servers 3 --hosts 3 2>&1
 tine dev down --dir cluster
-is_first_release() { [[ $("$old_binary" host --help) == *--max-layer-reserve* ]]; }
-if is_first_release; then echo 'max_layer_reserve = "1GiB"' >>cluster/nodes/host1/host.toml; fi
-for node in "${servers[@]}" host0 host1; do start_node "$node"; done
-for host in host0 host1; do wait_until is_connected "$host"; done
+if [[ $first_binary == "$old_binary" ]]; then enable_staging; fi
+for node in "${servers[@]}" "${hosts[@]}"; do start_node "$node"; done
+for host in "${hosts[@]}"; do wait_until is_connected "$host"; done
 exchange_count=0
 
 mkdir -p source/{directory,moved,replaced}{1,2}/inner
@@ -151,6 +169,20 @@ describe_files jobs/reader >expected/reader
 git -C jobs/git status --porcelain >expected/git-status
 for mount in "${mounts[@]}"; do describe_mount "${mount%/*}" "${mount#*/}" >"expected/${mount#*/}"; done
 
+has_store_marker() { has_cluster_status '.store_marker != "" and .store_error == ""'; }
+if [[ $first_binary != "$old_binary" ]]; then
+  report_step "Upgrade every node to the previous release"
+  enable_staging
+  upgrade_servers "$old_binary"
+  wait_until has_store_marker
+  for host in "${hosts[@]}"; do
+    stop_node "$host"
+    start_node "$host"
+    wait_until is_connected "$host"
+  done
+  check_mounts
+fi
+
 # This job appends through one descriptor with no sync until a write fails, and records each accepted line.
 fork_job host0 main busy
 (
@@ -165,13 +197,20 @@ fork_job host0 main busy
 ) 2>>logs/writer &
 writer_id=$!
 
+report_step "Stage a checkpoint, and lose its host"
+fork_job host2 main staged
+wait_until mount -o remount,ro cluster/store
+seq 1000 >jobs/staged/new
+describe_files jobs/staged >expected/staged
+call_host host2 unmount staged --checkpoint --json | jq -e .staged
+lost_host_id=$(call_host host2 host status --json | jq -r .host_id)
+stop_node host2
+
 report_step "Upgrade the servers"
-for server in "${servers[@]}"; do stop_node "$server"; done
-install_binary "$new_binary"
-for server in "${servers[@]}"; do start_node "$server"; done
-has_store_marker() {
-  tine cluster status --dir cluster --json | jq -e '.store_marker != "" and .store_error == ""'
-}
+upgrade_servers "$new_binary"
+wait_until has_cluster_status '.staging.pack_count > 0'
+mount -o remount,rw cluster/store
+wait_until has_cluster_status '.staging.pack_count == 0'
 wait_until has_store_marker
 for host in host0 host1; do wait_until is_connected "$host"; done
 check_mounts
@@ -182,13 +221,8 @@ ps -o pid= --ppid "${process_ids[host0]}" | xargs kill -KILL
 wait_until is_connected host0
 check_mounts
 
-if is_first_release; then
-  report_step "Replace only a worker, which must be rejected and harm nothing"
-  if call_host host0 host upgrade --binary /mnt/bin/tine 2>&3; then false; fi
-else
-  report_step "Replace only a worker"
-  call_host host1 host upgrade --binary /mnt/bin/tine
-fi
+report_step "Replace only a worker"
+call_host host1 host upgrade --binary /mnt/bin/tine
 check_mounts
 kill -0 "$writer_id"
 
@@ -203,7 +237,6 @@ wait_until test -e failpoints/restore-after-swap.reached
 
 for host in host0 host1; do
   report_step "Upgrade $host"
-  sed -i /^max_layer_reserve/d "cluster/nodes/$host/host.toml"
   stop_node "$host"
   rm -f failpoints/*
   start_node "$host"
@@ -214,6 +247,9 @@ for host in host0 host1; do
   check_exchange host0 host1
   check_exchange host1 host0
 done
+
+report_step "Remove the lost host"
+wait_until tine cluster remove-host --dir cluster "$lost_host_id"
 
 report_step "Check the interrupted restore"
 wait "$restore_id"
@@ -246,12 +282,12 @@ for mount in "${mounts[@]}" host0/busy; do
 done
 call_host host0 gc
 call_host host1 verify --all
-for name in plain limited owned restored git rescued other busy; do
+for name in plain limited owned restored git rescued other busy staged; do
   for host in host0 host1; do
     call_host "$host" fork "$name" jobs/copy --name "copy-$host-$name"
-    # Since 0.2.0 a restored file has a new mtime in its workspace's mounts, and the saved one in a fork.
+    # A restored file has a new mtime in its workspace's mounts, and the saved one in a fork.
     filter=''
-    if [[ $name == restored ]] && ! is_first_release; then filter='s/ [0-9]+\.[0-9]+ / /'; fi
+    if [[ $name == restored ]]; then filter='s/ [0-9]+\.[0-9]+ / /'; fi
     describe_files jobs/copy | sed -E "$filter" | diff <(sed -E "$filter" "expected/$name") - >&2
     if [[ $name == git ]]; then [[ $(git -C jobs/copy fsck >&2 && git -C jobs/copy log -1 --format=%s) == Unsaved ]]; fi
     call_host "$host" discard /mnt/jobs/copy

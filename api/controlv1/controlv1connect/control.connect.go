@@ -68,9 +68,18 @@ const (
 	// ControlServiceRecordStoredProcedure is the fully-qualified name of the ControlService's
 	// RecordStored RPC.
 	ControlServiceRecordStoredProcedure = "/tine.control.v1.ControlService/RecordStored"
+	// ControlServiceCheckCopiesProcedure is the fully-qualified name of the ControlService's
+	// CheckCopies RPC.
+	ControlServiceCheckCopiesProcedure = "/tine.control.v1.ControlService/CheckCopies"
 	// ControlServiceWaitForStoredProcedure is the fully-qualified name of the ControlService's
 	// WaitForStored RPC.
 	ControlServiceWaitForStoredProcedure = "/tine.control.v1.ControlService/WaitForStored"
+	// ControlServiceReportSuspectPacksProcedure is the fully-qualified name of the ControlService's
+	// ReportSuspectPacks RPC.
+	ControlServiceReportSuspectPacksProcedure = "/tine.control.v1.ControlService/ReportSuspectPacks"
+	// ControlServiceFindSuspectPacksProcedure is the fully-qualified name of the ControlService's
+	// FindSuspectPacks RPC.
+	ControlServiceFindSuspectPacksProcedure = "/tine.control.v1.ControlService/FindSuspectPacks"
 	// ControlServiceResolveProcedure is the fully-qualified name of the ControlService's Resolve RPC.
 	ControlServiceResolveProcedure = "/tine.control.v1.ControlService/Resolve"
 	// ControlServiceListCheckpointsProcedure is the fully-qualified name of the ControlService's
@@ -79,6 +88,9 @@ const (
 	// ControlServiceListWorkspacesProcedure is the fully-qualified name of the ControlService's
 	// ListWorkspaces RPC.
 	ControlServiceListWorkspacesProcedure = "/tine.control.v1.ControlService/ListWorkspaces"
+	// ControlServiceListEventsProcedure is the fully-qualified name of the ControlService's ListEvents
+	// RPC.
+	ControlServiceListEventsProcedure = "/tine.control.v1.ControlService/ListEvents"
 	// ControlServiceListRetainedProcedure is the fully-qualified name of the ControlService's
 	// ListRetained RPC.
 	ControlServiceListRetainedProcedure = "/tine.control.v1.ControlService/ListRetained"
@@ -91,11 +103,31 @@ const (
 	// ControlServiceSetOptionsProcedure is the fully-qualified name of the ControlService's SetOptions
 	// RPC.
 	ControlServiceSetOptionsProcedure = "/tine.control.v1.ControlService/SetOptions"
+	// ControlServiceGetFleetProcedure is the fully-qualified name of the ControlService's GetFleet RPC.
+	ControlServiceGetFleetProcedure = "/tine.control.v1.ControlService/GetFleet"
+	// ControlServiceBindRouteProcedure is the fully-qualified name of the ControlService's BindRoute
+	// RPC.
+	ControlServiceBindRouteProcedure = "/tine.control.v1.ControlService/BindRoute"
+	// ControlServiceFindRouteProcedure is the fully-qualified name of the ControlService's FindRoute
+	// RPC.
+	ControlServiceFindRouteProcedure = "/tine.control.v1.ControlService/FindRoute"
+	// ControlServiceRevokeTokenProcedure is the fully-qualified name of the ControlService's
+	// RevokeToken RPC.
+	ControlServiceRevokeTokenProcedure = "/tine.control.v1.ControlService/RevokeToken"
 	// ControlServiceCollectProcedure is the fully-qualified name of the ControlService's Collect RPC.
 	ControlServiceCollectProcedure = "/tine.control.v1.ControlService/Collect"
 	// ControlServiceSetCollectionProcedure is the fully-qualified name of the ControlService's
 	// SetCollection RPC.
 	ControlServiceSetCollectionProcedure = "/tine.control.v1.ControlService/SetCollection"
+	// ControlServiceSetRetentionProcedure is the fully-qualified name of the ControlService's
+	// SetRetention RPC.
+	ControlServiceSetRetentionProcedure = "/tine.control.v1.ControlService/SetRetention"
+	// ControlServiceListRetentionProcedure is the fully-qualified name of the ControlService's
+	// ListRetention RPC.
+	ControlServiceListRetentionProcedure = "/tine.control.v1.ControlService/ListRetention"
+	// ControlServicePlanRetentionProcedure is the fully-qualified name of the ControlService's
+	// PlanRetention RPC.
+	ControlServicePlanRetentionProcedure = "/tine.control.v1.ControlService/PlanRetention"
 	// ControlServiceFindProbeProcedure is the fully-qualified name of the ControlService's FindProbe
 	// RPC.
 	ControlServiceFindProbeProcedure = "/tine.control.v1.ControlService/FindProbe"
@@ -108,6 +140,9 @@ const (
 	// ControlServiceGetLeaderProcedure is the fully-qualified name of the ControlService's GetLeader
 	// RPC.
 	ControlServiceGetLeaderProcedure = "/tine.control.v1.ControlService/GetLeader"
+	// ControlServiceGetReadIndexProcedure is the fully-qualified name of the ControlService's
+	// GetReadIndex RPC.
+	ControlServiceGetReadIndexProcedure = "/tine.control.v1.ControlService/GetReadIndex"
 	// ControlServiceGetClusterStatusProcedure is the fully-qualified name of the ControlService's
 	// GetClusterStatus RPC.
 	ControlServiceGetClusterStatusProcedure = "/tine.control.v1.ControlService/GetClusterStatus"
@@ -153,19 +188,39 @@ type ControlServiceClient interface {
 	RegisterStaging(context.Context, *connect.Request[controlv1.RegisterStagingRequest]) (*connect.Response[controlv1.RegisterStagingResponse], error)
 	// RecordStored lets the servers drop their copies of packs. It is idempotent.
 	RecordStored(context.Context, *connect.Request[controlv1.RecordStoredRequest]) (*connect.Response[controlv1.RecordStoredResponse], error)
+	// CheckCopies tells a host which of its copies of staged packs it may drop.
+	CheckCopies(context.Context, *connect.Request[controlv1.CheckCopiesRequest]) (*connect.Response[controlv1.CheckCopiesResponse], error)
 	// WaitForStored has a checkpoint's staged packs flushed first, and waits for that for up to a second.
 	WaitForStored(context.Context, *connect.Request[controlv1.WaitForStoredRequest]) (*connect.Response[controlv1.WaitForStoredResponse], error)
+	// ReportSuspectPacks makes packs suspect, as the scrub does. It is idempotent.
+	ReportSuspectPacks(context.Context, *connect.Request[controlv1.ReportSuspectPacksRequest]) (*connect.Response[controlv1.ReportSuspectPacksResponse], error)
+	// FindSuspectPacks tells an import which packs it must read before it reuses them.
+	FindSuspectPacks(context.Context, *connect.Request[controlv1.FindSuspectPacksRequest]) (*connect.Response[controlv1.FindSuspectPacksResponse], error)
 	Resolve(context.Context, *connect.Request[controlv1.ResolveRequest]) (*connect.Response[controlv1.ResolveResponse], error)
 	ListCheckpoints(context.Context, *connect.Request[controlv1.ListCheckpointsRequest]) (*connect.Response[controlv1.ListCheckpointsResponse], error)
 	ListWorkspaces(context.Context, *connect.Request[controlv1.ListWorkspacesRequest]) (*connect.Response[controlv1.ListWorkspacesResponse], error)
+	// ListEvents waits up to 2 s for an event after the cursor.
+	ListEvents(context.Context, *connect.Request[controlv1.ListEventsRequest]) (*connect.Response[controlv1.ListEventsResponse], error)
 	ListRetained(context.Context, *connect.Request[controlv1.ListRetainedRequest]) (*connect.Response[controlv1.ListRetainedResponse], error)
 	// DeleteWorkspace fails with lease_held if the workspace is mounted, and permission_denied if it is protected.
 	DeleteWorkspace(context.Context, *connect.Request[controlv1.DeleteWorkspaceRequest]) (*connect.Response[controlv1.DeleteWorkspaceResponse], error)
 	DeleteMatching(context.Context, *connect.Request[controlv1.DeleteMatchingRequest]) (*connect.Response[controlv1.DeleteMatchingResponse], error)
 	SetOptions(context.Context, *connect.Request[controlv1.SetOptionsRequest]) (*connect.Response[controlv1.SetOptionsResponse], error)
+	// GetFleet tells a gateway the hosts and the revoked tokens.
+	GetFleet(context.Context, *connect.Request[controlv1.GetFleetRequest]) (*connect.Response[controlv1.GetFleetResponse], error)
+	// BindRoute records the route of a request id, unless it has one. FindRoute returns the same, and records nothing.
+	BindRoute(context.Context, *connect.Request[controlv1.RouteRequest]) (*connect.Response[controlv1.Route], error)
+	FindRoute(context.Context, *connect.Request[controlv1.RouteRequest]) (*connect.Response[controlv1.Route], error)
+	// RevokeToken is idempotent and permanent.
+	RevokeToken(context.Context, *connect.Request[controlv1.RevokeTokenRequest]) (*connect.Response[controlv1.RevokeTokenResponse], error)
 	Collect(context.Context, *connect.Request[controlv1.CollectRequest]) (*connect.Response[controlv1.CollectResponse], error)
 	// SetCollection suspends or resumes collection. A restore or recovery suspends it.
 	SetCollection(context.Context, *connect.Request[controlv1.SetCollectionRequest]) (*connect.Response[controlv1.SetCollectionResponse], error)
+	// SetRetention stores or removes a policy. The leader applies each one at once, and then every hour.
+	SetRetention(context.Context, *connect.Request[controlv1.SetRetentionRequest]) (*connect.Response[controlv1.SetRetentionResponse], error)
+	ListRetention(context.Context, *connect.Request[controlv1.ListRetentionRequest]) (*connect.Response[controlv1.ListRetentionResponse], error)
+	// PlanRetention returns one page of what a policy would release now. It changes nothing.
+	PlanRetention(context.Context, *connect.Request[controlv1.PlanRetentionRequest]) (*connect.Response[controlv1.PlanRetentionResponse], error)
 	// FindProbe looks in the leader's store for a probe that a host has written to its own, and deletes it.
 	FindProbe(context.Context, *connect.Request[controlv1.FindProbeRequest]) (*connect.Response[controlv1.FindProbeResponse], error)
 	// ClaimStore makes the claim that precedes a new catalog's first publication. It is idempotent.
@@ -173,6 +228,8 @@ type ControlServiceClient interface {
 	// ConfirmPack looks in the leader's store for a pack that a host has uploaded.
 	ConfirmPack(context.Context, *connect.Request[controlv1.ConfirmPackRequest]) (*connect.Response[controlv1.ConfirmPackResponse], error)
 	GetLeader(context.Context, *connect.Request[controlv1.GetLeaderRequest]) (*connect.Response[controlv1.GetLeaderResponse], error)
+	// GetReadIndex tells a follower what it must have applied before it serves a listing.
+	GetReadIndex(context.Context, *connect.Request[controlv1.GetReadIndexRequest]) (*connect.Response[controlv1.GetReadIndexResponse], error)
 	GetClusterStatus(context.Context, *connect.Request[controlv1.GetClusterStatusRequest]) (*connect.Response[controlv1.GetClusterStatusResponse], error)
 	// RemoveHost drops a host's leases and pins. Its id is rejected for 30 days, and its certificate name permanently
 	// unless another host id is bound to that.
@@ -278,10 +335,28 @@ func NewControlServiceClient(httpClient connect.HTTPClient, baseURL string, opts
 			connect.WithSchema(controlServiceMethods.ByName("RecordStored")),
 			connect.WithClientOptions(opts...),
 		),
+		checkCopies: connect.NewClient[controlv1.CheckCopiesRequest, controlv1.CheckCopiesResponse](
+			httpClient,
+			baseURL+ControlServiceCheckCopiesProcedure,
+			connect.WithSchema(controlServiceMethods.ByName("CheckCopies")),
+			connect.WithClientOptions(opts...),
+		),
 		waitForStored: connect.NewClient[controlv1.WaitForStoredRequest, controlv1.WaitForStoredResponse](
 			httpClient,
 			baseURL+ControlServiceWaitForStoredProcedure,
 			connect.WithSchema(controlServiceMethods.ByName("WaitForStored")),
+			connect.WithClientOptions(opts...),
+		),
+		reportSuspectPacks: connect.NewClient[controlv1.ReportSuspectPacksRequest, controlv1.ReportSuspectPacksResponse](
+			httpClient,
+			baseURL+ControlServiceReportSuspectPacksProcedure,
+			connect.WithSchema(controlServiceMethods.ByName("ReportSuspectPacks")),
+			connect.WithClientOptions(opts...),
+		),
+		findSuspectPacks: connect.NewClient[controlv1.FindSuspectPacksRequest, controlv1.FindSuspectPacksResponse](
+			httpClient,
+			baseURL+ControlServiceFindSuspectPacksProcedure,
+			connect.WithSchema(controlServiceMethods.ByName("FindSuspectPacks")),
 			connect.WithClientOptions(opts...),
 		),
 		resolve: connect.NewClient[controlv1.ResolveRequest, controlv1.ResolveResponse](
@@ -300,6 +375,12 @@ func NewControlServiceClient(httpClient connect.HTTPClient, baseURL string, opts
 			httpClient,
 			baseURL+ControlServiceListWorkspacesProcedure,
 			connect.WithSchema(controlServiceMethods.ByName("ListWorkspaces")),
+			connect.WithClientOptions(opts...),
+		),
+		listEvents: connect.NewClient[controlv1.ListEventsRequest, controlv1.ListEventsResponse](
+			httpClient,
+			baseURL+ControlServiceListEventsProcedure,
+			connect.WithSchema(controlServiceMethods.ByName("ListEvents")),
 			connect.WithClientOptions(opts...),
 		),
 		listRetained: connect.NewClient[controlv1.ListRetainedRequest, controlv1.ListRetainedResponse](
@@ -326,6 +407,30 @@ func NewControlServiceClient(httpClient connect.HTTPClient, baseURL string, opts
 			connect.WithSchema(controlServiceMethods.ByName("SetOptions")),
 			connect.WithClientOptions(opts...),
 		),
+		getFleet: connect.NewClient[controlv1.GetFleetRequest, controlv1.GetFleetResponse](
+			httpClient,
+			baseURL+ControlServiceGetFleetProcedure,
+			connect.WithSchema(controlServiceMethods.ByName("GetFleet")),
+			connect.WithClientOptions(opts...),
+		),
+		bindRoute: connect.NewClient[controlv1.RouteRequest, controlv1.Route](
+			httpClient,
+			baseURL+ControlServiceBindRouteProcedure,
+			connect.WithSchema(controlServiceMethods.ByName("BindRoute")),
+			connect.WithClientOptions(opts...),
+		),
+		findRoute: connect.NewClient[controlv1.RouteRequest, controlv1.Route](
+			httpClient,
+			baseURL+ControlServiceFindRouteProcedure,
+			connect.WithSchema(controlServiceMethods.ByName("FindRoute")),
+			connect.WithClientOptions(opts...),
+		),
+		revokeToken: connect.NewClient[controlv1.RevokeTokenRequest, controlv1.RevokeTokenResponse](
+			httpClient,
+			baseURL+ControlServiceRevokeTokenProcedure,
+			connect.WithSchema(controlServiceMethods.ByName("RevokeToken")),
+			connect.WithClientOptions(opts...),
+		),
 		collect: connect.NewClient[controlv1.CollectRequest, controlv1.CollectResponse](
 			httpClient,
 			baseURL+ControlServiceCollectProcedure,
@@ -336,6 +441,24 @@ func NewControlServiceClient(httpClient connect.HTTPClient, baseURL string, opts
 			httpClient,
 			baseURL+ControlServiceSetCollectionProcedure,
 			connect.WithSchema(controlServiceMethods.ByName("SetCollection")),
+			connect.WithClientOptions(opts...),
+		),
+		setRetention: connect.NewClient[controlv1.SetRetentionRequest, controlv1.SetRetentionResponse](
+			httpClient,
+			baseURL+ControlServiceSetRetentionProcedure,
+			connect.WithSchema(controlServiceMethods.ByName("SetRetention")),
+			connect.WithClientOptions(opts...),
+		),
+		listRetention: connect.NewClient[controlv1.ListRetentionRequest, controlv1.ListRetentionResponse](
+			httpClient,
+			baseURL+ControlServiceListRetentionProcedure,
+			connect.WithSchema(controlServiceMethods.ByName("ListRetention")),
+			connect.WithClientOptions(opts...),
+		),
+		planRetention: connect.NewClient[controlv1.PlanRetentionRequest, controlv1.PlanRetentionResponse](
+			httpClient,
+			baseURL+ControlServicePlanRetentionProcedure,
+			connect.WithSchema(controlServiceMethods.ByName("PlanRetention")),
 			connect.WithClientOptions(opts...),
 		),
 		findProbe: connect.NewClient[controlv1.FindProbeRequest, controlv1.FindProbeResponse](
@@ -360,6 +483,12 @@ func NewControlServiceClient(httpClient connect.HTTPClient, baseURL string, opts
 			httpClient,
 			baseURL+ControlServiceGetLeaderProcedure,
 			connect.WithSchema(controlServiceMethods.ByName("GetLeader")),
+			connect.WithClientOptions(opts...),
+		),
+		getReadIndex: connect.NewClient[controlv1.GetReadIndexRequest, controlv1.GetReadIndexResponse](
+			httpClient,
+			baseURL+ControlServiceGetReadIndexProcedure,
+			connect.WithSchema(controlServiceMethods.ByName("GetReadIndex")),
 			connect.WithClientOptions(opts...),
 		),
 		getClusterStatus: connect.NewClient[controlv1.GetClusterStatusRequest, controlv1.GetClusterStatusResponse](
@@ -397,39 +526,51 @@ func NewControlServiceClient(httpClient connect.HTTPClient, baseURL string, opts
 
 // controlServiceClient implements ControlServiceClient.
 type controlServiceClient struct {
-	renew             *connect.Client[controlv1.RenewRequest, controlv1.RenewResponse]
-	reconcile         *connect.Client[controlv1.ReconcileRequest, controlv1.ReconcileResponse]
-	fork              *connect.Client[controlv1.ForkRequest, controlv1.ForkResponse]
-	acquire           *connect.Client[controlv1.AcquireRequest, controlv1.AcquireResponse]
-	pin               *connect.Client[controlv1.PinRequest, controlv1.PinResponse]
-	activate          *connect.Client[controlv1.ActivateRequest, controlv1.ActivateResponse]
-	release           *connect.Client[controlv1.ReleaseRequest, controlv1.ReleaseResponse]
-	publish           *connect.Client[controlv1.PublishRequest, controlv1.PublishResponse]
-	retainHead        *connect.Client[controlv1.RetainHeadRequest, controlv1.RetainHeadResponse]
-	confirmLease      *connect.Client[controlv1.ConfirmLeaseRequest, controlv1.ConfirmLeaseResponse]
-	confirmCheckpoint *connect.Client[controlv1.ConfirmCheckpointRequest, controlv1.ConfirmCheckpointResponse]
-	lookupRequest     *connect.Client[controlv1.LookupRequestRequest, controlv1.LookupRequestResponse]
-	registerStaging   *connect.Client[controlv1.RegisterStagingRequest, controlv1.RegisterStagingResponse]
-	recordStored      *connect.Client[controlv1.RecordStoredRequest, controlv1.RecordStoredResponse]
-	waitForStored     *connect.Client[controlv1.WaitForStoredRequest, controlv1.WaitForStoredResponse]
-	resolve           *connect.Client[controlv1.ResolveRequest, controlv1.ResolveResponse]
-	listCheckpoints   *connect.Client[controlv1.ListCheckpointsRequest, controlv1.ListCheckpointsResponse]
-	listWorkspaces    *connect.Client[controlv1.ListWorkspacesRequest, controlv1.ListWorkspacesResponse]
-	listRetained      *connect.Client[controlv1.ListRetainedRequest, controlv1.ListRetainedResponse]
-	deleteWorkspace   *connect.Client[controlv1.DeleteWorkspaceRequest, controlv1.DeleteWorkspaceResponse]
-	deleteMatching    *connect.Client[controlv1.DeleteMatchingRequest, controlv1.DeleteMatchingResponse]
-	setOptions        *connect.Client[controlv1.SetOptionsRequest, controlv1.SetOptionsResponse]
-	collect           *connect.Client[controlv1.CollectRequest, controlv1.CollectResponse]
-	setCollection     *connect.Client[controlv1.SetCollectionRequest, controlv1.SetCollectionResponse]
-	findProbe         *connect.Client[controlv1.FindProbeRequest, controlv1.FindProbeResponse]
-	claimStore        *connect.Client[controlv1.ClaimStoreRequest, controlv1.ClaimStoreResponse]
-	confirmPack       *connect.Client[controlv1.ConfirmPackRequest, controlv1.ConfirmPackResponse]
-	getLeader         *connect.Client[controlv1.GetLeaderRequest, controlv1.GetLeaderResponse]
-	getClusterStatus  *connect.Client[controlv1.GetClusterStatusRequest, controlv1.GetClusterStatusResponse]
-	removeHost        *connect.Client[controlv1.RemoveHostRequest, controlv1.RemoveHostResponse]
-	addServer         *connect.Client[controlv1.AddServerRequest, controlv1.AddServerResponse]
-	removeServer      *connect.Client[controlv1.RemoveServerRequest, controlv1.RemoveServerResponse]
-	backup            *connect.Client[controlv1.BackupRequest, controlv1.BackupResponse]
+	renew              *connect.Client[controlv1.RenewRequest, controlv1.RenewResponse]
+	reconcile          *connect.Client[controlv1.ReconcileRequest, controlv1.ReconcileResponse]
+	fork               *connect.Client[controlv1.ForkRequest, controlv1.ForkResponse]
+	acquire            *connect.Client[controlv1.AcquireRequest, controlv1.AcquireResponse]
+	pin                *connect.Client[controlv1.PinRequest, controlv1.PinResponse]
+	activate           *connect.Client[controlv1.ActivateRequest, controlv1.ActivateResponse]
+	release            *connect.Client[controlv1.ReleaseRequest, controlv1.ReleaseResponse]
+	publish            *connect.Client[controlv1.PublishRequest, controlv1.PublishResponse]
+	retainHead         *connect.Client[controlv1.RetainHeadRequest, controlv1.RetainHeadResponse]
+	confirmLease       *connect.Client[controlv1.ConfirmLeaseRequest, controlv1.ConfirmLeaseResponse]
+	confirmCheckpoint  *connect.Client[controlv1.ConfirmCheckpointRequest, controlv1.ConfirmCheckpointResponse]
+	lookupRequest      *connect.Client[controlv1.LookupRequestRequest, controlv1.LookupRequestResponse]
+	registerStaging    *connect.Client[controlv1.RegisterStagingRequest, controlv1.RegisterStagingResponse]
+	recordStored       *connect.Client[controlv1.RecordStoredRequest, controlv1.RecordStoredResponse]
+	checkCopies        *connect.Client[controlv1.CheckCopiesRequest, controlv1.CheckCopiesResponse]
+	waitForStored      *connect.Client[controlv1.WaitForStoredRequest, controlv1.WaitForStoredResponse]
+	reportSuspectPacks *connect.Client[controlv1.ReportSuspectPacksRequest, controlv1.ReportSuspectPacksResponse]
+	findSuspectPacks   *connect.Client[controlv1.FindSuspectPacksRequest, controlv1.FindSuspectPacksResponse]
+	resolve            *connect.Client[controlv1.ResolveRequest, controlv1.ResolveResponse]
+	listCheckpoints    *connect.Client[controlv1.ListCheckpointsRequest, controlv1.ListCheckpointsResponse]
+	listWorkspaces     *connect.Client[controlv1.ListWorkspacesRequest, controlv1.ListWorkspacesResponse]
+	listEvents         *connect.Client[controlv1.ListEventsRequest, controlv1.ListEventsResponse]
+	listRetained       *connect.Client[controlv1.ListRetainedRequest, controlv1.ListRetainedResponse]
+	deleteWorkspace    *connect.Client[controlv1.DeleteWorkspaceRequest, controlv1.DeleteWorkspaceResponse]
+	deleteMatching     *connect.Client[controlv1.DeleteMatchingRequest, controlv1.DeleteMatchingResponse]
+	setOptions         *connect.Client[controlv1.SetOptionsRequest, controlv1.SetOptionsResponse]
+	getFleet           *connect.Client[controlv1.GetFleetRequest, controlv1.GetFleetResponse]
+	bindRoute          *connect.Client[controlv1.RouteRequest, controlv1.Route]
+	findRoute          *connect.Client[controlv1.RouteRequest, controlv1.Route]
+	revokeToken        *connect.Client[controlv1.RevokeTokenRequest, controlv1.RevokeTokenResponse]
+	collect            *connect.Client[controlv1.CollectRequest, controlv1.CollectResponse]
+	setCollection      *connect.Client[controlv1.SetCollectionRequest, controlv1.SetCollectionResponse]
+	setRetention       *connect.Client[controlv1.SetRetentionRequest, controlv1.SetRetentionResponse]
+	listRetention      *connect.Client[controlv1.ListRetentionRequest, controlv1.ListRetentionResponse]
+	planRetention      *connect.Client[controlv1.PlanRetentionRequest, controlv1.PlanRetentionResponse]
+	findProbe          *connect.Client[controlv1.FindProbeRequest, controlv1.FindProbeResponse]
+	claimStore         *connect.Client[controlv1.ClaimStoreRequest, controlv1.ClaimStoreResponse]
+	confirmPack        *connect.Client[controlv1.ConfirmPackRequest, controlv1.ConfirmPackResponse]
+	getLeader          *connect.Client[controlv1.GetLeaderRequest, controlv1.GetLeaderResponse]
+	getReadIndex       *connect.Client[controlv1.GetReadIndexRequest, controlv1.GetReadIndexResponse]
+	getClusterStatus   *connect.Client[controlv1.GetClusterStatusRequest, controlv1.GetClusterStatusResponse]
+	removeHost         *connect.Client[controlv1.RemoveHostRequest, controlv1.RemoveHostResponse]
+	addServer          *connect.Client[controlv1.AddServerRequest, controlv1.AddServerResponse]
+	removeServer       *connect.Client[controlv1.RemoveServerRequest, controlv1.RemoveServerResponse]
+	backup             *connect.Client[controlv1.BackupRequest, controlv1.BackupResponse]
 }
 
 // Renew calls tine.control.v1.ControlService.Renew.
@@ -502,9 +643,24 @@ func (c *controlServiceClient) RecordStored(ctx context.Context, req *connect.Re
 	return c.recordStored.CallUnary(ctx, req)
 }
 
+// CheckCopies calls tine.control.v1.ControlService.CheckCopies.
+func (c *controlServiceClient) CheckCopies(ctx context.Context, req *connect.Request[controlv1.CheckCopiesRequest]) (*connect.Response[controlv1.CheckCopiesResponse], error) {
+	return c.checkCopies.CallUnary(ctx, req)
+}
+
 // WaitForStored calls tine.control.v1.ControlService.WaitForStored.
 func (c *controlServiceClient) WaitForStored(ctx context.Context, req *connect.Request[controlv1.WaitForStoredRequest]) (*connect.Response[controlv1.WaitForStoredResponse], error) {
 	return c.waitForStored.CallUnary(ctx, req)
+}
+
+// ReportSuspectPacks calls tine.control.v1.ControlService.ReportSuspectPacks.
+func (c *controlServiceClient) ReportSuspectPacks(ctx context.Context, req *connect.Request[controlv1.ReportSuspectPacksRequest]) (*connect.Response[controlv1.ReportSuspectPacksResponse], error) {
+	return c.reportSuspectPacks.CallUnary(ctx, req)
+}
+
+// FindSuspectPacks calls tine.control.v1.ControlService.FindSuspectPacks.
+func (c *controlServiceClient) FindSuspectPacks(ctx context.Context, req *connect.Request[controlv1.FindSuspectPacksRequest]) (*connect.Response[controlv1.FindSuspectPacksResponse], error) {
+	return c.findSuspectPacks.CallUnary(ctx, req)
 }
 
 // Resolve calls tine.control.v1.ControlService.Resolve.
@@ -520,6 +676,11 @@ func (c *controlServiceClient) ListCheckpoints(ctx context.Context, req *connect
 // ListWorkspaces calls tine.control.v1.ControlService.ListWorkspaces.
 func (c *controlServiceClient) ListWorkspaces(ctx context.Context, req *connect.Request[controlv1.ListWorkspacesRequest]) (*connect.Response[controlv1.ListWorkspacesResponse], error) {
 	return c.listWorkspaces.CallUnary(ctx, req)
+}
+
+// ListEvents calls tine.control.v1.ControlService.ListEvents.
+func (c *controlServiceClient) ListEvents(ctx context.Context, req *connect.Request[controlv1.ListEventsRequest]) (*connect.Response[controlv1.ListEventsResponse], error) {
+	return c.listEvents.CallUnary(ctx, req)
 }
 
 // ListRetained calls tine.control.v1.ControlService.ListRetained.
@@ -542,6 +703,26 @@ func (c *controlServiceClient) SetOptions(ctx context.Context, req *connect.Requ
 	return c.setOptions.CallUnary(ctx, req)
 }
 
+// GetFleet calls tine.control.v1.ControlService.GetFleet.
+func (c *controlServiceClient) GetFleet(ctx context.Context, req *connect.Request[controlv1.GetFleetRequest]) (*connect.Response[controlv1.GetFleetResponse], error) {
+	return c.getFleet.CallUnary(ctx, req)
+}
+
+// BindRoute calls tine.control.v1.ControlService.BindRoute.
+func (c *controlServiceClient) BindRoute(ctx context.Context, req *connect.Request[controlv1.RouteRequest]) (*connect.Response[controlv1.Route], error) {
+	return c.bindRoute.CallUnary(ctx, req)
+}
+
+// FindRoute calls tine.control.v1.ControlService.FindRoute.
+func (c *controlServiceClient) FindRoute(ctx context.Context, req *connect.Request[controlv1.RouteRequest]) (*connect.Response[controlv1.Route], error) {
+	return c.findRoute.CallUnary(ctx, req)
+}
+
+// RevokeToken calls tine.control.v1.ControlService.RevokeToken.
+func (c *controlServiceClient) RevokeToken(ctx context.Context, req *connect.Request[controlv1.RevokeTokenRequest]) (*connect.Response[controlv1.RevokeTokenResponse], error) {
+	return c.revokeToken.CallUnary(ctx, req)
+}
+
 // Collect calls tine.control.v1.ControlService.Collect.
 func (c *controlServiceClient) Collect(ctx context.Context, req *connect.Request[controlv1.CollectRequest]) (*connect.Response[controlv1.CollectResponse], error) {
 	return c.collect.CallUnary(ctx, req)
@@ -550,6 +731,21 @@ func (c *controlServiceClient) Collect(ctx context.Context, req *connect.Request
 // SetCollection calls tine.control.v1.ControlService.SetCollection.
 func (c *controlServiceClient) SetCollection(ctx context.Context, req *connect.Request[controlv1.SetCollectionRequest]) (*connect.Response[controlv1.SetCollectionResponse], error) {
 	return c.setCollection.CallUnary(ctx, req)
+}
+
+// SetRetention calls tine.control.v1.ControlService.SetRetention.
+func (c *controlServiceClient) SetRetention(ctx context.Context, req *connect.Request[controlv1.SetRetentionRequest]) (*connect.Response[controlv1.SetRetentionResponse], error) {
+	return c.setRetention.CallUnary(ctx, req)
+}
+
+// ListRetention calls tine.control.v1.ControlService.ListRetention.
+func (c *controlServiceClient) ListRetention(ctx context.Context, req *connect.Request[controlv1.ListRetentionRequest]) (*connect.Response[controlv1.ListRetentionResponse], error) {
+	return c.listRetention.CallUnary(ctx, req)
+}
+
+// PlanRetention calls tine.control.v1.ControlService.PlanRetention.
+func (c *controlServiceClient) PlanRetention(ctx context.Context, req *connect.Request[controlv1.PlanRetentionRequest]) (*connect.Response[controlv1.PlanRetentionResponse], error) {
+	return c.planRetention.CallUnary(ctx, req)
 }
 
 // FindProbe calls tine.control.v1.ControlService.FindProbe.
@@ -570,6 +766,11 @@ func (c *controlServiceClient) ConfirmPack(ctx context.Context, req *connect.Req
 // GetLeader calls tine.control.v1.ControlService.GetLeader.
 func (c *controlServiceClient) GetLeader(ctx context.Context, req *connect.Request[controlv1.GetLeaderRequest]) (*connect.Response[controlv1.GetLeaderResponse], error) {
 	return c.getLeader.CallUnary(ctx, req)
+}
+
+// GetReadIndex calls tine.control.v1.ControlService.GetReadIndex.
+func (c *controlServiceClient) GetReadIndex(ctx context.Context, req *connect.Request[controlv1.GetReadIndexRequest]) (*connect.Response[controlv1.GetReadIndexResponse], error) {
+	return c.getReadIndex.CallUnary(ctx, req)
 }
 
 // GetClusterStatus calls tine.control.v1.ControlService.GetClusterStatus.
@@ -626,19 +827,39 @@ type ControlServiceHandler interface {
 	RegisterStaging(context.Context, *connect.Request[controlv1.RegisterStagingRequest]) (*connect.Response[controlv1.RegisterStagingResponse], error)
 	// RecordStored lets the servers drop their copies of packs. It is idempotent.
 	RecordStored(context.Context, *connect.Request[controlv1.RecordStoredRequest]) (*connect.Response[controlv1.RecordStoredResponse], error)
+	// CheckCopies tells a host which of its copies of staged packs it may drop.
+	CheckCopies(context.Context, *connect.Request[controlv1.CheckCopiesRequest]) (*connect.Response[controlv1.CheckCopiesResponse], error)
 	// WaitForStored has a checkpoint's staged packs flushed first, and waits for that for up to a second.
 	WaitForStored(context.Context, *connect.Request[controlv1.WaitForStoredRequest]) (*connect.Response[controlv1.WaitForStoredResponse], error)
+	// ReportSuspectPacks makes packs suspect, as the scrub does. It is idempotent.
+	ReportSuspectPacks(context.Context, *connect.Request[controlv1.ReportSuspectPacksRequest]) (*connect.Response[controlv1.ReportSuspectPacksResponse], error)
+	// FindSuspectPacks tells an import which packs it must read before it reuses them.
+	FindSuspectPacks(context.Context, *connect.Request[controlv1.FindSuspectPacksRequest]) (*connect.Response[controlv1.FindSuspectPacksResponse], error)
 	Resolve(context.Context, *connect.Request[controlv1.ResolveRequest]) (*connect.Response[controlv1.ResolveResponse], error)
 	ListCheckpoints(context.Context, *connect.Request[controlv1.ListCheckpointsRequest]) (*connect.Response[controlv1.ListCheckpointsResponse], error)
 	ListWorkspaces(context.Context, *connect.Request[controlv1.ListWorkspacesRequest]) (*connect.Response[controlv1.ListWorkspacesResponse], error)
+	// ListEvents waits up to 2 s for an event after the cursor.
+	ListEvents(context.Context, *connect.Request[controlv1.ListEventsRequest]) (*connect.Response[controlv1.ListEventsResponse], error)
 	ListRetained(context.Context, *connect.Request[controlv1.ListRetainedRequest]) (*connect.Response[controlv1.ListRetainedResponse], error)
 	// DeleteWorkspace fails with lease_held if the workspace is mounted, and permission_denied if it is protected.
 	DeleteWorkspace(context.Context, *connect.Request[controlv1.DeleteWorkspaceRequest]) (*connect.Response[controlv1.DeleteWorkspaceResponse], error)
 	DeleteMatching(context.Context, *connect.Request[controlv1.DeleteMatchingRequest]) (*connect.Response[controlv1.DeleteMatchingResponse], error)
 	SetOptions(context.Context, *connect.Request[controlv1.SetOptionsRequest]) (*connect.Response[controlv1.SetOptionsResponse], error)
+	// GetFleet tells a gateway the hosts and the revoked tokens.
+	GetFleet(context.Context, *connect.Request[controlv1.GetFleetRequest]) (*connect.Response[controlv1.GetFleetResponse], error)
+	// BindRoute records the route of a request id, unless it has one. FindRoute returns the same, and records nothing.
+	BindRoute(context.Context, *connect.Request[controlv1.RouteRequest]) (*connect.Response[controlv1.Route], error)
+	FindRoute(context.Context, *connect.Request[controlv1.RouteRequest]) (*connect.Response[controlv1.Route], error)
+	// RevokeToken is idempotent and permanent.
+	RevokeToken(context.Context, *connect.Request[controlv1.RevokeTokenRequest]) (*connect.Response[controlv1.RevokeTokenResponse], error)
 	Collect(context.Context, *connect.Request[controlv1.CollectRequest]) (*connect.Response[controlv1.CollectResponse], error)
 	// SetCollection suspends or resumes collection. A restore or recovery suspends it.
 	SetCollection(context.Context, *connect.Request[controlv1.SetCollectionRequest]) (*connect.Response[controlv1.SetCollectionResponse], error)
+	// SetRetention stores or removes a policy. The leader applies each one at once, and then every hour.
+	SetRetention(context.Context, *connect.Request[controlv1.SetRetentionRequest]) (*connect.Response[controlv1.SetRetentionResponse], error)
+	ListRetention(context.Context, *connect.Request[controlv1.ListRetentionRequest]) (*connect.Response[controlv1.ListRetentionResponse], error)
+	// PlanRetention returns one page of what a policy would release now. It changes nothing.
+	PlanRetention(context.Context, *connect.Request[controlv1.PlanRetentionRequest]) (*connect.Response[controlv1.PlanRetentionResponse], error)
 	// FindProbe looks in the leader's store for a probe that a host has written to its own, and deletes it.
 	FindProbe(context.Context, *connect.Request[controlv1.FindProbeRequest]) (*connect.Response[controlv1.FindProbeResponse], error)
 	// ClaimStore makes the claim that precedes a new catalog's first publication. It is idempotent.
@@ -646,6 +867,8 @@ type ControlServiceHandler interface {
 	// ConfirmPack looks in the leader's store for a pack that a host has uploaded.
 	ConfirmPack(context.Context, *connect.Request[controlv1.ConfirmPackRequest]) (*connect.Response[controlv1.ConfirmPackResponse], error)
 	GetLeader(context.Context, *connect.Request[controlv1.GetLeaderRequest]) (*connect.Response[controlv1.GetLeaderResponse], error)
+	// GetReadIndex tells a follower what it must have applied before it serves a listing.
+	GetReadIndex(context.Context, *connect.Request[controlv1.GetReadIndexRequest]) (*connect.Response[controlv1.GetReadIndexResponse], error)
 	GetClusterStatus(context.Context, *connect.Request[controlv1.GetClusterStatusRequest]) (*connect.Response[controlv1.GetClusterStatusResponse], error)
 	// RemoveHost drops a host's leases and pins. Its id is rejected for 30 days, and its certificate name permanently
 	// unless another host id is bound to that.
@@ -747,10 +970,28 @@ func NewControlServiceHandler(svc ControlServiceHandler, opts ...connect.Handler
 		connect.WithSchema(controlServiceMethods.ByName("RecordStored")),
 		connect.WithHandlerOptions(opts...),
 	)
+	controlServiceCheckCopiesHandler := connect.NewUnaryHandler(
+		ControlServiceCheckCopiesProcedure,
+		svc.CheckCopies,
+		connect.WithSchema(controlServiceMethods.ByName("CheckCopies")),
+		connect.WithHandlerOptions(opts...),
+	)
 	controlServiceWaitForStoredHandler := connect.NewUnaryHandler(
 		ControlServiceWaitForStoredProcedure,
 		svc.WaitForStored,
 		connect.WithSchema(controlServiceMethods.ByName("WaitForStored")),
+		connect.WithHandlerOptions(opts...),
+	)
+	controlServiceReportSuspectPacksHandler := connect.NewUnaryHandler(
+		ControlServiceReportSuspectPacksProcedure,
+		svc.ReportSuspectPacks,
+		connect.WithSchema(controlServiceMethods.ByName("ReportSuspectPacks")),
+		connect.WithHandlerOptions(opts...),
+	)
+	controlServiceFindSuspectPacksHandler := connect.NewUnaryHandler(
+		ControlServiceFindSuspectPacksProcedure,
+		svc.FindSuspectPacks,
+		connect.WithSchema(controlServiceMethods.ByName("FindSuspectPacks")),
 		connect.WithHandlerOptions(opts...),
 	)
 	controlServiceResolveHandler := connect.NewUnaryHandler(
@@ -769,6 +1010,12 @@ func NewControlServiceHandler(svc ControlServiceHandler, opts ...connect.Handler
 		ControlServiceListWorkspacesProcedure,
 		svc.ListWorkspaces,
 		connect.WithSchema(controlServiceMethods.ByName("ListWorkspaces")),
+		connect.WithHandlerOptions(opts...),
+	)
+	controlServiceListEventsHandler := connect.NewUnaryHandler(
+		ControlServiceListEventsProcedure,
+		svc.ListEvents,
+		connect.WithSchema(controlServiceMethods.ByName("ListEvents")),
 		connect.WithHandlerOptions(opts...),
 	)
 	controlServiceListRetainedHandler := connect.NewUnaryHandler(
@@ -795,6 +1042,30 @@ func NewControlServiceHandler(svc ControlServiceHandler, opts ...connect.Handler
 		connect.WithSchema(controlServiceMethods.ByName("SetOptions")),
 		connect.WithHandlerOptions(opts...),
 	)
+	controlServiceGetFleetHandler := connect.NewUnaryHandler(
+		ControlServiceGetFleetProcedure,
+		svc.GetFleet,
+		connect.WithSchema(controlServiceMethods.ByName("GetFleet")),
+		connect.WithHandlerOptions(opts...),
+	)
+	controlServiceBindRouteHandler := connect.NewUnaryHandler(
+		ControlServiceBindRouteProcedure,
+		svc.BindRoute,
+		connect.WithSchema(controlServiceMethods.ByName("BindRoute")),
+		connect.WithHandlerOptions(opts...),
+	)
+	controlServiceFindRouteHandler := connect.NewUnaryHandler(
+		ControlServiceFindRouteProcedure,
+		svc.FindRoute,
+		connect.WithSchema(controlServiceMethods.ByName("FindRoute")),
+		connect.WithHandlerOptions(opts...),
+	)
+	controlServiceRevokeTokenHandler := connect.NewUnaryHandler(
+		ControlServiceRevokeTokenProcedure,
+		svc.RevokeToken,
+		connect.WithSchema(controlServiceMethods.ByName("RevokeToken")),
+		connect.WithHandlerOptions(opts...),
+	)
 	controlServiceCollectHandler := connect.NewUnaryHandler(
 		ControlServiceCollectProcedure,
 		svc.Collect,
@@ -805,6 +1076,24 @@ func NewControlServiceHandler(svc ControlServiceHandler, opts ...connect.Handler
 		ControlServiceSetCollectionProcedure,
 		svc.SetCollection,
 		connect.WithSchema(controlServiceMethods.ByName("SetCollection")),
+		connect.WithHandlerOptions(opts...),
+	)
+	controlServiceSetRetentionHandler := connect.NewUnaryHandler(
+		ControlServiceSetRetentionProcedure,
+		svc.SetRetention,
+		connect.WithSchema(controlServiceMethods.ByName("SetRetention")),
+		connect.WithHandlerOptions(opts...),
+	)
+	controlServiceListRetentionHandler := connect.NewUnaryHandler(
+		ControlServiceListRetentionProcedure,
+		svc.ListRetention,
+		connect.WithSchema(controlServiceMethods.ByName("ListRetention")),
+		connect.WithHandlerOptions(opts...),
+	)
+	controlServicePlanRetentionHandler := connect.NewUnaryHandler(
+		ControlServicePlanRetentionProcedure,
+		svc.PlanRetention,
+		connect.WithSchema(controlServiceMethods.ByName("PlanRetention")),
 		connect.WithHandlerOptions(opts...),
 	)
 	controlServiceFindProbeHandler := connect.NewUnaryHandler(
@@ -829,6 +1118,12 @@ func NewControlServiceHandler(svc ControlServiceHandler, opts ...connect.Handler
 		ControlServiceGetLeaderProcedure,
 		svc.GetLeader,
 		connect.WithSchema(controlServiceMethods.ByName("GetLeader")),
+		connect.WithHandlerOptions(opts...),
+	)
+	controlServiceGetReadIndexHandler := connect.NewUnaryHandler(
+		ControlServiceGetReadIndexProcedure,
+		svc.GetReadIndex,
+		connect.WithSchema(controlServiceMethods.ByName("GetReadIndex")),
 		connect.WithHandlerOptions(opts...),
 	)
 	controlServiceGetClusterStatusHandler := connect.NewUnaryHandler(
@@ -891,14 +1186,22 @@ func NewControlServiceHandler(svc ControlServiceHandler, opts ...connect.Handler
 			controlServiceRegisterStagingHandler.ServeHTTP(w, r)
 		case ControlServiceRecordStoredProcedure:
 			controlServiceRecordStoredHandler.ServeHTTP(w, r)
+		case ControlServiceCheckCopiesProcedure:
+			controlServiceCheckCopiesHandler.ServeHTTP(w, r)
 		case ControlServiceWaitForStoredProcedure:
 			controlServiceWaitForStoredHandler.ServeHTTP(w, r)
+		case ControlServiceReportSuspectPacksProcedure:
+			controlServiceReportSuspectPacksHandler.ServeHTTP(w, r)
+		case ControlServiceFindSuspectPacksProcedure:
+			controlServiceFindSuspectPacksHandler.ServeHTTP(w, r)
 		case ControlServiceResolveProcedure:
 			controlServiceResolveHandler.ServeHTTP(w, r)
 		case ControlServiceListCheckpointsProcedure:
 			controlServiceListCheckpointsHandler.ServeHTTP(w, r)
 		case ControlServiceListWorkspacesProcedure:
 			controlServiceListWorkspacesHandler.ServeHTTP(w, r)
+		case ControlServiceListEventsProcedure:
+			controlServiceListEventsHandler.ServeHTTP(w, r)
 		case ControlServiceListRetainedProcedure:
 			controlServiceListRetainedHandler.ServeHTTP(w, r)
 		case ControlServiceDeleteWorkspaceProcedure:
@@ -907,10 +1210,24 @@ func NewControlServiceHandler(svc ControlServiceHandler, opts ...connect.Handler
 			controlServiceDeleteMatchingHandler.ServeHTTP(w, r)
 		case ControlServiceSetOptionsProcedure:
 			controlServiceSetOptionsHandler.ServeHTTP(w, r)
+		case ControlServiceGetFleetProcedure:
+			controlServiceGetFleetHandler.ServeHTTP(w, r)
+		case ControlServiceBindRouteProcedure:
+			controlServiceBindRouteHandler.ServeHTTP(w, r)
+		case ControlServiceFindRouteProcedure:
+			controlServiceFindRouteHandler.ServeHTTP(w, r)
+		case ControlServiceRevokeTokenProcedure:
+			controlServiceRevokeTokenHandler.ServeHTTP(w, r)
 		case ControlServiceCollectProcedure:
 			controlServiceCollectHandler.ServeHTTP(w, r)
 		case ControlServiceSetCollectionProcedure:
 			controlServiceSetCollectionHandler.ServeHTTP(w, r)
+		case ControlServiceSetRetentionProcedure:
+			controlServiceSetRetentionHandler.ServeHTTP(w, r)
+		case ControlServiceListRetentionProcedure:
+			controlServiceListRetentionHandler.ServeHTTP(w, r)
+		case ControlServicePlanRetentionProcedure:
+			controlServicePlanRetentionHandler.ServeHTTP(w, r)
 		case ControlServiceFindProbeProcedure:
 			controlServiceFindProbeHandler.ServeHTTP(w, r)
 		case ControlServiceClaimStoreProcedure:
@@ -919,6 +1236,8 @@ func NewControlServiceHandler(svc ControlServiceHandler, opts ...connect.Handler
 			controlServiceConfirmPackHandler.ServeHTTP(w, r)
 		case ControlServiceGetLeaderProcedure:
 			controlServiceGetLeaderHandler.ServeHTTP(w, r)
+		case ControlServiceGetReadIndexProcedure:
+			controlServiceGetReadIndexHandler.ServeHTTP(w, r)
 		case ControlServiceGetClusterStatusProcedure:
 			controlServiceGetClusterStatusHandler.ServeHTTP(w, r)
 		case ControlServiceRemoveHostProcedure:
@@ -994,8 +1313,20 @@ func (UnimplementedControlServiceHandler) RecordStored(context.Context, *connect
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("tine.control.v1.ControlService.RecordStored is not implemented"))
 }
 
+func (UnimplementedControlServiceHandler) CheckCopies(context.Context, *connect.Request[controlv1.CheckCopiesRequest]) (*connect.Response[controlv1.CheckCopiesResponse], error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("tine.control.v1.ControlService.CheckCopies is not implemented"))
+}
+
 func (UnimplementedControlServiceHandler) WaitForStored(context.Context, *connect.Request[controlv1.WaitForStoredRequest]) (*connect.Response[controlv1.WaitForStoredResponse], error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("tine.control.v1.ControlService.WaitForStored is not implemented"))
+}
+
+func (UnimplementedControlServiceHandler) ReportSuspectPacks(context.Context, *connect.Request[controlv1.ReportSuspectPacksRequest]) (*connect.Response[controlv1.ReportSuspectPacksResponse], error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("tine.control.v1.ControlService.ReportSuspectPacks is not implemented"))
+}
+
+func (UnimplementedControlServiceHandler) FindSuspectPacks(context.Context, *connect.Request[controlv1.FindSuspectPacksRequest]) (*connect.Response[controlv1.FindSuspectPacksResponse], error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("tine.control.v1.ControlService.FindSuspectPacks is not implemented"))
 }
 
 func (UnimplementedControlServiceHandler) Resolve(context.Context, *connect.Request[controlv1.ResolveRequest]) (*connect.Response[controlv1.ResolveResponse], error) {
@@ -1008,6 +1339,10 @@ func (UnimplementedControlServiceHandler) ListCheckpoints(context.Context, *conn
 
 func (UnimplementedControlServiceHandler) ListWorkspaces(context.Context, *connect.Request[controlv1.ListWorkspacesRequest]) (*connect.Response[controlv1.ListWorkspacesResponse], error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("tine.control.v1.ControlService.ListWorkspaces is not implemented"))
+}
+
+func (UnimplementedControlServiceHandler) ListEvents(context.Context, *connect.Request[controlv1.ListEventsRequest]) (*connect.Response[controlv1.ListEventsResponse], error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("tine.control.v1.ControlService.ListEvents is not implemented"))
 }
 
 func (UnimplementedControlServiceHandler) ListRetained(context.Context, *connect.Request[controlv1.ListRetainedRequest]) (*connect.Response[controlv1.ListRetainedResponse], error) {
@@ -1026,12 +1361,40 @@ func (UnimplementedControlServiceHandler) SetOptions(context.Context, *connect.R
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("tine.control.v1.ControlService.SetOptions is not implemented"))
 }
 
+func (UnimplementedControlServiceHandler) GetFleet(context.Context, *connect.Request[controlv1.GetFleetRequest]) (*connect.Response[controlv1.GetFleetResponse], error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("tine.control.v1.ControlService.GetFleet is not implemented"))
+}
+
+func (UnimplementedControlServiceHandler) BindRoute(context.Context, *connect.Request[controlv1.RouteRequest]) (*connect.Response[controlv1.Route], error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("tine.control.v1.ControlService.BindRoute is not implemented"))
+}
+
+func (UnimplementedControlServiceHandler) FindRoute(context.Context, *connect.Request[controlv1.RouteRequest]) (*connect.Response[controlv1.Route], error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("tine.control.v1.ControlService.FindRoute is not implemented"))
+}
+
+func (UnimplementedControlServiceHandler) RevokeToken(context.Context, *connect.Request[controlv1.RevokeTokenRequest]) (*connect.Response[controlv1.RevokeTokenResponse], error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("tine.control.v1.ControlService.RevokeToken is not implemented"))
+}
+
 func (UnimplementedControlServiceHandler) Collect(context.Context, *connect.Request[controlv1.CollectRequest]) (*connect.Response[controlv1.CollectResponse], error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("tine.control.v1.ControlService.Collect is not implemented"))
 }
 
 func (UnimplementedControlServiceHandler) SetCollection(context.Context, *connect.Request[controlv1.SetCollectionRequest]) (*connect.Response[controlv1.SetCollectionResponse], error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("tine.control.v1.ControlService.SetCollection is not implemented"))
+}
+
+func (UnimplementedControlServiceHandler) SetRetention(context.Context, *connect.Request[controlv1.SetRetentionRequest]) (*connect.Response[controlv1.SetRetentionResponse], error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("tine.control.v1.ControlService.SetRetention is not implemented"))
+}
+
+func (UnimplementedControlServiceHandler) ListRetention(context.Context, *connect.Request[controlv1.ListRetentionRequest]) (*connect.Response[controlv1.ListRetentionResponse], error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("tine.control.v1.ControlService.ListRetention is not implemented"))
+}
+
+func (UnimplementedControlServiceHandler) PlanRetention(context.Context, *connect.Request[controlv1.PlanRetentionRequest]) (*connect.Response[controlv1.PlanRetentionResponse], error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("tine.control.v1.ControlService.PlanRetention is not implemented"))
 }
 
 func (UnimplementedControlServiceHandler) FindProbe(context.Context, *connect.Request[controlv1.FindProbeRequest]) (*connect.Response[controlv1.FindProbeResponse], error) {
@@ -1048,6 +1411,10 @@ func (UnimplementedControlServiceHandler) ConfirmPack(context.Context, *connect.
 
 func (UnimplementedControlServiceHandler) GetLeader(context.Context, *connect.Request[controlv1.GetLeaderRequest]) (*connect.Response[controlv1.GetLeaderResponse], error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("tine.control.v1.ControlService.GetLeader is not implemented"))
+}
+
+func (UnimplementedControlServiceHandler) GetReadIndex(context.Context, *connect.Request[controlv1.GetReadIndexRequest]) (*connect.Response[controlv1.GetReadIndexResponse], error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("tine.control.v1.ControlService.GetReadIndex is not implemented"))
 }
 
 func (UnimplementedControlServiceHandler) GetClusterStatus(context.Context, *connect.Request[controlv1.GetClusterStatusRequest]) (*connect.Response[controlv1.GetClusterStatusResponse], error) {

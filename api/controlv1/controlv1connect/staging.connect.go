@@ -44,21 +44,27 @@ const (
 	// StagingServiceCheckStoreProcedure is the fully-qualified name of the StagingService's CheckStore
 	// RPC.
 	StagingServiceCheckStoreProcedure = "/tine.control.v1.StagingService/CheckStore"
+	// StagingServiceWriteBundleProcedure is the fully-qualified name of the StagingService's
+	// WriteBundle RPC.
+	StagingServiceWriteBundleProcedure = "/tine.control.v1.StagingService/WriteBundle"
 )
 
 // StagingServiceClient is a client for the tine.control.v1.StagingService service.
 type StagingServiceClient interface {
-	// Reserve grants the right to send one pack. It fails with unavailable if the server is busy, unregistered or
+	// Reserve grants the right to send one part of a pack. It fails with unavailable if the server is busy, unregistered or
 	// retired, and with no_space if its file is full.
 	Reserve(context.Context, *connect.Request[controlv1.ReserveRequest]) (*connect.Response[controlv1.ReserveResponse], error)
-	// Put returns once the pack is synced.
+	// Put returns once the part is synced. A pack has a part for each MiB, which are sent in order.
 	Put(context.Context, *connect.Request[controlv1.PutRequest]) (*connect.Response[controlv1.PutResponse], error)
-	// Get returns a whole pack. It fails with unavailable until the server has registered.
+	// Get returns at most 1 MiB of a pack. It fails with unavailable until the server has registered.
 	Get(context.Context, *connect.Request[controlv1.GetRequest]) (*connect.Response[controlv1.GetResponse], error)
 	GetState(context.Context, *connect.Request[controlv1.GetStateRequest]) (*connect.Response[controlv1.GetStateResponse], error)
 	// CheckStore fails unless the server's own store has an object. Without a key, it fails unless the server can write
 	// an object that a majority of the voters finds.
 	CheckStore(context.Context, *connect.Request[controlv1.CheckStoreRequest]) (*connect.Response[controlv1.CheckStoreResponse], error)
+	// WriteBundle puts staged packs in one object of the store, reads it back, and has a majority of the voters find it.
+	// The leader sends it once for each number that it has committed.
+	WriteBundle(context.Context, *connect.Request[controlv1.WriteBundleRequest]) (*connect.Response[controlv1.BundleContent], error)
 }
 
 // NewStagingServiceClient constructs a client for the tine.control.v1.StagingService service. By
@@ -102,16 +108,23 @@ func NewStagingServiceClient(httpClient connect.HTTPClient, baseURL string, opts
 			connect.WithSchema(stagingServiceMethods.ByName("CheckStore")),
 			connect.WithClientOptions(opts...),
 		),
+		writeBundle: connect.NewClient[controlv1.WriteBundleRequest, controlv1.BundleContent](
+			httpClient,
+			baseURL+StagingServiceWriteBundleProcedure,
+			connect.WithSchema(stagingServiceMethods.ByName("WriteBundle")),
+			connect.WithClientOptions(opts...),
+		),
 	}
 }
 
 // stagingServiceClient implements StagingServiceClient.
 type stagingServiceClient struct {
-	reserve    *connect.Client[controlv1.ReserveRequest, controlv1.ReserveResponse]
-	put        *connect.Client[controlv1.PutRequest, controlv1.PutResponse]
-	get        *connect.Client[controlv1.GetRequest, controlv1.GetResponse]
-	getState   *connect.Client[controlv1.GetStateRequest, controlv1.GetStateResponse]
-	checkStore *connect.Client[controlv1.CheckStoreRequest, controlv1.CheckStoreResponse]
+	reserve     *connect.Client[controlv1.ReserveRequest, controlv1.ReserveResponse]
+	put         *connect.Client[controlv1.PutRequest, controlv1.PutResponse]
+	get         *connect.Client[controlv1.GetRequest, controlv1.GetResponse]
+	getState    *connect.Client[controlv1.GetStateRequest, controlv1.GetStateResponse]
+	checkStore  *connect.Client[controlv1.CheckStoreRequest, controlv1.CheckStoreResponse]
+	writeBundle *connect.Client[controlv1.WriteBundleRequest, controlv1.BundleContent]
 }
 
 // Reserve calls tine.control.v1.StagingService.Reserve.
@@ -139,19 +152,27 @@ func (c *stagingServiceClient) CheckStore(ctx context.Context, req *connect.Requ
 	return c.checkStore.CallUnary(ctx, req)
 }
 
+// WriteBundle calls tine.control.v1.StagingService.WriteBundle.
+func (c *stagingServiceClient) WriteBundle(ctx context.Context, req *connect.Request[controlv1.WriteBundleRequest]) (*connect.Response[controlv1.BundleContent], error) {
+	return c.writeBundle.CallUnary(ctx, req)
+}
+
 // StagingServiceHandler is an implementation of the tine.control.v1.StagingService service.
 type StagingServiceHandler interface {
-	// Reserve grants the right to send one pack. It fails with unavailable if the server is busy, unregistered or
+	// Reserve grants the right to send one part of a pack. It fails with unavailable if the server is busy, unregistered or
 	// retired, and with no_space if its file is full.
 	Reserve(context.Context, *connect.Request[controlv1.ReserveRequest]) (*connect.Response[controlv1.ReserveResponse], error)
-	// Put returns once the pack is synced.
+	// Put returns once the part is synced. A pack has a part for each MiB, which are sent in order.
 	Put(context.Context, *connect.Request[controlv1.PutRequest]) (*connect.Response[controlv1.PutResponse], error)
-	// Get returns a whole pack. It fails with unavailable until the server has registered.
+	// Get returns at most 1 MiB of a pack. It fails with unavailable until the server has registered.
 	Get(context.Context, *connect.Request[controlv1.GetRequest]) (*connect.Response[controlv1.GetResponse], error)
 	GetState(context.Context, *connect.Request[controlv1.GetStateRequest]) (*connect.Response[controlv1.GetStateResponse], error)
 	// CheckStore fails unless the server's own store has an object. Without a key, it fails unless the server can write
 	// an object that a majority of the voters finds.
 	CheckStore(context.Context, *connect.Request[controlv1.CheckStoreRequest]) (*connect.Response[controlv1.CheckStoreResponse], error)
+	// WriteBundle puts staged packs in one object of the store, reads it back, and has a majority of the voters find it.
+	// The leader sends it once for each number that it has committed.
+	WriteBundle(context.Context, *connect.Request[controlv1.WriteBundleRequest]) (*connect.Response[controlv1.BundleContent], error)
 }
 
 // NewStagingServiceHandler builds an HTTP handler from the service implementation. It returns the
@@ -191,6 +212,12 @@ func NewStagingServiceHandler(svc StagingServiceHandler, opts ...connect.Handler
 		connect.WithSchema(stagingServiceMethods.ByName("CheckStore")),
 		connect.WithHandlerOptions(opts...),
 	)
+	stagingServiceWriteBundleHandler := connect.NewUnaryHandler(
+		StagingServiceWriteBundleProcedure,
+		svc.WriteBundle,
+		connect.WithSchema(stagingServiceMethods.ByName("WriteBundle")),
+		connect.WithHandlerOptions(opts...),
+	)
 	return "/tine.control.v1.StagingService/", http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		switch r.URL.Path {
 		case StagingServiceReserveProcedure:
@@ -203,6 +230,8 @@ func NewStagingServiceHandler(svc StagingServiceHandler, opts ...connect.Handler
 			stagingServiceGetStateHandler.ServeHTTP(w, r)
 		case StagingServiceCheckStoreProcedure:
 			stagingServiceCheckStoreHandler.ServeHTTP(w, r)
+		case StagingServiceWriteBundleProcedure:
+			stagingServiceWriteBundleHandler.ServeHTTP(w, r)
 		default:
 			http.NotFound(w, r)
 		}
@@ -230,4 +259,8 @@ func (UnimplementedStagingServiceHandler) GetState(context.Context, *connect.Req
 
 func (UnimplementedStagingServiceHandler) CheckStore(context.Context, *connect.Request[controlv1.CheckStoreRequest]) (*connect.Response[controlv1.CheckStoreResponse], error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("tine.control.v1.StagingService.CheckStore is not implemented"))
+}
+
+func (UnimplementedStagingServiceHandler) WriteBundle(context.Context, *connect.Request[controlv1.WriteBundleRequest]) (*connect.Response[controlv1.BundleContent], error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("tine.control.v1.StagingService.WriteBundle is not implemented"))
 }

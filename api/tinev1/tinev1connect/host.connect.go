@@ -1,4 +1,5 @@
-// The public API of a host daemon, served on its Unix socket as Connect, gRPC and JSON over HTTP.
+// The public API of a host daemon, served on its Unix socket as Connect, gRPC and JSON over HTTP. A gateway serves it
+// over TLS for the whole fleet, without the methods and fields that name a path of a host or administer one.
 //
 // A `ref` is NAME, NAME@SEQUENCE, NAME@git:COMMIT or sha256:HEX. A `mount` is a workspace name or an absolute path
 // inside a mount. Paths on the host are absolute. Repeating a call with its `request_id` returns the first outcome.
@@ -41,6 +42,8 @@ const (
 const (
 	// HostServiceImportProcedure is the fully-qualified name of the HostService's Import RPC.
 	HostServiceImportProcedure = "/tine.v1.HostService/Import"
+	// HostServiceUploadProcedure is the fully-qualified name of the HostService's Upload RPC.
+	HostServiceUploadProcedure = "/tine.v1.HostService/Upload"
 	// HostServiceForkProcedure is the fully-qualified name of the HostService's Fork RPC.
 	HostServiceForkProcedure = "/tine.v1.HostService/Fork"
 	// HostServiceMountWorkspaceProcedure is the fully-qualified name of the HostService's
@@ -53,6 +56,11 @@ const (
 	HostServiceGetStatusProcedure = "/tine.v1.HostService/GetStatus"
 	// HostServiceUnmountProcedure is the fully-qualified name of the HostService's Unmount RPC.
 	HostServiceUnmountProcedure = "/tine.v1.HostService/Unmount"
+	// HostServiceMoveWorkspaceProcedure is the fully-qualified name of the HostService's MoveWorkspace
+	// RPC.
+	HostServiceMoveWorkspaceProcedure = "/tine.v1.HostService/MoveWorkspace"
+	// HostServiceWriteFileProcedure is the fully-qualified name of the HostService's WriteFile RPC.
+	HostServiceWriteFileProcedure = "/tine.v1.HostService/WriteFile"
 	// HostServiceDiscardProcedure is the fully-qualified name of the HostService's Discard RPC.
 	HostServiceDiscardProcedure = "/tine.v1.HostService/Discard"
 	// HostServiceRescueProcedure is the fully-qualified name of the HostService's Rescue RPC.
@@ -67,10 +75,17 @@ const (
 	// HostServiceListWorkspacesProcedure is the fully-qualified name of the HostService's
 	// ListWorkspaces RPC.
 	HostServiceListWorkspacesProcedure = "/tine.v1.HostService/ListWorkspaces"
+	// HostServiceListEventsProcedure is the fully-qualified name of the HostService's ListEvents RPC.
+	HostServiceListEventsProcedure = "/tine.v1.HostService/ListEvents"
 	// HostServiceDiffProcedure is the fully-qualified name of the HostService's Diff RPC.
 	HostServiceDiffProcedure = "/tine.v1.HostService/Diff"
 	// HostServiceStreamPatchProcedure is the fully-qualified name of the HostService's StreamPatch RPC.
 	HostServiceStreamPatchProcedure = "/tine.v1.HostService/StreamPatch"
+	// HostServiceListDirectoryProcedure is the fully-qualified name of the HostService's ListDirectory
+	// RPC.
+	HostServiceListDirectoryProcedure = "/tine.v1.HostService/ListDirectory"
+	// HostServiceStreamFileProcedure is the fully-qualified name of the HostService's StreamFile RPC.
+	HostServiceStreamFileProcedure = "/tine.v1.HostService/StreamFile"
 	// HostServiceExportProcedure is the fully-qualified name of the HostService's Export RPC.
 	HostServiceExportProcedure = "/tine.v1.HostService/Export"
 	// HostServiceStreamArchiveProcedure is the fully-qualified name of the HostService's StreamArchive
@@ -91,6 +106,22 @@ const (
 	// HostServiceGetHostStatusProcedure is the fully-qualified name of the HostService's GetHostStatus
 	// RPC.
 	HostServiceGetHostStatusProcedure = "/tine.v1.HostService/GetHostStatus"
+	// HostServiceWarmTrunkProcedure is the fully-qualified name of the HostService's WarmTrunk RPC.
+	HostServiceWarmTrunkProcedure = "/tine.v1.HostService/WarmTrunk"
+	// HostServiceForgetTrunkProcedure is the fully-qualified name of the HostService's ForgetTrunk RPC.
+	HostServiceForgetTrunkProcedure = "/tine.v1.HostService/ForgetTrunk"
+	// HostServiceFindSearchCandidatesProcedure is the fully-qualified name of the HostService's
+	// FindSearchCandidates RPC.
+	HostServiceFindSearchCandidatesProcedure = "/tine.v1.HostService/FindSearchCandidates"
+	// HostServiceBuildSearchIndexProcedure is the fully-qualified name of the HostService's
+	// BuildSearchIndex RPC.
+	HostServiceBuildSearchIndexProcedure = "/tine.v1.HostService/BuildSearchIndex"
+	// HostServiceListSearchIndexesProcedure is the fully-qualified name of the HostService's
+	// ListSearchIndexes RPC.
+	HostServiceListSearchIndexesProcedure = "/tine.v1.HostService/ListSearchIndexes"
+	// HostServiceDeleteSearchIndexesProcedure is the fully-qualified name of the HostService's
+	// DeleteSearchIndexes RPC.
+	HostServiceDeleteSearchIndexesProcedure = "/tine.v1.HostService/DeleteSearchIndexes"
 	// HostServiceSetDrainingProcedure is the fully-qualified name of the HostService's SetDraining RPC.
 	HostServiceSetDrainingProcedure = "/tine.v1.HostService/SetDraining"
 	// HostServiceUpgradeProcedure is the fully-qualified name of the HostService's Upgrade RPC.
@@ -101,16 +132,22 @@ const (
 type HostServiceClient interface {
 	// Saves a directory or a git commit as the next checkpoint of a workspace, which it creates if needed.
 	Import(context.Context, *connect.Request[tinev1.ImportRequest]) (*connect.Response[tinev1.ImportResponse], error)
+	// Is Import for a source that the caller sends.
+	Upload(context.Context) *connect.ClientStreamForClient[tinev1.UploadRequest, tinev1.ImportResponse]
 	// Creates a workspace from a snapshot and mounts it.
 	Fork(context.Context, *connect.Request[tinev1.ForkRequest]) (*connect.Response[tinev1.ForkResponse], error)
 	// Mounts an existing workspace at its head, or any snapshot read-only.
 	MountWorkspace(context.Context, *connect.Request[tinev1.MountWorkspaceRequest]) (*connect.Response[tinev1.MountWorkspaceResponse], error)
-	// Saves a mount durably. With no changes it confirms the lease and returns the head.
+	// Saves a mount durably. With no changes and no labels it confirms the lease and returns the head.
 	CreateCheckpoint(context.Context, *connect.Request[tinev1.CreateCheckpointRequest]) (*connect.Response[tinev1.CreateCheckpointResponse], error)
 	// Reports a mount's state and unsaved changes. It needs no control service.
 	GetStatus(context.Context, *connect.Request[tinev1.GetStatusRequest]) (*connect.Response[tinev1.GetStatusResponse], error)
 	// Unmounts and releases the lease, unless changes are unsaved or the mount is in use.
 	Unmount(context.Context, *connect.Request[tinev1.UnmountRequest]) (*connect.Response[tinev1.UnmountResponse], error)
+	// Saves and unmounts a workspace, and mounts it on another host with the same options. It needs a gateway.
+	MoveWorkspace(context.Context, *connect.Request[tinev1.MoveWorkspaceRequest]) (*connect.Response[tinev1.MoveWorkspaceResponse], error)
+	// Writes one file in a mount, as a job would. The next checkpoint saves it.
+	WriteFile(context.Context, *connect.Request[tinev1.WriteFileRequest]) (*connect.Response[tinev1.WriteFileResponse], error)
 	// Unmounts and deletes unsaved changes. It needs no control service.
 	Discard(context.Context, *connect.Request[tinev1.DiscardRequest]) (*connect.Response[tinev1.DiscardResponse], error)
 	// Saves a fenced mount's contents as a new workspace.
@@ -123,10 +160,17 @@ type HostServiceClient interface {
 	ListCheckpoints(context.Context, *connect.Request[tinev1.ListCheckpointsRequest]) (*connect.Response[tinev1.ListCheckpointsResponse], error)
 	// Returns one page of workspaces, ordered by name.
 	ListWorkspaces(context.Context, *connect.Request[tinev1.ListWorkspacesRequest]) (*connect.Response[tinev1.ListWorkspacesResponse], error)
+	// Returns the events that follow a cursor, oldest first. If there is none yet, it waits up to 2 s for one.
+	// A cursor that is too old, or from before a restore of the catalog, is failed_precondition.
+	ListEvents(context.Context, *connect.Request[tinev1.ListEventsRequest]) (*connect.Response[tinev1.ListEventsResponse], error)
 	// Returns one page of the paths that differ between two snapshots.
 	Diff(context.Context, *connect.Request[tinev1.DiffRequest]) (*connect.Response[tinev1.DiffResponse], error)
 	// Streams the difference of two snapshots in the format of `git apply`.
 	StreamPatch(context.Context, *connect.Request[tinev1.StreamPatchRequest]) (*connect.ServerStreamForClient[tinev1.StreamPatchResponse], error)
+	// Returns one page of a snapshot's directory, ordered by the bytes of the names.
+	ListDirectory(context.Context, *connect.Request[tinev1.ListDirectoryRequest]) (*connect.Response[tinev1.ListDirectoryResponse], error)
+	// Streams one file of a snapshot, or a range of it.
+	StreamFile(context.Context, *connect.Request[tinev1.StreamFileRequest]) (*connect.ServerStreamForClient[tinev1.StreamFileResponse], error)
 	// Writes a snapshot to an empty or new directory.
 	Export(context.Context, *connect.Request[tinev1.ExportRequest]) (*connect.Response[tinev1.ExportResponse], error)
 	// Streams a snapshot as a tar archive.
@@ -143,6 +187,18 @@ type HostServiceClient interface {
 	GetProgress(context.Context, *connect.Request[tinev1.GetProgressRequest]) (*connect.Response[tinev1.GetProgressResponse], error)
 	// Describes this host.
 	GetHostStatus(context.Context, *connect.Request[tinev1.GetHostStatusRequest]) (*connect.Response[tinev1.GetHostStatusResponse], error)
+	// Waits until this host has loaded the hot set of a trunk, which is what its jobs read, for its present head.
+	WarmTrunk(context.Context, *connect.Request[tinev1.WarmTrunkRequest]) (*connect.Response[tinev1.WarmTrunkResponse], error)
+	// Deletes the hot set of a trunk on every host and server. Its next jobs start a new one.
+	ForgetTrunk(context.Context, *connect.Request[tinev1.ForgetTrunkRequest]) (*connect.Response[tinev1.ForgetTrunkResponse], error)
+	// Lists the files of a mount that can match a search, for `tine rg`. After any error, search everything.
+	FindSearchCandidates(context.Context, *connect.Request[tinev1.FindSearchCandidatesRequest]) (*connect.Response[tinev1.FindSearchCandidatesResponse], error)
+	// Waits until this host has a search index of a snapshot.
+	BuildSearchIndex(context.Context, *connect.Request[tinev1.BuildSearchIndexRequest]) (*connect.Response[tinev1.BuildSearchIndexResponse], error)
+	// Lists this host's search indexes.
+	ListSearchIndexes(context.Context, *connect.Request[tinev1.ListSearchIndexesRequest]) (*connect.Response[tinev1.ListSearchIndexesResponse], error)
+	// Deletes this host's search indexes, and cancels a running build.
+	DeleteSearchIndexes(context.Context, *connect.Request[tinev1.DeleteSearchIndexesRequest]) (*connect.Response[tinev1.DeleteSearchIndexesResponse], error)
 	// Makes this host reject new mounts, or accept them again.
 	SetDraining(context.Context, *connect.Request[tinev1.SetDrainingRequest]) (*connect.Response[tinev1.SetDrainingResponse], error)
 	// Replaces the daemon's worker under live mounts.
@@ -164,6 +220,12 @@ func NewHostServiceClient(httpClient connect.HTTPClient, baseURL string, opts ..
 			httpClient,
 			baseURL+HostServiceImportProcedure,
 			connect.WithSchema(hostServiceMethods.ByName("Import")),
+			connect.WithClientOptions(opts...),
+		),
+		upload: connect.NewClient[tinev1.UploadRequest, tinev1.ImportResponse](
+			httpClient,
+			baseURL+HostServiceUploadProcedure,
+			connect.WithSchema(hostServiceMethods.ByName("Upload")),
 			connect.WithClientOptions(opts...),
 		),
 		fork: connect.NewClient[tinev1.ForkRequest, tinev1.ForkResponse](
@@ -194,6 +256,18 @@ func NewHostServiceClient(httpClient connect.HTTPClient, baseURL string, opts ..
 			httpClient,
 			baseURL+HostServiceUnmountProcedure,
 			connect.WithSchema(hostServiceMethods.ByName("Unmount")),
+			connect.WithClientOptions(opts...),
+		),
+		moveWorkspace: connect.NewClient[tinev1.MoveWorkspaceRequest, tinev1.MoveWorkspaceResponse](
+			httpClient,
+			baseURL+HostServiceMoveWorkspaceProcedure,
+			connect.WithSchema(hostServiceMethods.ByName("MoveWorkspace")),
+			connect.WithClientOptions(opts...),
+		),
+		writeFile: connect.NewClient[tinev1.WriteFileRequest, tinev1.WriteFileResponse](
+			httpClient,
+			baseURL+HostServiceWriteFileProcedure,
+			connect.WithSchema(hostServiceMethods.ByName("WriteFile")),
 			connect.WithClientOptions(opts...),
 		),
 		discard: connect.NewClient[tinev1.DiscardRequest, tinev1.DiscardResponse](
@@ -232,6 +306,12 @@ func NewHostServiceClient(httpClient connect.HTTPClient, baseURL string, opts ..
 			connect.WithSchema(hostServiceMethods.ByName("ListWorkspaces")),
 			connect.WithClientOptions(opts...),
 		),
+		listEvents: connect.NewClient[tinev1.ListEventsRequest, tinev1.ListEventsResponse](
+			httpClient,
+			baseURL+HostServiceListEventsProcedure,
+			connect.WithSchema(hostServiceMethods.ByName("ListEvents")),
+			connect.WithClientOptions(opts...),
+		),
 		diff: connect.NewClient[tinev1.DiffRequest, tinev1.DiffResponse](
 			httpClient,
 			baseURL+HostServiceDiffProcedure,
@@ -242,6 +322,18 @@ func NewHostServiceClient(httpClient connect.HTTPClient, baseURL string, opts ..
 			httpClient,
 			baseURL+HostServiceStreamPatchProcedure,
 			connect.WithSchema(hostServiceMethods.ByName("StreamPatch")),
+			connect.WithClientOptions(opts...),
+		),
+		listDirectory: connect.NewClient[tinev1.ListDirectoryRequest, tinev1.ListDirectoryResponse](
+			httpClient,
+			baseURL+HostServiceListDirectoryProcedure,
+			connect.WithSchema(hostServiceMethods.ByName("ListDirectory")),
+			connect.WithClientOptions(opts...),
+		),
+		streamFile: connect.NewClient[tinev1.StreamFileRequest, tinev1.StreamFileResponse](
+			httpClient,
+			baseURL+HostServiceStreamFileProcedure,
+			connect.WithSchema(hostServiceMethods.ByName("StreamFile")),
 			connect.WithClientOptions(opts...),
 		),
 		export: connect.NewClient[tinev1.ExportRequest, tinev1.ExportResponse](
@@ -292,6 +384,42 @@ func NewHostServiceClient(httpClient connect.HTTPClient, baseURL string, opts ..
 			connect.WithSchema(hostServiceMethods.ByName("GetHostStatus")),
 			connect.WithClientOptions(opts...),
 		),
+		warmTrunk: connect.NewClient[tinev1.WarmTrunkRequest, tinev1.WarmTrunkResponse](
+			httpClient,
+			baseURL+HostServiceWarmTrunkProcedure,
+			connect.WithSchema(hostServiceMethods.ByName("WarmTrunk")),
+			connect.WithClientOptions(opts...),
+		),
+		forgetTrunk: connect.NewClient[tinev1.ForgetTrunkRequest, tinev1.ForgetTrunkResponse](
+			httpClient,
+			baseURL+HostServiceForgetTrunkProcedure,
+			connect.WithSchema(hostServiceMethods.ByName("ForgetTrunk")),
+			connect.WithClientOptions(opts...),
+		),
+		findSearchCandidates: connect.NewClient[tinev1.FindSearchCandidatesRequest, tinev1.FindSearchCandidatesResponse](
+			httpClient,
+			baseURL+HostServiceFindSearchCandidatesProcedure,
+			connect.WithSchema(hostServiceMethods.ByName("FindSearchCandidates")),
+			connect.WithClientOptions(opts...),
+		),
+		buildSearchIndex: connect.NewClient[tinev1.BuildSearchIndexRequest, tinev1.BuildSearchIndexResponse](
+			httpClient,
+			baseURL+HostServiceBuildSearchIndexProcedure,
+			connect.WithSchema(hostServiceMethods.ByName("BuildSearchIndex")),
+			connect.WithClientOptions(opts...),
+		),
+		listSearchIndexes: connect.NewClient[tinev1.ListSearchIndexesRequest, tinev1.ListSearchIndexesResponse](
+			httpClient,
+			baseURL+HostServiceListSearchIndexesProcedure,
+			connect.WithSchema(hostServiceMethods.ByName("ListSearchIndexes")),
+			connect.WithClientOptions(opts...),
+		),
+		deleteSearchIndexes: connect.NewClient[tinev1.DeleteSearchIndexesRequest, tinev1.DeleteSearchIndexesResponse](
+			httpClient,
+			baseURL+HostServiceDeleteSearchIndexesProcedure,
+			connect.WithSchema(hostServiceMethods.ByName("DeleteSearchIndexes")),
+			connect.WithClientOptions(opts...),
+		),
 		setDraining: connect.NewClient[tinev1.SetDrainingRequest, tinev1.SetDrainingResponse](
 			httpClient,
 			baseURL+HostServiceSetDrainingProcedure,
@@ -309,35 +437,52 @@ func NewHostServiceClient(httpClient connect.HTTPClient, baseURL string, opts ..
 
 // hostServiceClient implements HostServiceClient.
 type hostServiceClient struct {
-	_import          *connect.Client[tinev1.ImportRequest, tinev1.ImportResponse]
-	fork             *connect.Client[tinev1.ForkRequest, tinev1.ForkResponse]
-	mountWorkspace   *connect.Client[tinev1.MountWorkspaceRequest, tinev1.MountWorkspaceResponse]
-	createCheckpoint *connect.Client[tinev1.CreateCheckpointRequest, tinev1.CreateCheckpointResponse]
-	getStatus        *connect.Client[tinev1.GetStatusRequest, tinev1.GetStatusResponse]
-	unmount          *connect.Client[tinev1.UnmountRequest, tinev1.UnmountResponse]
-	discard          *connect.Client[tinev1.DiscardRequest, tinev1.DiscardResponse]
-	rescue           *connect.Client[tinev1.RescueRequest, tinev1.RescueResponse]
-	restore          *connect.Client[tinev1.RestoreRequest, tinev1.RestoreResponse]
-	advance          *connect.Client[tinev1.AdvanceRequest, tinev1.AdvanceResponse]
-	listCheckpoints  *connect.Client[tinev1.ListCheckpointsRequest, tinev1.ListCheckpointsResponse]
-	listWorkspaces   *connect.Client[tinev1.ListWorkspacesRequest, tinev1.ListWorkspacesResponse]
-	diff             *connect.Client[tinev1.DiffRequest, tinev1.DiffResponse]
-	streamPatch      *connect.Client[tinev1.StreamPatchRequest, tinev1.StreamPatchResponse]
-	export           *connect.Client[tinev1.ExportRequest, tinev1.ExportResponse]
-	streamArchive    *connect.Client[tinev1.StreamArchiveRequest, tinev1.StreamArchiveResponse]
-	delete           *connect.Client[tinev1.DeleteRequest, tinev1.DeleteResponse]
-	updateWorkspace  *connect.Client[tinev1.UpdateWorkspaceRequest, tinev1.UpdateWorkspaceResponse]
-	verify           *connect.Client[tinev1.VerifyRequest, tinev1.VerifyResponse]
-	collectGarbage   *connect.Client[tinev1.CollectGarbageRequest, tinev1.CollectGarbageResponse]
-	getProgress      *connect.Client[tinev1.GetProgressRequest, tinev1.GetProgressResponse]
-	getHostStatus    *connect.Client[tinev1.GetHostStatusRequest, tinev1.GetHostStatusResponse]
-	setDraining      *connect.Client[tinev1.SetDrainingRequest, tinev1.SetDrainingResponse]
-	upgrade          *connect.Client[tinev1.UpgradeRequest, tinev1.UpgradeResponse]
+	_import              *connect.Client[tinev1.ImportRequest, tinev1.ImportResponse]
+	upload               *connect.Client[tinev1.UploadRequest, tinev1.ImportResponse]
+	fork                 *connect.Client[tinev1.ForkRequest, tinev1.ForkResponse]
+	mountWorkspace       *connect.Client[tinev1.MountWorkspaceRequest, tinev1.MountWorkspaceResponse]
+	createCheckpoint     *connect.Client[tinev1.CreateCheckpointRequest, tinev1.CreateCheckpointResponse]
+	getStatus            *connect.Client[tinev1.GetStatusRequest, tinev1.GetStatusResponse]
+	unmount              *connect.Client[tinev1.UnmountRequest, tinev1.UnmountResponse]
+	moveWorkspace        *connect.Client[tinev1.MoveWorkspaceRequest, tinev1.MoveWorkspaceResponse]
+	writeFile            *connect.Client[tinev1.WriteFileRequest, tinev1.WriteFileResponse]
+	discard              *connect.Client[tinev1.DiscardRequest, tinev1.DiscardResponse]
+	rescue               *connect.Client[tinev1.RescueRequest, tinev1.RescueResponse]
+	restore              *connect.Client[tinev1.RestoreRequest, tinev1.RestoreResponse]
+	advance              *connect.Client[tinev1.AdvanceRequest, tinev1.AdvanceResponse]
+	listCheckpoints      *connect.Client[tinev1.ListCheckpointsRequest, tinev1.ListCheckpointsResponse]
+	listWorkspaces       *connect.Client[tinev1.ListWorkspacesRequest, tinev1.ListWorkspacesResponse]
+	listEvents           *connect.Client[tinev1.ListEventsRequest, tinev1.ListEventsResponse]
+	diff                 *connect.Client[tinev1.DiffRequest, tinev1.DiffResponse]
+	streamPatch          *connect.Client[tinev1.StreamPatchRequest, tinev1.StreamPatchResponse]
+	listDirectory        *connect.Client[tinev1.ListDirectoryRequest, tinev1.ListDirectoryResponse]
+	streamFile           *connect.Client[tinev1.StreamFileRequest, tinev1.StreamFileResponse]
+	export               *connect.Client[tinev1.ExportRequest, tinev1.ExportResponse]
+	streamArchive        *connect.Client[tinev1.StreamArchiveRequest, tinev1.StreamArchiveResponse]
+	delete               *connect.Client[tinev1.DeleteRequest, tinev1.DeleteResponse]
+	updateWorkspace      *connect.Client[tinev1.UpdateWorkspaceRequest, tinev1.UpdateWorkspaceResponse]
+	verify               *connect.Client[tinev1.VerifyRequest, tinev1.VerifyResponse]
+	collectGarbage       *connect.Client[tinev1.CollectGarbageRequest, tinev1.CollectGarbageResponse]
+	getProgress          *connect.Client[tinev1.GetProgressRequest, tinev1.GetProgressResponse]
+	getHostStatus        *connect.Client[tinev1.GetHostStatusRequest, tinev1.GetHostStatusResponse]
+	warmTrunk            *connect.Client[tinev1.WarmTrunkRequest, tinev1.WarmTrunkResponse]
+	forgetTrunk          *connect.Client[tinev1.ForgetTrunkRequest, tinev1.ForgetTrunkResponse]
+	findSearchCandidates *connect.Client[tinev1.FindSearchCandidatesRequest, tinev1.FindSearchCandidatesResponse]
+	buildSearchIndex     *connect.Client[tinev1.BuildSearchIndexRequest, tinev1.BuildSearchIndexResponse]
+	listSearchIndexes    *connect.Client[tinev1.ListSearchIndexesRequest, tinev1.ListSearchIndexesResponse]
+	deleteSearchIndexes  *connect.Client[tinev1.DeleteSearchIndexesRequest, tinev1.DeleteSearchIndexesResponse]
+	setDraining          *connect.Client[tinev1.SetDrainingRequest, tinev1.SetDrainingResponse]
+	upgrade              *connect.Client[tinev1.UpgradeRequest, tinev1.UpgradeResponse]
 }
 
 // Import calls tine.v1.HostService.Import.
 func (c *hostServiceClient) Import(ctx context.Context, req *connect.Request[tinev1.ImportRequest]) (*connect.Response[tinev1.ImportResponse], error) {
 	return c._import.CallUnary(ctx, req)
+}
+
+// Upload calls tine.v1.HostService.Upload.
+func (c *hostServiceClient) Upload(ctx context.Context) *connect.ClientStreamForClient[tinev1.UploadRequest, tinev1.ImportResponse] {
+	return c.upload.CallClientStream(ctx)
 }
 
 // Fork calls tine.v1.HostService.Fork.
@@ -363,6 +508,16 @@ func (c *hostServiceClient) GetStatus(ctx context.Context, req *connect.Request[
 // Unmount calls tine.v1.HostService.Unmount.
 func (c *hostServiceClient) Unmount(ctx context.Context, req *connect.Request[tinev1.UnmountRequest]) (*connect.Response[tinev1.UnmountResponse], error) {
 	return c.unmount.CallUnary(ctx, req)
+}
+
+// MoveWorkspace calls tine.v1.HostService.MoveWorkspace.
+func (c *hostServiceClient) MoveWorkspace(ctx context.Context, req *connect.Request[tinev1.MoveWorkspaceRequest]) (*connect.Response[tinev1.MoveWorkspaceResponse], error) {
+	return c.moveWorkspace.CallUnary(ctx, req)
+}
+
+// WriteFile calls tine.v1.HostService.WriteFile.
+func (c *hostServiceClient) WriteFile(ctx context.Context, req *connect.Request[tinev1.WriteFileRequest]) (*connect.Response[tinev1.WriteFileResponse], error) {
+	return c.writeFile.CallUnary(ctx, req)
 }
 
 // Discard calls tine.v1.HostService.Discard.
@@ -395,6 +550,11 @@ func (c *hostServiceClient) ListWorkspaces(ctx context.Context, req *connect.Req
 	return c.listWorkspaces.CallUnary(ctx, req)
 }
 
+// ListEvents calls tine.v1.HostService.ListEvents.
+func (c *hostServiceClient) ListEvents(ctx context.Context, req *connect.Request[tinev1.ListEventsRequest]) (*connect.Response[tinev1.ListEventsResponse], error) {
+	return c.listEvents.CallUnary(ctx, req)
+}
+
 // Diff calls tine.v1.HostService.Diff.
 func (c *hostServiceClient) Diff(ctx context.Context, req *connect.Request[tinev1.DiffRequest]) (*connect.Response[tinev1.DiffResponse], error) {
 	return c.diff.CallUnary(ctx, req)
@@ -403,6 +563,16 @@ func (c *hostServiceClient) Diff(ctx context.Context, req *connect.Request[tinev
 // StreamPatch calls tine.v1.HostService.StreamPatch.
 func (c *hostServiceClient) StreamPatch(ctx context.Context, req *connect.Request[tinev1.StreamPatchRequest]) (*connect.ServerStreamForClient[tinev1.StreamPatchResponse], error) {
 	return c.streamPatch.CallServerStream(ctx, req)
+}
+
+// ListDirectory calls tine.v1.HostService.ListDirectory.
+func (c *hostServiceClient) ListDirectory(ctx context.Context, req *connect.Request[tinev1.ListDirectoryRequest]) (*connect.Response[tinev1.ListDirectoryResponse], error) {
+	return c.listDirectory.CallUnary(ctx, req)
+}
+
+// StreamFile calls tine.v1.HostService.StreamFile.
+func (c *hostServiceClient) StreamFile(ctx context.Context, req *connect.Request[tinev1.StreamFileRequest]) (*connect.ServerStreamForClient[tinev1.StreamFileResponse], error) {
+	return c.streamFile.CallServerStream(ctx, req)
 }
 
 // Export calls tine.v1.HostService.Export.
@@ -445,6 +615,36 @@ func (c *hostServiceClient) GetHostStatus(ctx context.Context, req *connect.Requ
 	return c.getHostStatus.CallUnary(ctx, req)
 }
 
+// WarmTrunk calls tine.v1.HostService.WarmTrunk.
+func (c *hostServiceClient) WarmTrunk(ctx context.Context, req *connect.Request[tinev1.WarmTrunkRequest]) (*connect.Response[tinev1.WarmTrunkResponse], error) {
+	return c.warmTrunk.CallUnary(ctx, req)
+}
+
+// ForgetTrunk calls tine.v1.HostService.ForgetTrunk.
+func (c *hostServiceClient) ForgetTrunk(ctx context.Context, req *connect.Request[tinev1.ForgetTrunkRequest]) (*connect.Response[tinev1.ForgetTrunkResponse], error) {
+	return c.forgetTrunk.CallUnary(ctx, req)
+}
+
+// FindSearchCandidates calls tine.v1.HostService.FindSearchCandidates.
+func (c *hostServiceClient) FindSearchCandidates(ctx context.Context, req *connect.Request[tinev1.FindSearchCandidatesRequest]) (*connect.Response[tinev1.FindSearchCandidatesResponse], error) {
+	return c.findSearchCandidates.CallUnary(ctx, req)
+}
+
+// BuildSearchIndex calls tine.v1.HostService.BuildSearchIndex.
+func (c *hostServiceClient) BuildSearchIndex(ctx context.Context, req *connect.Request[tinev1.BuildSearchIndexRequest]) (*connect.Response[tinev1.BuildSearchIndexResponse], error) {
+	return c.buildSearchIndex.CallUnary(ctx, req)
+}
+
+// ListSearchIndexes calls tine.v1.HostService.ListSearchIndexes.
+func (c *hostServiceClient) ListSearchIndexes(ctx context.Context, req *connect.Request[tinev1.ListSearchIndexesRequest]) (*connect.Response[tinev1.ListSearchIndexesResponse], error) {
+	return c.listSearchIndexes.CallUnary(ctx, req)
+}
+
+// DeleteSearchIndexes calls tine.v1.HostService.DeleteSearchIndexes.
+func (c *hostServiceClient) DeleteSearchIndexes(ctx context.Context, req *connect.Request[tinev1.DeleteSearchIndexesRequest]) (*connect.Response[tinev1.DeleteSearchIndexesResponse], error) {
+	return c.deleteSearchIndexes.CallUnary(ctx, req)
+}
+
 // SetDraining calls tine.v1.HostService.SetDraining.
 func (c *hostServiceClient) SetDraining(ctx context.Context, req *connect.Request[tinev1.SetDrainingRequest]) (*connect.Response[tinev1.SetDrainingResponse], error) {
 	return c.setDraining.CallUnary(ctx, req)
@@ -459,16 +659,22 @@ func (c *hostServiceClient) Upgrade(ctx context.Context, req *connect.Request[ti
 type HostServiceHandler interface {
 	// Saves a directory or a git commit as the next checkpoint of a workspace, which it creates if needed.
 	Import(context.Context, *connect.Request[tinev1.ImportRequest]) (*connect.Response[tinev1.ImportResponse], error)
+	// Is Import for a source that the caller sends.
+	Upload(context.Context, *connect.ClientStream[tinev1.UploadRequest]) (*connect.Response[tinev1.ImportResponse], error)
 	// Creates a workspace from a snapshot and mounts it.
 	Fork(context.Context, *connect.Request[tinev1.ForkRequest]) (*connect.Response[tinev1.ForkResponse], error)
 	// Mounts an existing workspace at its head, or any snapshot read-only.
 	MountWorkspace(context.Context, *connect.Request[tinev1.MountWorkspaceRequest]) (*connect.Response[tinev1.MountWorkspaceResponse], error)
-	// Saves a mount durably. With no changes it confirms the lease and returns the head.
+	// Saves a mount durably. With no changes and no labels it confirms the lease and returns the head.
 	CreateCheckpoint(context.Context, *connect.Request[tinev1.CreateCheckpointRequest]) (*connect.Response[tinev1.CreateCheckpointResponse], error)
 	// Reports a mount's state and unsaved changes. It needs no control service.
 	GetStatus(context.Context, *connect.Request[tinev1.GetStatusRequest]) (*connect.Response[tinev1.GetStatusResponse], error)
 	// Unmounts and releases the lease, unless changes are unsaved or the mount is in use.
 	Unmount(context.Context, *connect.Request[tinev1.UnmountRequest]) (*connect.Response[tinev1.UnmountResponse], error)
+	// Saves and unmounts a workspace, and mounts it on another host with the same options. It needs a gateway.
+	MoveWorkspace(context.Context, *connect.Request[tinev1.MoveWorkspaceRequest]) (*connect.Response[tinev1.MoveWorkspaceResponse], error)
+	// Writes one file in a mount, as a job would. The next checkpoint saves it.
+	WriteFile(context.Context, *connect.Request[tinev1.WriteFileRequest]) (*connect.Response[tinev1.WriteFileResponse], error)
 	// Unmounts and deletes unsaved changes. It needs no control service.
 	Discard(context.Context, *connect.Request[tinev1.DiscardRequest]) (*connect.Response[tinev1.DiscardResponse], error)
 	// Saves a fenced mount's contents as a new workspace.
@@ -481,10 +687,17 @@ type HostServiceHandler interface {
 	ListCheckpoints(context.Context, *connect.Request[tinev1.ListCheckpointsRequest]) (*connect.Response[tinev1.ListCheckpointsResponse], error)
 	// Returns one page of workspaces, ordered by name.
 	ListWorkspaces(context.Context, *connect.Request[tinev1.ListWorkspacesRequest]) (*connect.Response[tinev1.ListWorkspacesResponse], error)
+	// Returns the events that follow a cursor, oldest first. If there is none yet, it waits up to 2 s for one.
+	// A cursor that is too old, or from before a restore of the catalog, is failed_precondition.
+	ListEvents(context.Context, *connect.Request[tinev1.ListEventsRequest]) (*connect.Response[tinev1.ListEventsResponse], error)
 	// Returns one page of the paths that differ between two snapshots.
 	Diff(context.Context, *connect.Request[tinev1.DiffRequest]) (*connect.Response[tinev1.DiffResponse], error)
 	// Streams the difference of two snapshots in the format of `git apply`.
 	StreamPatch(context.Context, *connect.Request[tinev1.StreamPatchRequest], *connect.ServerStream[tinev1.StreamPatchResponse]) error
+	// Returns one page of a snapshot's directory, ordered by the bytes of the names.
+	ListDirectory(context.Context, *connect.Request[tinev1.ListDirectoryRequest]) (*connect.Response[tinev1.ListDirectoryResponse], error)
+	// Streams one file of a snapshot, or a range of it.
+	StreamFile(context.Context, *connect.Request[tinev1.StreamFileRequest], *connect.ServerStream[tinev1.StreamFileResponse]) error
 	// Writes a snapshot to an empty or new directory.
 	Export(context.Context, *connect.Request[tinev1.ExportRequest]) (*connect.Response[tinev1.ExportResponse], error)
 	// Streams a snapshot as a tar archive.
@@ -501,6 +714,18 @@ type HostServiceHandler interface {
 	GetProgress(context.Context, *connect.Request[tinev1.GetProgressRequest]) (*connect.Response[tinev1.GetProgressResponse], error)
 	// Describes this host.
 	GetHostStatus(context.Context, *connect.Request[tinev1.GetHostStatusRequest]) (*connect.Response[tinev1.GetHostStatusResponse], error)
+	// Waits until this host has loaded the hot set of a trunk, which is what its jobs read, for its present head.
+	WarmTrunk(context.Context, *connect.Request[tinev1.WarmTrunkRequest]) (*connect.Response[tinev1.WarmTrunkResponse], error)
+	// Deletes the hot set of a trunk on every host and server. Its next jobs start a new one.
+	ForgetTrunk(context.Context, *connect.Request[tinev1.ForgetTrunkRequest]) (*connect.Response[tinev1.ForgetTrunkResponse], error)
+	// Lists the files of a mount that can match a search, for `tine rg`. After any error, search everything.
+	FindSearchCandidates(context.Context, *connect.Request[tinev1.FindSearchCandidatesRequest]) (*connect.Response[tinev1.FindSearchCandidatesResponse], error)
+	// Waits until this host has a search index of a snapshot.
+	BuildSearchIndex(context.Context, *connect.Request[tinev1.BuildSearchIndexRequest]) (*connect.Response[tinev1.BuildSearchIndexResponse], error)
+	// Lists this host's search indexes.
+	ListSearchIndexes(context.Context, *connect.Request[tinev1.ListSearchIndexesRequest]) (*connect.Response[tinev1.ListSearchIndexesResponse], error)
+	// Deletes this host's search indexes, and cancels a running build.
+	DeleteSearchIndexes(context.Context, *connect.Request[tinev1.DeleteSearchIndexesRequest]) (*connect.Response[tinev1.DeleteSearchIndexesResponse], error)
 	// Makes this host reject new mounts, or accept them again.
 	SetDraining(context.Context, *connect.Request[tinev1.SetDrainingRequest]) (*connect.Response[tinev1.SetDrainingResponse], error)
 	// Replaces the daemon's worker under live mounts.
@@ -518,6 +743,12 @@ func NewHostServiceHandler(svc HostServiceHandler, opts ...connect.HandlerOption
 		HostServiceImportProcedure,
 		svc.Import,
 		connect.WithSchema(hostServiceMethods.ByName("Import")),
+		connect.WithHandlerOptions(opts...),
+	)
+	hostServiceUploadHandler := connect.NewClientStreamHandler(
+		HostServiceUploadProcedure,
+		svc.Upload,
+		connect.WithSchema(hostServiceMethods.ByName("Upload")),
 		connect.WithHandlerOptions(opts...),
 	)
 	hostServiceForkHandler := connect.NewUnaryHandler(
@@ -548,6 +779,18 @@ func NewHostServiceHandler(svc HostServiceHandler, opts ...connect.HandlerOption
 		HostServiceUnmountProcedure,
 		svc.Unmount,
 		connect.WithSchema(hostServiceMethods.ByName("Unmount")),
+		connect.WithHandlerOptions(opts...),
+	)
+	hostServiceMoveWorkspaceHandler := connect.NewUnaryHandler(
+		HostServiceMoveWorkspaceProcedure,
+		svc.MoveWorkspace,
+		connect.WithSchema(hostServiceMethods.ByName("MoveWorkspace")),
+		connect.WithHandlerOptions(opts...),
+	)
+	hostServiceWriteFileHandler := connect.NewUnaryHandler(
+		HostServiceWriteFileProcedure,
+		svc.WriteFile,
+		connect.WithSchema(hostServiceMethods.ByName("WriteFile")),
 		connect.WithHandlerOptions(opts...),
 	)
 	hostServiceDiscardHandler := connect.NewUnaryHandler(
@@ -586,6 +829,12 @@ func NewHostServiceHandler(svc HostServiceHandler, opts ...connect.HandlerOption
 		connect.WithSchema(hostServiceMethods.ByName("ListWorkspaces")),
 		connect.WithHandlerOptions(opts...),
 	)
+	hostServiceListEventsHandler := connect.NewUnaryHandler(
+		HostServiceListEventsProcedure,
+		svc.ListEvents,
+		connect.WithSchema(hostServiceMethods.ByName("ListEvents")),
+		connect.WithHandlerOptions(opts...),
+	)
 	hostServiceDiffHandler := connect.NewUnaryHandler(
 		HostServiceDiffProcedure,
 		svc.Diff,
@@ -596,6 +845,18 @@ func NewHostServiceHandler(svc HostServiceHandler, opts ...connect.HandlerOption
 		HostServiceStreamPatchProcedure,
 		svc.StreamPatch,
 		connect.WithSchema(hostServiceMethods.ByName("StreamPatch")),
+		connect.WithHandlerOptions(opts...),
+	)
+	hostServiceListDirectoryHandler := connect.NewUnaryHandler(
+		HostServiceListDirectoryProcedure,
+		svc.ListDirectory,
+		connect.WithSchema(hostServiceMethods.ByName("ListDirectory")),
+		connect.WithHandlerOptions(opts...),
+	)
+	hostServiceStreamFileHandler := connect.NewServerStreamHandler(
+		HostServiceStreamFileProcedure,
+		svc.StreamFile,
+		connect.WithSchema(hostServiceMethods.ByName("StreamFile")),
 		connect.WithHandlerOptions(opts...),
 	)
 	hostServiceExportHandler := connect.NewUnaryHandler(
@@ -646,6 +907,42 @@ func NewHostServiceHandler(svc HostServiceHandler, opts ...connect.HandlerOption
 		connect.WithSchema(hostServiceMethods.ByName("GetHostStatus")),
 		connect.WithHandlerOptions(opts...),
 	)
+	hostServiceWarmTrunkHandler := connect.NewUnaryHandler(
+		HostServiceWarmTrunkProcedure,
+		svc.WarmTrunk,
+		connect.WithSchema(hostServiceMethods.ByName("WarmTrunk")),
+		connect.WithHandlerOptions(opts...),
+	)
+	hostServiceForgetTrunkHandler := connect.NewUnaryHandler(
+		HostServiceForgetTrunkProcedure,
+		svc.ForgetTrunk,
+		connect.WithSchema(hostServiceMethods.ByName("ForgetTrunk")),
+		connect.WithHandlerOptions(opts...),
+	)
+	hostServiceFindSearchCandidatesHandler := connect.NewUnaryHandler(
+		HostServiceFindSearchCandidatesProcedure,
+		svc.FindSearchCandidates,
+		connect.WithSchema(hostServiceMethods.ByName("FindSearchCandidates")),
+		connect.WithHandlerOptions(opts...),
+	)
+	hostServiceBuildSearchIndexHandler := connect.NewUnaryHandler(
+		HostServiceBuildSearchIndexProcedure,
+		svc.BuildSearchIndex,
+		connect.WithSchema(hostServiceMethods.ByName("BuildSearchIndex")),
+		connect.WithHandlerOptions(opts...),
+	)
+	hostServiceListSearchIndexesHandler := connect.NewUnaryHandler(
+		HostServiceListSearchIndexesProcedure,
+		svc.ListSearchIndexes,
+		connect.WithSchema(hostServiceMethods.ByName("ListSearchIndexes")),
+		connect.WithHandlerOptions(opts...),
+	)
+	hostServiceDeleteSearchIndexesHandler := connect.NewUnaryHandler(
+		HostServiceDeleteSearchIndexesProcedure,
+		svc.DeleteSearchIndexes,
+		connect.WithSchema(hostServiceMethods.ByName("DeleteSearchIndexes")),
+		connect.WithHandlerOptions(opts...),
+	)
 	hostServiceSetDrainingHandler := connect.NewUnaryHandler(
 		HostServiceSetDrainingProcedure,
 		svc.SetDraining,
@@ -662,6 +959,8 @@ func NewHostServiceHandler(svc HostServiceHandler, opts ...connect.HandlerOption
 		switch r.URL.Path {
 		case HostServiceImportProcedure:
 			hostServiceImportHandler.ServeHTTP(w, r)
+		case HostServiceUploadProcedure:
+			hostServiceUploadHandler.ServeHTTP(w, r)
 		case HostServiceForkProcedure:
 			hostServiceForkHandler.ServeHTTP(w, r)
 		case HostServiceMountWorkspaceProcedure:
@@ -672,6 +971,10 @@ func NewHostServiceHandler(svc HostServiceHandler, opts ...connect.HandlerOption
 			hostServiceGetStatusHandler.ServeHTTP(w, r)
 		case HostServiceUnmountProcedure:
 			hostServiceUnmountHandler.ServeHTTP(w, r)
+		case HostServiceMoveWorkspaceProcedure:
+			hostServiceMoveWorkspaceHandler.ServeHTTP(w, r)
+		case HostServiceWriteFileProcedure:
+			hostServiceWriteFileHandler.ServeHTTP(w, r)
 		case HostServiceDiscardProcedure:
 			hostServiceDiscardHandler.ServeHTTP(w, r)
 		case HostServiceRescueProcedure:
@@ -684,10 +987,16 @@ func NewHostServiceHandler(svc HostServiceHandler, opts ...connect.HandlerOption
 			hostServiceListCheckpointsHandler.ServeHTTP(w, r)
 		case HostServiceListWorkspacesProcedure:
 			hostServiceListWorkspacesHandler.ServeHTTP(w, r)
+		case HostServiceListEventsProcedure:
+			hostServiceListEventsHandler.ServeHTTP(w, r)
 		case HostServiceDiffProcedure:
 			hostServiceDiffHandler.ServeHTTP(w, r)
 		case HostServiceStreamPatchProcedure:
 			hostServiceStreamPatchHandler.ServeHTTP(w, r)
+		case HostServiceListDirectoryProcedure:
+			hostServiceListDirectoryHandler.ServeHTTP(w, r)
+		case HostServiceStreamFileProcedure:
+			hostServiceStreamFileHandler.ServeHTTP(w, r)
 		case HostServiceExportProcedure:
 			hostServiceExportHandler.ServeHTTP(w, r)
 		case HostServiceStreamArchiveProcedure:
@@ -704,6 +1013,18 @@ func NewHostServiceHandler(svc HostServiceHandler, opts ...connect.HandlerOption
 			hostServiceGetProgressHandler.ServeHTTP(w, r)
 		case HostServiceGetHostStatusProcedure:
 			hostServiceGetHostStatusHandler.ServeHTTP(w, r)
+		case HostServiceWarmTrunkProcedure:
+			hostServiceWarmTrunkHandler.ServeHTTP(w, r)
+		case HostServiceForgetTrunkProcedure:
+			hostServiceForgetTrunkHandler.ServeHTTP(w, r)
+		case HostServiceFindSearchCandidatesProcedure:
+			hostServiceFindSearchCandidatesHandler.ServeHTTP(w, r)
+		case HostServiceBuildSearchIndexProcedure:
+			hostServiceBuildSearchIndexHandler.ServeHTTP(w, r)
+		case HostServiceListSearchIndexesProcedure:
+			hostServiceListSearchIndexesHandler.ServeHTTP(w, r)
+		case HostServiceDeleteSearchIndexesProcedure:
+			hostServiceDeleteSearchIndexesHandler.ServeHTTP(w, r)
 		case HostServiceSetDrainingProcedure:
 			hostServiceSetDrainingHandler.ServeHTTP(w, r)
 		case HostServiceUpgradeProcedure:
@@ -719,6 +1040,10 @@ type UnimplementedHostServiceHandler struct{}
 
 func (UnimplementedHostServiceHandler) Import(context.Context, *connect.Request[tinev1.ImportRequest]) (*connect.Response[tinev1.ImportResponse], error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("tine.v1.HostService.Import is not implemented"))
+}
+
+func (UnimplementedHostServiceHandler) Upload(context.Context, *connect.ClientStream[tinev1.UploadRequest]) (*connect.Response[tinev1.ImportResponse], error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("tine.v1.HostService.Upload is not implemented"))
 }
 
 func (UnimplementedHostServiceHandler) Fork(context.Context, *connect.Request[tinev1.ForkRequest]) (*connect.Response[tinev1.ForkResponse], error) {
@@ -739,6 +1064,14 @@ func (UnimplementedHostServiceHandler) GetStatus(context.Context, *connect.Reque
 
 func (UnimplementedHostServiceHandler) Unmount(context.Context, *connect.Request[tinev1.UnmountRequest]) (*connect.Response[tinev1.UnmountResponse], error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("tine.v1.HostService.Unmount is not implemented"))
+}
+
+func (UnimplementedHostServiceHandler) MoveWorkspace(context.Context, *connect.Request[tinev1.MoveWorkspaceRequest]) (*connect.Response[tinev1.MoveWorkspaceResponse], error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("tine.v1.HostService.MoveWorkspace is not implemented"))
+}
+
+func (UnimplementedHostServiceHandler) WriteFile(context.Context, *connect.Request[tinev1.WriteFileRequest]) (*connect.Response[tinev1.WriteFileResponse], error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("tine.v1.HostService.WriteFile is not implemented"))
 }
 
 func (UnimplementedHostServiceHandler) Discard(context.Context, *connect.Request[tinev1.DiscardRequest]) (*connect.Response[tinev1.DiscardResponse], error) {
@@ -765,12 +1098,24 @@ func (UnimplementedHostServiceHandler) ListWorkspaces(context.Context, *connect.
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("tine.v1.HostService.ListWorkspaces is not implemented"))
 }
 
+func (UnimplementedHostServiceHandler) ListEvents(context.Context, *connect.Request[tinev1.ListEventsRequest]) (*connect.Response[tinev1.ListEventsResponse], error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("tine.v1.HostService.ListEvents is not implemented"))
+}
+
 func (UnimplementedHostServiceHandler) Diff(context.Context, *connect.Request[tinev1.DiffRequest]) (*connect.Response[tinev1.DiffResponse], error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("tine.v1.HostService.Diff is not implemented"))
 }
 
 func (UnimplementedHostServiceHandler) StreamPatch(context.Context, *connect.Request[tinev1.StreamPatchRequest], *connect.ServerStream[tinev1.StreamPatchResponse]) error {
 	return connect.NewError(connect.CodeUnimplemented, errors.New("tine.v1.HostService.StreamPatch is not implemented"))
+}
+
+func (UnimplementedHostServiceHandler) ListDirectory(context.Context, *connect.Request[tinev1.ListDirectoryRequest]) (*connect.Response[tinev1.ListDirectoryResponse], error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("tine.v1.HostService.ListDirectory is not implemented"))
+}
+
+func (UnimplementedHostServiceHandler) StreamFile(context.Context, *connect.Request[tinev1.StreamFileRequest], *connect.ServerStream[tinev1.StreamFileResponse]) error {
+	return connect.NewError(connect.CodeUnimplemented, errors.New("tine.v1.HostService.StreamFile is not implemented"))
 }
 
 func (UnimplementedHostServiceHandler) Export(context.Context, *connect.Request[tinev1.ExportRequest]) (*connect.Response[tinev1.ExportResponse], error) {
@@ -803,6 +1148,30 @@ func (UnimplementedHostServiceHandler) GetProgress(context.Context, *connect.Req
 
 func (UnimplementedHostServiceHandler) GetHostStatus(context.Context, *connect.Request[tinev1.GetHostStatusRequest]) (*connect.Response[tinev1.GetHostStatusResponse], error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("tine.v1.HostService.GetHostStatus is not implemented"))
+}
+
+func (UnimplementedHostServiceHandler) WarmTrunk(context.Context, *connect.Request[tinev1.WarmTrunkRequest]) (*connect.Response[tinev1.WarmTrunkResponse], error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("tine.v1.HostService.WarmTrunk is not implemented"))
+}
+
+func (UnimplementedHostServiceHandler) ForgetTrunk(context.Context, *connect.Request[tinev1.ForgetTrunkRequest]) (*connect.Response[tinev1.ForgetTrunkResponse], error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("tine.v1.HostService.ForgetTrunk is not implemented"))
+}
+
+func (UnimplementedHostServiceHandler) FindSearchCandidates(context.Context, *connect.Request[tinev1.FindSearchCandidatesRequest]) (*connect.Response[tinev1.FindSearchCandidatesResponse], error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("tine.v1.HostService.FindSearchCandidates is not implemented"))
+}
+
+func (UnimplementedHostServiceHandler) BuildSearchIndex(context.Context, *connect.Request[tinev1.BuildSearchIndexRequest]) (*connect.Response[tinev1.BuildSearchIndexResponse], error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("tine.v1.HostService.BuildSearchIndex is not implemented"))
+}
+
+func (UnimplementedHostServiceHandler) ListSearchIndexes(context.Context, *connect.Request[tinev1.ListSearchIndexesRequest]) (*connect.Response[tinev1.ListSearchIndexesResponse], error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("tine.v1.HostService.ListSearchIndexes is not implemented"))
+}
+
+func (UnimplementedHostServiceHandler) DeleteSearchIndexes(context.Context, *connect.Request[tinev1.DeleteSearchIndexesRequest]) (*connect.Response[tinev1.DeleteSearchIndexesResponse], error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("tine.v1.HostService.DeleteSearchIndexes is not implemented"))
 }
 
 func (UnimplementedHostServiceHandler) SetDraining(context.Context, *connect.Request[tinev1.SetDrainingRequest]) (*connect.Response[tinev1.SetDrainingResponse], error) {

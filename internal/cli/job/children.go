@@ -11,7 +11,7 @@ import (
 	"github.com/prometheus/procfs"
 	"golang.org/x/sys/unix"
 
-	"github.com/nuvola-labs/tine/internal/fd"
+	"github.com/nuvola-labs/tine/internal/linux/fd"
 )
 
 const (
@@ -48,21 +48,26 @@ func superviseChildren(
 			killTimeout = 0
 			_ = syscall.Kill(commandPID, syscall.SIGKILL)
 		case received := <-signals:
-			// A command such as timeout(1) leaves the foreground group by itself.
-			group, _ := syscall.Getpgid(commandPID)
-			isGroupLeader := hasOwnGroup || group == commandPID
-			target := commandPID
-			if isGroupLeader {
-				target = -commandPID
-			}
-			// A kill fails only if the command has just ended. The terminal sends SIGINT and SIGQUIT itself.
-			if isGroupLeader || (received != syscall.SIGINT && received != syscall.SIGQUIT) {
-				_ = syscall.Kill(target, received.(syscall.Signal))
-			}
-			if received != syscall.SIGUSR1 && received != syscall.SIGUSR2 {
-				_ = syscall.Kill(target, syscall.SIGCONT) // A stopped command would never end.
-			}
+			forwardSignal(commandPID, hasOwnGroup, received.(syscall.Signal))
 		}
+	}
+}
+
+// forwardSignal needs the caller to be the parent of commandPID, and not to have reaped it.
+func forwardSignal(commandPID int, hasOwnGroup bool, received syscall.Signal) {
+	// A command such as timeout(1) leaves the foreground group by itself.
+	group, _ := syscall.Getpgid(commandPID)
+	isGroupLeader := hasOwnGroup || group == commandPID
+	target := commandPID
+	if isGroupLeader {
+		target = -commandPID
+	}
+	// A kill fails only if the command has just ended. The terminal sends SIGINT and SIGQUIT itself.
+	if isGroupLeader || (received != syscall.SIGINT && received != syscall.SIGQUIT) {
+		_ = syscall.Kill(target, received)
+	}
+	if received != syscall.SIGUSR1 && received != syscall.SIGUSR2 {
+		_ = syscall.Kill(target, syscall.SIGCONT) // A stopped command would never end.
 	}
 }
 
@@ -112,13 +117,12 @@ func getExitStatus(status syscall.WaitStatus) int {
 
 // terminateChildren ends what the command left running, which would keep the mount busy.
 // The children of a process that ends become children of this one, and are found by the next scan.
+//
+// Each child gets SIGTERM at once. The other descendants of the first scan get it after killTimeout, so their parents
+// have that long to end them in order. Later ones get none, so a handler's commands can finish. Whatever remains after
+// twice killTimeout gets SIGKILL, and so does everything after killTimeout if no descendant needs SIGTERM by then.
 func terminateChildren(killTimeout time.Duration) error {
-	return terminateDescendants(killTimeout/2, killTimeout)
-}
-
-// terminateDescendants sends SIGTERM to each child at once. The other descendants of the first scan get it after
-// descendantDelay, so their parents can end them in order. Later ones get none, so a handler's commands can finish.
-func terminateDescendants(descendantDelay, killTimeout time.Duration) error {
+	killDelay := killTimeout
 	start := time.Now()
 	var descendants []procfs.ProcStat
 	isNotified := map[int]bool{}
@@ -130,34 +134,40 @@ func terminateDescendants(descendantDelay, killTimeout time.Duration) error {
 		if err != nil {
 			return fmt.Errorf("list processes: %w", err)
 		}
-		if time.Since(start) > killTimeout+unkillableTimeout {
+		elapsed := time.Since(start)
+		if elapsed > killDelay+unkillableTimeout {
 			return fmt.Errorf(
 				"processes that the command started survived SIGKILL for %s: %w", unkillableTimeout, syscall.EBUSY,
 			)
 		}
 		byParent := groupByParent(processes)
 		children := byParent[os.Getpid()]
-		// A process that cannot be signalled is reported by the timeout above.
-		if time.Since(start) >= killTimeout {
+		if isFirstScan {
+			descendants = listDescendants(byParent, procfs.ProcStat{PID: os.Getpid()})
+		}
+		if elapsed < killTimeout {
+			notifyProcesses(children, isNotified)
+		} else if notifyProcesses(descendants, isNotified) > 0 {
+			killDelay = 2 * killTimeout
+		}
+		if elapsed >= killDelay {
 			for _, child := range children {
-				_ = syscall.Kill(child.PID, syscall.SIGKILL)
-			}
-		} else {
-			if isFirstScan {
-				descendants = listDescendants(byParent, procfs.ProcStat{PID: os.Getpid()})
-			}
-			if time.Since(start) >= descendantDelay {
-				children = append(children, descendants...)
-			}
-			for _, child := range children {
-				if !isNotified[child.PID] {
-					isNotified[child.PID] = true
-					terminateProcess(child)
-				}
+				_ = syscall.Kill(child.PID, syscall.SIGKILL) // The timeout above reports a failure.
 			}
 		}
 		time.Sleep(scanInterval)
 	}
+}
+
+// notifyProcesses sends SIGTERM to those of processes that are not in isNotified, and returns how many got it.
+func notifyProcesses(processes []procfs.ProcStat, isNotified map[int]bool) (signalCount int) {
+	for _, process := range processes {
+		if !isNotified[process.PID] && terminateProcess(process) {
+			signalCount++
+		}
+		isNotified[process.PID] = true
+	}
+	return signalCount
 }
 
 func groupByParent(processes procfs.Procs) map[int][]procfs.ProcStat {
@@ -183,12 +193,13 @@ func listDescendants(byParent map[int][]procfs.ProcStat, parent procfs.ProcStat)
 }
 
 // terminateProcess sends SIGTERM, unless another process has reaped target and its pid has been reused.
-func terminateProcess(target procfs.ProcStat) {
+func terminateProcess(target procfs.ProcStat) (isSent bool) {
 	handle, _ := os.FindProcess(target.PID)  // It never fails on Linux, where it opens a pidfd.
 	defer handle.Release()                   //nolint:errcheck // It only closes that.
 	process, _ := procfs.NewProc(target.PID) // Stat fails too.
 	current, err := process.Stat()
 	if target.PPID == os.Getpid() || err == nil && current.Starttime == target.Starttime {
-		_ = handle.Signal(syscall.SIGTERM)
+		return handle.Signal(syscall.SIGTERM) == nil
 	}
+	return false
 }

@@ -12,8 +12,7 @@ import (
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sys/unix"
 
-	"github.com/nuvola-labs/tine/internal/fd"
-	"github.com/nuvola-labs/tine/internal/knownbug"
+	"github.com/nuvola-labs/tine/internal/linux/fd"
 )
 
 // testKillTimeout passes on synctest's clock, which stands still while a test is blocked in a system call.
@@ -37,10 +36,6 @@ func startTermination(t *testing.T, pid int) (waitForResult func() error) {
 
 // It reaps every child of the test binary, so it is not parallel.
 func TestWorkerWhoseParentForwardsSIGTERMHasTheWholeKillTimeout(t *testing.T) {
-	const failure = "a second SIGTERM has ended the worker"
-	if knownbug.ExpectFailure(t, "forwarded-sigterm-is-repeated", failure) {
-		return
-	}
 	synctest.Test(t, func(t *testing.T) {
 		input, output, err := os.Pipe()
 		require.NoError(t, err)
@@ -67,6 +62,6 @@ func TestWorkerWhoseParentForwardsSIGTERMHasTheWholeKillTimeout(t *testing.T) {
 		lastLine, err := io.ReadAll(reader)
 		require.NoError(t, err)
 		require.NoError(t, waitForResult())
-		require.Equal(t, "saved\n", string(lastLine), failure)
+		require.Equal(t, "saved\n", string(lastLine), "a second SIGTERM has ended the worker")
 	})
 }

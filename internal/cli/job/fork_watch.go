@@ -3,13 +3,12 @@ package job
 import (
 	"errors"
 	"fmt"
-	"os"
 	"time"
 
 	"golang.org/x/sys/unix"
 
-	"github.com/nuvola-labs/tine/internal/errcode"
-	"github.com/nuvola-labs/tine/internal/fd"
+	"github.com/nuvola-labs/tine/internal/base/errcode"
+	"github.com/nuvola-labs/tine/internal/linux/fd"
 )
 
 // renameCheckInterval is how often a forkWatch looks without a mount event, since a rename causes none.
@@ -22,62 +21,26 @@ type forkWatch struct {
 	root, fork, mountinfo, namespace int
 }
 
-// sendForkWatch passes the descriptors of a forkWatch from the helper to its parent, with one byte.
-func sendForkWatch(socket, fork int) error {
+// watchedFileCount is the length of the result of openWatchedFiles.
+const watchedFileCount = 3
+
+// openWatchedFiles runs in the helper, and returns the descriptors for newForkWatch.
+func openWatchedFiles(fork int) ([]int, error) {
 	root, rootErr := unix.Open("/", unix.O_PATH|unix.O_CLOEXEC, 0)
 	mountinfo, err := unix.Open("/proc/self/mountinfo", unix.O_RDONLY|unix.O_CLOEXEC, 0)
 	if err := errors.Join(rootErr, err); err != nil {
-		return fmt.Errorf("open the root directory and the mount table: %w", err)
+		return nil, fmt.Errorf("open the root directory and the mount table: %w", err)
 	}
-	return sendDescriptors(socket, root, fork, mountinfo)
+	return []int{root, fork, mountinfo}, nil
 }
 
-// receiveForkWatch is receiveDescriptors for those of sendForkWatch.
-func receiveForkWatch(socket int, path string, namespace int) (watch *forkWatch, text []byte) {
-	received, text := receiveDescriptors(socket)
-	if len(received) != 3 {
-		return nil, text
-	}
-	return &forkWatch{
-		path: path, root: received[0], fork: received[1], mountinfo: received[2], namespace: namespace,
-	}, nil
-}
-
-func sendDescriptors(socket int, descriptors ...int) error {
-	return os.NewSyscallError("sendmsg", unix.Sendmsg(socket, []byte{0}, unix.UnixRights(descriptors...), nil, 0))
-}
-
-// receiveDescriptors reads one byte from the helper. Unless sendDescriptors has sent it, it is returned as text.
-// If the kernel has dropped a descriptor, it returns none, and the text says so.
-func receiveDescriptors(socket int) (descriptors []int, text []byte) {
-	text = make([]byte, 1)
-	control := make([]byte, unix.CmsgSpace(3*4))
-	var textLength, controlLength, flags int
-	if fd.Retry(func() (err error) {
-		textLength, controlLength, flags, _, err = unix.Recvmsg(socket, text, control, unix.MSG_CMSG_CLOEXEC)
-		return err
-	}) != nil {
-		return nil, nil
-	}
-	messages, _ := unix.ParseSocketControlMessage(control[:controlLength]) // The kernel has written it.
-	for _, message := range messages {
-		rights, _ := unix.ParseUnixRights(&message)
-		descriptors = append(descriptors, rights...)
-	}
-	if flags&unix.MSG_CTRUNC != 0 {
-		for _, descriptor := range descriptors {
-			fd.Close(descriptor)
-		}
-		return nil, []byte("tine run cannot receive its descriptors; raise the limit of `ulimit -n`")
-	} else if len(descriptors) > 0 {
-		return descriptors, nil
-	}
-	return nil, text[:textLength]
+func newForkWatch(path string, namespace int, watched []int) *forkWatch {
+	return &forkWatch{path: path, root: watched[0], fork: watched[1], mountinfo: watched[2], namespace: namespace}
 }
 
 // checkPath fails if the job's path is missing, or leads to another directory than the fork.
 func (w *forkWatch) checkPath() error {
-	directory, err := unix.Openat2(w.root, w.path,
+	directory, err := fd.OpenConfined(w.root, w.path,
 		&unix.OpenHow{Flags: unix.O_PATH | unix.O_CLOEXEC, Resolve: unix.RESOLVE_IN_ROOT})
 	if err == nil {
 		defer fd.Close(directory)
@@ -93,8 +56,8 @@ func (w *forkWatch) checkPath() error {
 		"path are in no checkpoint, so run it again", w.path)
 }
 
-// start returns a channel that is closed once checkPath has failed. finish checks a last time, returns the failure,
-// and closes w. A nil forkWatch never fails.
+// start returns a channel that is closed once checkPath has failed. finish checks a last time, and returns the failure.
+// A nil forkWatch never fails.
 func (w *forkWatch) start() (detached <-chan struct{}, finish func() error) {
 	if w == nil {
 		return nil, func() error { return nil }
@@ -126,7 +89,6 @@ func (w *forkWatch) start() (detached <-chan struct{}, finish func() error) {
 		_, _ = unix.Write(stopEvent, []byte{1, 0, 0, 0, 0, 0, 0, 0})
 		err := <-result
 		fd.Close(stopEvent)
-		w.close()
 		return err
 	}
 }

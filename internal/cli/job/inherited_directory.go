@@ -8,11 +8,11 @@ import (
 	"strings"
 	"syscall"
 
-	"github.com/nuvola-labs/tine/internal/caller"
-	"github.com/nuvola-labs/tine/internal/errcode"
-	"github.com/nuvola-labs/tine/internal/layer"
-	"github.com/nuvola-labs/tine/internal/localdir"
-	"github.com/nuvola-labs/tine/internal/mounttable"
+	"github.com/nuvola-labs/tine/internal/base/errcode"
+	"github.com/nuvola-labs/tine/internal/host/layer"
+	"github.com/nuvola-labs/tine/internal/linux/caller"
+	"github.com/nuvola-labs/tine/internal/linux/mounttable"
+	"github.com/nuvola-labs/tine/internal/snapshot/localdir"
 )
 
 // sharedDirectories hold the programs, sockets and state of many users.
@@ -34,11 +34,7 @@ func (j Job) CheckInheritedDirectory() error {
 
 // findReplacedPath returns "" if Directory covers nothing that the command's environment depends on.
 func (j Job) findReplacedPath() string {
-	variables := map[string]string{}
-	for _, entry := range j.newCommand(syscall.Getpgrp()).Env {
-		name, value, _ := strings.Cut(entry, "=")
-		variables[name] = value
-	}
+	variables := getVariables(j.newCommand(syscall.Getpgrp()).Env)
 	home := resolvePath(variables["HOME"])
 	for _, path := range slices.Concat([]string{home}, sharedDirectories) {
 		if mounttable.IsWithin(resolvePath(path), j.Directory) && pathExists(path) {
@@ -64,6 +60,16 @@ func (j Job) findReplacedPath() string {
 		}
 	}
 	return ""
+}
+
+// getVariables returns the last value of each name in environment.
+func getVariables(environment []string) map[string]string {
+	variables := map[string]string{}
+	for _, entry := range environment {
+		name, value, _ := strings.Cut(entry, "=")
+		variables[name] = value
+	}
+	return variables
 }
 
 // overlapsHiddenLink reports whether path is at, below or above a directory to which a hidden symlink in home leads.

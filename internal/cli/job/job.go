@@ -1,4 +1,11 @@
 // Package job runs the command of `tine run`.
+//
+// The runner starts this program again as a helper, which prepares the command's namespaces. A job that sees its fork
+// at the fork's own path needs none. Any other gets a mount namespace, and by default is isolated too: trees that share
+// a path must not share a daemon, so it gets its own network (package network), process table, System V IPC and
+// per-user files (package userstate). None of the three is enough alone, and a failure of one fails the job.
+//
+// The helper of an isolated job stays as the init process of its PID namespace. Any other becomes the command.
 package job
 
 import (
@@ -10,6 +17,7 @@ import (
 	"os/signal"
 	"os/user"
 	"runtime"
+	"runtime/debug"
 	"strconv"
 	"syscall"
 	"time"
@@ -17,6 +25,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/nuvola-labs/tine/api/tinev1"
+	"github.com/nuvola-labs/tine/internal/cli/job/userstate"
 	"github.com/nuvola-labs/tine/internal/cli/output"
 )
 
@@ -44,8 +53,33 @@ type Job struct {
 	// Owner, if not nil, is the user that runs the command, with no supplementary groups.
 	Owner          *tinev1.Owner
 	Stdout, Stderr *os.File
-	// KillTimeout is the time from SIGTERM to SIGKILL for processes that outlive the command.
+	// KillTimeout is the time that processes which outlive the command have after SIGTERM.
 	KillTimeout time.Duration
+	// Isolation is nil if a job with a mount namespace shares everything else with its caller.
+	Isolation *Isolation
+}
+
+// Result is the outcome of a Job.
+type Result struct {
+	ExitStatus int
+	userstate.Outcome
+	waitForRelease func()
+}
+
+// WaitForRelease returns once the job's namespaces are gone. Until then they keep its mount busy.
+func (r Result) WaitForRelease() {
+	if r.waitForRelease != nil {
+		r.waitForRelease()
+	}
+}
+
+// DelayFirstCollection doubles the heap at which garbage collections start, unless GOGC is set. The packages'
+// initialization takes most of the default, so a short process would spend a fifth of its time on one collection.
+func DelayFirstCollection() {
+	const percent = 200
+	if os.Getenv("GOGC") == "" {
+		debug.SetGCPercent(percent)
+	}
 }
 
 // CatchSignals keeps the signals that Run forwards from ending this process, until stop is called.
@@ -65,37 +99,42 @@ func CatchSignals() (signals <-chan os.Signal, stop func()) {
 
 // Run returns the command's exit status once it and all of its descendants have ended. A signal that is already
 // pending keeps it from starting. This process must have no other children, since Run ends and reaps them all.
-func (j Job) Run(signals <-chan os.Signal) (int, error) {
+// Call Result.WaitForRelease afterwards, after an error too.
+func (j Job) Run(signals <-chan os.Signal) (result Result, err error) {
 	callerGroup := syscall.Getpgrp()
 	rejoinCallerGroup, err := leaveCallerGroup(callerGroup)
 	if err != nil {
-		return 0, err
+		return Result{}, err
 	}
 	defer rejoinCallerGroup()
 	select {
 	case pending := <-signals:
-		return signalStatusBase + int(pending.(syscall.Signal)), nil
+		return Result{ExitStatus: signalStatusBase + int(pending.(syscall.Signal))}, nil
 	default:
 	}
 	// Orphans, daemons included, then become children of this process.
 	if err := unix.Prctl(unix.PR_SET_CHILD_SUBREAPER, 1, 0, 0, 0); err != nil {
-		return 0, fmt.Errorf("become a subreaper: %w", err)
+		return Result{}, fmt.Errorf("become a subreaper: %w", err)
 	}
 	runtime.LockOSThread() // The parent-death signal follows the thread that forked.
 	defer runtime.UnlockOSThread()
-	releaseMount := j.holdMount()
-	defer releaseMount()
 	command := j.newCommand(callerGroup)
 	started, err := j.startCommand(command, false)
-	defer started.killGroup()
+	defer func() { result.waitForRelease = started.close() }()
 	if err != nil {
-		return 0, err
+		return Result{}, err
 	}
 	defer func() { _ = command.Process.Release() }() // reapChildren waits for it, so Wait is not called.
 	detached, finishWatch := started.watch.start()
-	status, err := superviseChildren(
-		command.Process.Pid, callerGroup, hasOwnGroup(command), signals, detached, j.KillTimeout)
-	return status, errors.Join(finishWatch(), err)
+	if started.isolation == nil {
+		status, err := superviseChildren(
+			command.Process.Pid, callerGroup, hasOwnGroup(command), signals, detached, j.KillTimeout)
+		return Result{ExitStatus: status}, errors.Join(finishWatch(), err)
+	}
+	status, last := superviseInit(command.Process.Pid, started, callerGroup, signals, detached)
+	err = errors.Join(finishWatch(), last.getError())
+	outcome, finishErr := started.isolation.finish(last.DaemonEntries)
+	return Result{ExitStatus: status, Outcome: outcome}, errors.Join(err, finishErr)
 }
 
 // reportStartError returns the exit status of a command that cannot be started.

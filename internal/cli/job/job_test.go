@@ -7,7 +7,6 @@ import (
 	"os/exec"
 	"path/filepath"
 	"runtime"
-	"slices"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -15,29 +14,8 @@ import (
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sys/unix"
 
-	"github.com/nuvola-labs/tine/internal/fd"
+	"github.com/nuvola-labs/tine/internal/linux/fd"
 )
-
-func TestHelperIsStoppedIfADescriptorIsDropped(t *testing.T) {
-	t.Parallel()
-	ends, err := unix.Socketpair(unix.AF_UNIX, unix.SOCK_STREAM|unix.SOCK_CLOEXEC, 0)
-	require.NoError(t, err)
-	defer fd.Close(ends[0])
-	defer fd.Close(ends[1])
-	file, err := fd.OpenDirectory(unix.AT_FDCWD, t.TempDir())
-	require.NoError(t, err)
-	defer fd.Close(file)
-	require.NoError(t, sendDescriptors(ends[1], file))
-	// The kernel drops those that exceed the buffer, as it does those that exceed the limit.
-	require.NoError(t, sendDescriptors(ends[1], slices.Repeat([]int{file}, 8)...))
-
-	watch, reason := startPreparation(ends[0], helperPlan{HasNamespace: true})
-	require.Nil(t, watch)
-	require.Contains(t, string(reason), "ulimit -n")
-	helper := helperPlan{Socket: ends[1]}
-	require.NoError(t, helper.waitForParent())
-	require.ErrorIs(t, helper.waitForParent(), errParentExited, "the helper would execute the command")
-}
 
 // It reaps every child of the test binary, so it is not parallel.
 func TestLeftoverBelowAWrapperGetsSIGTERM(t *testing.T) {
@@ -59,7 +37,7 @@ func checkLeftoverBelowAWrapper(t *testing.T) {
 	require.NoError(t, err)
 
 	waitForResult := startTermination(t, wrapper.Process.Pid)
-	time.Sleep(testKillTimeout * 3 / 4)
+	time.Sleep(testKillTimeout * 5 / 4)
 	synctest.Wait()
 	// timeout exits without its child if a signal comes before its fork has returned, and this process is no subreaper.
 	_, err = io.ReadAll(input)

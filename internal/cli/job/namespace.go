@@ -1,20 +1,17 @@
 package job
 
 import (
-	"fmt"
 	"net"
 	"os"
 	"strconv"
 	"syscall"
 
-	"github.com/prometheus/procfs"
 	"golang.org/x/sys/unix"
 
-	"github.com/nuvola-labs/tine/internal/caller"
-	"github.com/nuvola-labs/tine/internal/errcode"
-	"github.com/nuvola-labs/tine/internal/fd"
-	"github.com/nuvola-labs/tine/internal/layer"
-	"github.com/nuvola-labs/tine/internal/mounttable"
+	"github.com/nuvola-labs/tine/internal/base/errcode"
+	"github.com/nuvola-labs/tine/internal/host/layer"
+	"github.com/nuvola-labs/tine/internal/linux/caller"
+	"github.com/nuvola-labs/tine/internal/linux/mounttable"
 )
 
 // isMountVisible reports whether this process sees what the daemon has at MountPath. A new mount does not appear in
@@ -49,25 +46,32 @@ func findWorkspace(kernelMountID uint64) (mountID string, isWorkspace bool) {
 }
 
 func (j Job) newNamespaceError(cause error) error {
-	requirement := ""
-	if !canMount() {
-		requirement = "a caller without CAP_SYS_ADMIN needs unprivileged user namespaces for that; "
+	remedy := "choose another path with --at, or give --no-namespace if the files do not depend on their path"
+	if j.Isolation != nil {
+		remedy += ", or --no-isolation if the command uses no daemon"
 	}
-	return errcode.FailedPrecondition.Errorf("cannot show the fork at %q in a private mount namespace (%w): "+
-		"%schoose another path with --at, or give --no-namespace if the files do not depend on their path",
-		j.Directory, cause, requirement)
+	if !canMount() {
+		remedy = "a caller without CAP_SYS_ADMIN needs unprivileged user namespaces for that; " + remedy
+	}
+	return errcode.FailedPrecondition.Errorf("cannot show the fork at %q in private namespaces (%w): %s",
+		j.Directory, cause, remedy)
 }
 
 // requestNamespaces adds a user namespace, with the caller's own IDs, only if the caller cannot mount without one.
-func requestNamespaces(attributes *syscall.SysProcAttr) {
+func requestNamespaces(attributes *syscall.SysProcAttr, isIsolated bool) {
 	attributes.Cloneflags = unix.CLONE_NEWNS
+	if isIsolated {
+		attributes.Cloneflags |= unix.CLONE_NEWNET | unix.CLONE_NEWPID | unix.CLONE_NEWIPC
+	}
 	if canMount() {
 		return
 	}
 	attributes.Cloneflags |= unix.CLONE_NEWUSER
 	attributes.UidMappings = []syscall.SysProcIDMap{{ContainerID: os.Geteuid(), HostID: os.Geteuid(), Size: 1}}
 	attributes.GidMappings = []syscall.SysProcIDMap{{ContainerID: os.Getegid(), HostID: os.Getegid(), Size: 1}}
-	attributes.AmbientCaps = []uintptr{unix.CAP_SYS_ADMIN, unix.CAP_SYS_CHROOT}
+	attributes.AmbientCaps = []uintptr{
+		unix.CAP_SYS_ADMIN, unix.CAP_SYS_CHROOT, unix.CAP_NET_ADMIN, unix.CAP_NET_BIND_SERVICE,
+	}
 }
 
 func canMount() bool {
@@ -84,55 +88,4 @@ func findListener(socket string) (processID int, err error) {
 	}
 	defer connection.Close() //nolint:errcheck // Nothing was sent.
 	return caller.GetProcessID(connection)
-}
-
-// holdMount keeps the mount at MountPath busy if the daemon may not see this process, and so cannot tell that its job
-// is running. If the mount cannot be opened, the start of the command fails too.
-func (j Job) holdMount() (release func()) {
-	if isListenerInOwnPIDNamespace(j.HostSocket) {
-		return func() {}
-	}
-	var root int
-	var err error
-	if j.isMountVisible() {
-		root, err = unix.OpenTree(unix.AT_FDCWD, j.MountPath, unix.OPEN_TREE_CLOEXEC)
-	} else {
-		root, err = openDaemonMount(j.HostSocket, j.MountPath, unix.OPEN_TREE_CLOEXEC)
-	}
-	if err != nil {
-		return func() {}
-	}
-	return func() { fd.Close(root) }
-}
-
-// isListenerInOwnPIDNamespace is false if that is unknown. A process that this one sees is in its namespace or in a
-// nested one, where it has one more id.
-func isListenerInOwnPIDNamespace(socket string) bool {
-	countIDs := func(processID int) int {
-		process, _ := procfs.NewProc(processID)
-		if process.PID == 0 {
-			return 0
-		}
-		status, _ := process.NewStatus()
-		return len(status.NSpids)
-	}
-	processID, err := findListener(socket)
-	ownCount := countIDs(os.Getpid())
-	return err == nil && ownCount > 0 && countIDs(processID) == ownCount
-}
-
-// openDaemonMount calls open_tree with flags for path, in the mount namespace of the daemon.
-func openDaemonMount(socket, path string, flags uint) (tree int, err error) {
-	processID, err := findListener(socket)
-	if err != nil {
-		return 0, err
-	}
-	err = fd.RunInMountNamespace(strconv.Itoa(processID), func() (err error) {
-		tree, err = unix.OpenTree(unix.AT_FDCWD, path, flags)
-		return err
-	})
-	if err != nil {
-		return 0, fmt.Errorf("copy the mount from process %d: %w", processID, err)
-	}
-	return tree, nil
 }

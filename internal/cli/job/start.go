@@ -8,42 +8,65 @@ import (
 	"os"
 	"os/exec"
 	"runtime"
+	"sync"
 	"syscall"
 
 	"golang.org/x/sys/unix"
 
-	"github.com/nuvola-labs/tine/internal/errcode"
-	"github.com/nuvola-labs/tine/internal/fd"
+	"github.com/nuvola-labs/tine/internal/host/job/resources"
+	"github.com/nuvola-labs/tine/internal/linux/fd"
 )
-
-// helperMarker is argument 1 of the process that prepares a job and then becomes the command.
-// Go cannot run code between fork and exec, so that process is this program again. Any program that does not call
-// ExecIfHelper rejects the marker as an unknown option.
-const helperMarker = "--tine-job-helper"
-
-// helperPlan is argument 2 of that process. The command follows it.
-type helperPlan struct {
-	MountID, MountPath, Directory string
-	// HasNamespace is true if the helper has a private mount namespace, in which it mounts the fork on Directory.
-	HasNamespace bool
-	// Tree is the descriptor of a detached copy of the mount, or 0 if the helper can see the mount at MountPath.
-	Tree int
-	// Socket is the descriptor of a connection to the parent. The helper sends its namespace, if any, waits for one
-	// byte, and writes why it failed. With a namespace it then sends a forkWatch, and waits for another byte.
-	// A successful exec closes it.
-	Socket int
-	// Credential is the user that runs the command, if that is not the helper's.
-	Credential *syscall.Credential
-	// IsDryRun makes the helper exit in place of executing the command.
-	IsDryRun bool
-}
 
 // startedCommand is what supervises a command besides its process id.
 type startedCommand struct {
+	// socket is the other end of helperPlan.Socket, or -1.
+	socket int
 	// killGroup is the result of killGroupOnExit, and is never nil.
 	killGroup func()
-	// watch is nil for a command with no mount namespace of its own.
-	watch *forkWatch
+	// waitForGrant and watch are nil for a command with no mount namespace of its own. fork is set by the first, which
+	// also gives isolation its views. It is -1 once the helper has it.
+	waitForGrant func() error
+	fork         int
+	watch        *forkWatch
+	// isolation is nil unless the helper is an init process. commandPID is then its child, or 0 if that did not start.
+	isolation  *isolationSession
+	commandPID int
+}
+
+// close ends what remains of the command, and starts the release of its namespaces, which the result waits for.
+func (s *startedCommand) close() (waitForRelease func()) {
+	s.killGroup()
+	fd.Close(s.socket)
+	var release sync.WaitGroup
+	release.Go(func() {
+		if s.waitForGrant != nil {
+			_ = s.waitForGrant() // The command's start has reported a failure that matters.
+		}
+		fd.Close(s.fork)
+		s.watch.close() // If the mount namespace came last, it would end the overlays one after another.
+		s.isolation.close()
+	})
+	return release.Wait
+}
+
+// startFetch asks the daemon for the job's mounts while the helper starts.
+func (j Job) startFetch(started *startedCommand) {
+	request := resources.Request{MountID: j.MountID}
+	if started.isolation != nil {
+		request.Directories = started.isolation.plan.Files.ListPaths()
+	}
+	started.waitForGrant = sync.OnceValue(func() error {
+		grant, err := resources.Fetch(j.HostSocket, request)
+		if err != nil {
+			return err
+		}
+		started.fork = grant.Fork
+		if started.isolation != nil {
+			started.isolation.acceptOverlays(grant.Overlays)
+		}
+		return nil
+	})
+	go func() { _ = started.waitForGrant() }() // Each later call returns the same error.
 }
 
 // CheckStart returns the error with which Run would fail before the command. It does not execute the command.
@@ -52,117 +75,157 @@ func (j Job) CheckStart() error {
 	runtime.LockOSThread() // The parent-death signal follows the thread that forked.
 	defer runtime.UnlockOSThread()
 	started, err := j.startCommand(command, true)
-	defer started.killGroup()
+	defer func() { started.close()() }()
 	if err != nil {
 		return err
 	}
-	started.watch.close()
 	return command.Wait()
 }
 
 // startCommand starts command through the helper, and returns once that has executed it or has exited with the status
-// of a command that cannot be started.
-func (j Job) startCommand(command *exec.Cmd, isDryRun bool) (started startedCommand, err error) {
-	isVisible := j.isMountVisible()
+// of a command that cannot be started. The result needs closing after an error too.
+func (j Job) startCommand(command *exec.Cmd, isDryRun bool) (started *startedCommand, err error) {
 	plan := helperPlan{
-		MountID: j.MountID, MountPath: j.MountPath, Directory: j.Directory, Credential: command.SysProcAttr.Credential,
-		HasNamespace: j.Directory != j.MountPath || !isVisible, IsDryRun: isDryRun,
+		MountPath: j.MountPath, Directory: j.Directory, Credential: command.SysProcAttr.Credential,
+		HasNamespace: j.Directory != j.MountPath || !j.isMountVisible(), HasOwnGroup: hasOwnGroup(command),
+		KillTimeout: j.KillTimeout, IsDryRun: isDryRun,
 	}
+	started = &startedCommand{socket: -1, fork: -1, killGroup: func() {}}
 	command.SysProcAttr.Credential = nil
 	if !plan.HasNamespace {
-		return j.runHelper(command, plan)
+		return started, j.runHelper(command, plan, started)
 	}
-	if !isVisible {
-		plan.Tree, err = openDaemonMount(j.HostSocket, j.MountPath, unix.OPEN_TREE_CLONE)
+	if j.Isolation != nil {
+		started.isolation, err = j.newIsolationSession(command.Env, plan.Credential)
 		if err != nil {
-			return startedCommand{killGroup: func() {}}, errcode.FailedPrecondition.Errorf(
-				"the fork at %q is not visible in this mount namespace, and only root can take it from the daemon's: "+
-					"run in that namespace, or let mounts propagate with `mount --make-rshared /`: %w",
-				j.MountPath, err)
+			return started, err
 		}
-		defer fd.Close(plan.Tree)
+		plan.Isolation = &started.isolation.plan
+		if !plan.HasOwnGroup && (isTypedCommand() || isInteractiveShell(j.Arguments)) {
+			plan.HasOwnGroup, plan.TakesTerminal = true, true
+		}
 	}
-	requestNamespaces(command.SysProcAttr)
-	started, err = j.runHelper(command, plan)
-	if err != nil {
-		err = j.newNamespaceError(err)
+	j.startFetch(started)
+	requestNamespaces(command.SysProcAttr, plan.Isolation != nil)
+	if err := j.runHelper(command, plan, started); err != nil {
+		return started, j.newNamespaceError(err)
 	}
-	return started, err
+	return started, nil
 }
 
 // runHelper is startCommand for a complete plan. The helper waits until killGroupOnExit has returned, so the command
 // never has a child that would survive this process.
-func (j Job) runHelper(command *exec.Cmd, plan helperPlan) (started startedCommand, err error) {
-	started.killGroup = func() {}
-	connection, err := j.startHelper(command, plan)
+func (j Job) runHelper(command *exec.Cmd, plan helperPlan, started *startedCommand) (err error) {
+	started.socket, err = j.startHelper(command, plan)
 	if err != nil {
-		return started, err
+		return err
 	}
-	defer connection.Close() //nolint:errcheck // A socket has nothing to flush.
-	if hasOwnGroup(command) {
+	// The end of an init process takes every other with it.
+	if plan.HasOwnGroup && plan.Isolation == nil {
 		started.killGroup, err = killGroupOnExit(command.Process.Pid)
 		if err != nil {
 			fmt.Fprintf(j.Stderr, "tine: if this process is killed, the command's children keep running: %s\n", err)
 		}
 	}
-	watch, reason := startPreparation(int(connection.Fd()), plan)
-	rest, _ := io.ReadAll(connection)
-	reason = append(reason, rest...)
-	if len(reason) == 0 {
-		started.watch = watch
-		return started, nil
+	err = j.prepareHelper(plan, started)
+	if err == nil || errors.Is(err, io.EOF) { // The helper's exit status says why it has closed the socket.
+		return nil
 	}
-	watch.close()
-	_ = command.Wait() // It failed, and has said why.
-	return started, errors.New(string(reason))
+	_ = unix.Shutdown(started.socket, unix.SHUT_WR) // That ends a helper which still waits.
+	_ = command.Wait()                              // It has failed, and err says why.
+	return err
 }
 
-// startPreparation lets the helper go on. It returns the watch of a helper that has a namespace, or else the start of
-// the reason for its failure, if any. A helper that a signal has ended gives neither.
-func startPreparation(socket int, plan helperPlan) (watch *forkWatch, reason []byte) {
-	defer unix.Shutdown(socket, unix.SHUT_WR) //nolint:errcheck // It ends a helper that still waits for a byte.
-	if !plan.HasNamespace {
-		_ = unix.Send(socket, []byte{0}, unix.MSG_NOSIGNAL)
-		return nil, nil
+// prepareHelper takes the runner's side of the steps that helperPlan.Socket lists, up to the command's start.
+// A send fails only if the helper has exited, which the next receive reports.
+func (j Job) prepareHelper(plan helperPlan, started *startedCommand) (err error) {
+	if plan.HasNamespace {
+		if err := j.prepareNamespaces(started); err != nil {
+			return err
+		}
 	}
-	// The daemon finds the job's namespace among this process's descriptors, to hide later workspaces in it.
+	if plan.Isolation != nil {
+		started.commandPID, err = startInitCommand(started.socket)
+		return err
+	}
+	_ = fd.SendMessage(started.socket, helperInput{})
+	_, err = receiveReport(started.socket)
+	return err
+}
+
+func (j Job) prepareNamespaces(started *startedCommand) error {
+	// The daemon finds the job's mount namespace among this process's descriptors, to hide later workspaces in it.
 	// The helper lists the earlier ones only after that.
-	namespace, reason := receiveDescriptors(socket)
-	if len(namespace) == 0 {
-		return nil, reason
+	namespaces, err := receiveReport(started.socket)
+	if err != nil {
+		return err
 	}
-	_ = unix.Send(socket, []byte{0}, unix.MSG_NOSIGNAL)
-	watch, reason = receiveForkWatch(socket, plan.Directory, namespace[0])
-	if watch == nil {
-		fd.Close(namespace[0])
-		return nil, reason
+	mountNamespace, networkNamespace := namespaces[0], namespaces[1]
+	defer fd.Close(networkNamespace)
+	descriptors, err := j.sendResources(started, networkNamespace)
+	if err != nil {
+		fd.Close(mountNamespace)
+		return err
 	}
-	_ = unix.Send(socket, []byte{0}, unix.MSG_NOSIGNAL)
-	return watch, nil
+	started.watch = newForkWatch(j.Directory, mountNamespace, descriptors)
+	if started.isolation != nil {
+		started.isolation.startRelay(descriptors[watchedFileCount:])
+	}
+	return nil
 }
 
-// startHelper starts the helper in place of command, and returns the other end of helperPlan.Socket.
-func (j Job) startHelper(command *exec.Cmd, plan helperPlan) (*os.File, error) {
-	ends, err := unix.Socketpair(unix.AF_UNIX, unix.SOCK_STREAM|unix.SOCK_CLOEXEC, 0)
+// sendResources passes the daemon's grant on to the helper, and returns the descriptors of the helper's answer.
+func (j Job) sendResources(started *startedCommand, networkNamespace int) ([]int, error) {
+	if err := started.waitForGrant(); err != nil {
+		return nil, err
+	}
+	input := helperInput{fork: started.fork, device: -1}
+	started.fork = -1
+	defer fd.Close(input.fork)
+	if started.isolation != nil {
+		if err := started.isolation.fetchDevice(j.MountID, networkNamespace); err != nil {
+			return nil, err
+		}
+		started.isolation.extendInput(&input)
+		defer fd.CloseAll(input.listeners)
+	}
+	descriptors := input.takeDescriptors()
+	if err := fd.SendMessage(started.socket, input, descriptors...); err != nil && !errors.Is(err, unix.EPIPE) {
+		return nil, err
+	}
+	return receiveReport(started.socket)
+}
+
+// receiveReport returns the descriptors of the helper's next report, or its failure.
+func receiveReport(socket int) (descriptors []int, err error) {
+	var report helperReport
+	descriptors, err = fd.ReceiveMessage(socket, &report)
+	if errors.Is(err, unix.ECONNRESET) { // The helper has exited without reading. Its last report follows.
+		descriptors, err = fd.ReceiveMessage(socket, &report)
+	}
 	if err != nil {
-		return nil, os.NewSyscallError("socketpair", err)
+		return nil, err
+	}
+	return descriptors, report.getError()
+}
+
+// startHelper starts the helper in place of command, and returns the other end of helperPlan.Socket, or -1.
+func (j Job) startHelper(command *exec.Cmd, plan helperPlan) (socket int, err error) {
+	ends, err := unix.Socketpair(unix.AF_UNIX, unix.SOCK_SEQPACKET|unix.SOCK_CLOEXEC, 0)
+	if err != nil {
+		return -1, os.NewSyscallError("socketpair", err)
 	}
 	plan.Socket = ends[1]
 	defer fd.Close(plan.Socket)
 	// ExtraFiles would replace the caller's descriptors from 3 on, such as those of make's job server.
 	_, inheritErr := unix.FcntlInt(uintptr(plan.Socket), unix.F_SETFD, 0)
 	encodedPlan, err := json.Marshal(plan)
-	err = errors.Join(err, inheritErr)
-	if err == nil {
-		command.Path = "/proc/self/exe"
-		command.Dir = "/"
-		command.Err = nil // The helper looks for the command.
-		command.Args = append([]string{os.Args[0], helperMarker, string(encodedPlan)}, j.Arguments...)
-		err = command.Start()
+	if err := errors.Join(err, inheritErr); err != nil {
+		return ends[0], err
 	}
-	if err != nil {
-		fd.Close(ends[0])
-		return nil, err
-	}
-	return os.NewFile(uintptr(ends[0]), "job helper"), nil
+	command.Path = "/proc/self/exe"
+	command.Dir = "/"
+	command.Err = nil // The helper looks for the command.
+	command.Args = append([]string{os.Args[0], helperMarker, string(encodedPlan)}, j.Arguments...)
+	return ends[0], command.Start()
 }

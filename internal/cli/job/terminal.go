@@ -1,14 +1,19 @@
 package job
 
 import (
+	"errors"
 	"os"
+	"path/filepath"
+	"slices"
+	"strings"
 	"syscall"
 	"time"
 
 	"github.com/prometheus/procfs"
 	"golang.org/x/sys/unix"
+	"golang.org/x/term"
 
-	"github.com/nuvola-labs/tine/internal/fd"
+	"github.com/nuvola-labs/tine/internal/linux/fd"
 )
 
 // foregroundPollInterval is how often a command that waits for the terminal checks whether it can have it.
@@ -18,6 +23,29 @@ const foregroundPollInterval = 100 * time.Millisecond
 func isStdinInForeground(group int) bool {
 	foregroundGroup, err := unix.IoctlGetUint32(syscall.Stdin, unix.TIOCGPGRP)
 	return err == nil && int(foregroundGroup) == group
+}
+
+// isTypedCommand reports whether this process leads its group and feeds no pipeline, so that no other process there
+// needs the terminal. An isolated command then takes the terminal with a group of its own: in its PID namespace the
+// caller's group has no number, which makes an interactive dash fail at its exit.
+func isTypedCommand() bool {
+	return syscall.Getpgrp() == os.Getpid() && term.IsTerminal(syscall.Stdout)
+}
+
+// isInteractiveShell reports whether arguments start a shell with job control, if stdin is a terminal. Such a shell
+// takes the terminal in any case, so its caller loses nothing if it starts with a group of its own.
+func isInteractiveShell(arguments []string) bool {
+	if !slices.Contains([]string{"sh", "dash", "ash"}, filepath.Base(arguments[0])) {
+		return false
+	}
+	for _, argument := range arguments[1:] {
+		if !strings.HasPrefix(argument, "-") || strings.HasPrefix(argument, "--") {
+			return false // A script or the text of -c follows.
+		} else if strings.ContainsAny(argument, "im") {
+			return true
+		}
+	}
+	return term.IsTerminal(syscall.Stderr)
 }
 
 // jobControl makes the command's own process group the terminal's foreground group once it needs that, as for a
@@ -70,6 +98,15 @@ func (c *jobControl) isCallerGroupStopped() bool {
 
 // returnTerminal makes the caller's group the foreground group again, if the command's is.
 func (c *jobControl) returnTerminal() { setForegroundGroup(c.commandGroup, c.callerGroup) }
+
+// reclaimTerminal makes the caller's group the foreground group again, if that has no process left. An interactive
+// shell in a PID namespace has no number for the caller's group, and so cannot do this at its exit.
+func (c *jobControl) reclaimTerminal() {
+	group, err := unix.IoctlGetUint32(syscall.Stdin, unix.TIOCGPGRP)
+	if err == nil && group > 1 && errors.Is(syscall.Kill(-int(group), 0), syscall.ESRCH) {
+		setForegroundGroup(int(group), c.callerGroup)
+	}
+}
 
 // setForegroundGroup reports whether expectedGroup was the controlling terminal's foreground group, and newGroup is.
 func setForegroundGroup(expectedGroup, newGroup int) bool {

@@ -32,7 +32,7 @@ func TestJSONInlinesMountAndKeepsZeroValues(t *testing.T) {
 	require.Equal(t,
 		`{"workspace":"job","sequence":0,"digest":"","epoch":9223372036854775809,`+
 			`"created_at":"1970-01-01T00:00:01.000000005Z","message":"","forked_from":"main@1",`+
-			`"path":"/job","state":"writable","job_path":"/workspace","warnings":[]}`,
+			`"labels":{},"path":"/job","state":"writable","job_path":"/workspace","warnings":[]}`,
 		formatJSON(t, &tinev1.ForkResponse{Mount: &tinev1.Mount{Checkpoint: checkpoint, Path: "/job", State: "writable",
 			JobPath: "/workspace"}}))
 }

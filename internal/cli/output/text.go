@@ -39,12 +39,16 @@ func Escape(message string) string {
 
 // NewEscapingWriter returns a writer that replaces what Escape would escape with U+FFFD. Close flushes it.
 func NewEscapingWriter(writer io.Writer) io.WriteCloser {
-	return transform.NewWriter(writer, runes.Map(func(character rune) rune {
+	return transform.NewWriter(writer, newEscaper())
+}
+
+func newEscaper() transform.Transformer {
+	return runes.Map(func(character rune) rune {
 		if isControl(character) {
 			return utf8.RuneError
 		}
 		return character
-	}))
+	})
 }
 
 func isControl(character rune) bool {

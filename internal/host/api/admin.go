@@ -9,12 +9,12 @@ import (
 	"connectrpc.com/connect"
 
 	"github.com/nuvola-labs/tine/api/tinev1"
-	"github.com/nuvola-labs/tine/internal/errcode"
+	"github.com/nuvola-labs/tine/internal/base/errcode"
 )
 
 // GetHostStatus implements the API.
 func (s *Service) GetHostStatus(
-	context.Context, *connect.Request[tinev1.GetHostStatusRequest],
+	ctx context.Context, _ *connect.Request[tinev1.GetHostStatusRequest],
 ) (*connect.Response[tinev1.GetHostStatusResponse], error) {
 	host := s.Host.Get()
 	status := s.Keeper.GetStatus()
@@ -23,7 +23,8 @@ func (s *Service) GetHostStatus(
 		Connected: status.Err == nil, GraceRemainingSeconds: status.Deadline.GetRemaining().Seconds(),
 		Draining:   host.IsDraining,
 		MountCount: uint64(s.Mounts.CountPresent()), PeerCount: s.Data.GetPeerCount(),
-		UpgradeError:    s.Worker.UpgradeError,
+		UpgradeError: s.Worker.UpgradeError, Placement: s.describePlacement(ctx),
+		Trunks:          convertTrunks(s.Data.Profiles.ListTrunks()),
 		ConnectionError: formatError(status.Err), StoreError: formatError(s.Data.Store.GetRejection()),
 	}), nil
 }

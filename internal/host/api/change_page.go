@@ -10,9 +10,9 @@ import (
 	"strings"
 
 	"github.com/nuvola-labs/tine/api/controlv1"
-	"github.com/nuvola-labs/tine/internal/catalog"
-	"github.com/nuvola-labs/tine/internal/errcode"
+	"github.com/nuvola-labs/tine/internal/base/errcode"
 	"github.com/nuvola-labs/tine/internal/host/mount"
+	"github.com/nuvola-labs/tine/internal/protocol/limits"
 	"github.com/nuvola-labs/tine/internal/snapshot"
 )
 
@@ -105,7 +105,7 @@ func newDiffToken(older, newer *controlv1.Checkpoint) changeToken {
 // fixRef makes a ref that can move name the checkpoint at sequence. A digest and an empty ref stay as they are.
 func fixRef(ref string, sequence uint64) string {
 	name, _, _ := strings.Cut(ref, "@")
-	if catalog.CheckName(name) != nil {
+	if limits.CheckName(name) != nil {
 		return ref
 	}
 	return fmt.Sprintf("%s@%d", name, sequence)

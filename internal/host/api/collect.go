@@ -8,7 +8,7 @@ import (
 
 	"github.com/nuvola-labs/tine/api/controlv1"
 	"github.com/nuvola-labs/tine/api/tinev1"
-	"github.com/nuvola-labs/tine/internal/host/call"
+	"github.com/nuvola-labs/tine/internal/base/tick"
 )
 
 const collectionPollInterval = 100 * time.Millisecond
@@ -25,7 +25,7 @@ func (s *Service) CollectGarbage(
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	go func() {
-		for call.Sleep(ctx, collectionPollInterval) {
+		for tick.Sleep(ctx, collectionPollInterval) {
 			if s.Catalog.WaitForSession(ctx, c) != nil {
 				cancel()
 			}

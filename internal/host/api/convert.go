@@ -10,11 +10,11 @@ import (
 
 	"github.com/nuvola-labs/tine/api/controlv1"
 	"github.com/nuvola-labs/tine/api/tinev1"
-	"github.com/nuvola-labs/tine/internal/catalog"
-	"github.com/nuvola-labs/tine/internal/exclude"
+	"github.com/nuvola-labs/tine/internal/format/object"
 	"github.com/nuvola-labs/tine/internal/host/mount"
-	"github.com/nuvola-labs/tine/internal/object"
+	"github.com/nuvola-labs/tine/internal/protocol/naming"
 	"github.com/nuvola-labs/tine/internal/snapshot"
+	"github.com/nuvola-labs/tine/internal/snapshot/exclude"
 )
 
 // omitZero returns nil for the zero value, which leaves an optional field absent.
@@ -33,9 +33,9 @@ func convertCheckpoint(checkpoint *controlv1.Checkpoint) *tinev1.Checkpoint {
 		Workspace: checkpoint.GetWorkspace(), Sequence: checkpoint.GetSequence(),
 		Digest: object.DigestPrefix + hex.EncodeToString(checkpoint.GetDigest()),
 		Epoch:  checkpoint.GetEpoch(), CreatedAt: checkpoint.GetCreatedAt(), Message: checkpoint.GetMessage(),
-		GitCommit: omitZero(catalog.GetCommit(checkpoint)), ForkedFrom: omitZero(checkpoint.GetForkedFrom()),
+		GitCommit: omitZero(naming.GetCommit(checkpoint)), ForkedFrom: omitZero(checkpoint.GetForkedFrom()),
 		Corrupt: omitZero(checkpoint.GetCorrupt()), MountPath: omitZero(checkpoint.GetMountPath()),
-		Staged: omitZero(checkpoint.GetIncomplete()),
+		Staged: omitZero(checkpoint.GetIncomplete()), Labels: checkpoint.GetLabels(),
 	}
 }
 
@@ -61,14 +61,18 @@ func convertOptions(options *tinev1.WorkspaceOptions) (*controlv1.WorkspaceOptio
 func convertChanges(changes []snapshot.PathChange) []*tinev1.Change {
 	converted := make([]*tinev1.Change, len(changes))
 	for index, change := range changes {
-		converted[index] = &tinev1.Change{
-			Path: cmp.Or(strings.ToValidUTF8(change.Path, "\uFFFD"), "."), Kind: string(change.Kind),
-		}
-		if !utf8.ValidString(change.Path) {
-			converted[index].PathBytes = []byte(change.Path)
-		}
+		path, exactPath := convertName(cmp.Or(change.Path, "."))
+		converted[index] = &tinev1.Change{Path: path, PathBytes: exactPath, Kind: string(change.Kind)}
 	}
 	return converted
+}
+
+// convertName returns name as UTF-8, and its exact bytes if they differ from that.
+func convertName(name string) (text string, exact []byte) {
+	if utf8.ValidString(name) {
+		return name, nil
+	}
+	return strings.ToValidUTF8(name, "\uFFFD"), []byte(name)
 }
 
 func convertMount(info mount.Info) *tinev1.Mount {

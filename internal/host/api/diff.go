@@ -10,14 +10,17 @@ import (
 
 	"github.com/nuvola-labs/tine/api/controlv1"
 	"github.com/nuvola-labs/tine/api/tinev1"
-	"github.com/nuvola-labs/tine/internal/errcode"
-	"github.com/nuvola-labs/tine/internal/gitrepo/gitmount"
+	"github.com/nuvola-labs/tine/internal/base/errcode"
+	"github.com/nuvola-labs/tine/internal/format/tree"
+	"github.com/nuvola-labs/tine/internal/git/gitmount"
+	"github.com/nuvola-labs/tine/internal/git/patch"
 	"github.com/nuvola-labs/tine/internal/host/call"
 	"github.com/nuvola-labs/tine/internal/host/checkpoint"
-	"github.com/nuvola-labs/tine/internal/patch"
 	"github.com/nuvola-labs/tine/internal/snapshot"
-	"github.com/nuvola-labs/tine/internal/tree"
 )
+
+// maxStatPageSize keeps a page within a call's timeout when its files must come from the store.
+const maxStatPageSize = 2000
 
 // comparison is two pinned checkpoints.
 type comparison struct {
@@ -61,6 +64,12 @@ func (s *Service) Diff(
 	if err != nil {
 		return nil, err
 	}
+	if page.Selection, err = parseSelection(request.Msg); err != nil {
+		return nil, err
+	}
+	if request.Msg.GetStat() {
+		page.Limit = min(page.Limit, maxStatPageSize)
+	}
 	oldRef := request.Msg.GetOldRef()
 	newRef := request.Msg.GetNewRef()
 	if token != nil {
@@ -74,11 +83,21 @@ func (s *Service) Diff(
 			return errcode.InvalidArgument.Errorf("page_token belongs to a comparison of other snapshots: start again")
 		}
 		changes, hasMore, err := s.Data.Reader.SummarizePage(ctx, compared.oldRoot, compared.newRoot, page)
+		if err != nil {
+			return err
+		}
+		var stats map[string]patch.Stat
+		if request.Msg.GetStat() {
+			var count int
+			stats, count, err = patch.Measure(ctx, s.Data.Reader, compared.oldRoot, compared.newRoot, changes)
+			hasMore = hasMore || count < len(changes)
+			changes = changes[:count]
+		}
 		if hasMore {
 			response.ChangesTruncated = true
 			response.NextPageToken = next.formatAfter(changes)
 		}
-		response.Changes = convertChanges(omitGitRecord(changes))
+		response.Changes = convertChangesWithStats(omitGitRecord(changes), stats)
 		return err
 	})
 	return connect.NewResponse(response), err
@@ -89,10 +108,15 @@ func (s *Service) StreamPatch(
 	ctx context.Context, request *connect.Request[tinev1.StreamPatchRequest],
 	stream *connect.ServerStream[tinev1.StreamPatchResponse],
 ) error {
+	selection, err := parseSelection(request.Msg)
+	if err != nil {
+		return err
+	}
+	options := patch.Options{Selection: selection, MaxBytes: request.Msg.GetMaxBytes()}
 	send := func(data []byte) error { return stream.Send(&tinev1.StreamPatchResponse{Data: data}) }
 	writePatch := func(compared comparison) error {
 		return writeStream(send, func(output io.Writer) error {
-			return patch.Write(ctx, output, s.Data.Reader, compared.oldRoot, compared.newRoot)
+			return options.Write(ctx, output, s.Data.Reader, compared.oldRoot, compared.newRoot)
 		})
 	}
 	return s.comparePinned(ctx, getCall(ctx), request.Msg.GetOldRef(), request.Msg.GetNewRef(), writePatch)
@@ -102,4 +126,31 @@ func (s *Service) StreamPatch(
 func omitGitRecord(changes []snapshot.PathChange) []snapshot.PathChange {
 	return slices.DeleteFunc(changes,
 		func(change snapshot.PathChange) bool { return change.Path == gitmount.RecordPath })
+}
+
+// selectingRequest is a request for a comparison.
+type selectingRequest interface {
+	GetFilePaths() []string
+	GetFilePathsBytes() [][]byte
+}
+
+func parseSelection(request selectingRequest) (snapshot.Selection, error) {
+	paths := slices.Clone(request.GetFilePaths())
+	for _, path := range request.GetFilePathsBytes() {
+		paths = append(paths, string(path))
+	}
+	return snapshot.NewSelection(paths)
+}
+
+func convertChangesWithStats(changes []snapshot.PathChange, stats map[string]patch.Stat) []*tinev1.Change {
+	converted := convertChanges(changes)
+	for index, change := range changes {
+		if stat, exists := stats[change.Path]; exists {
+			converted[index].Stat = &tinev1.ChangeStat{
+				AddedLineCount: stat.AddedLineCount, DeletedLineCount: stat.DeletedLineCount, Binary: stat.IsBinary,
+				OldSize: stat.OldSize, NewSize: stat.NewSize,
+			}
+		}
+	}
+	return converted
 }

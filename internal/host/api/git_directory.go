@@ -11,7 +11,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/nuvola-labs/tine/internal/host/mount"
-	"github.com/nuvola-labs/tine/internal/localdir"
+	"github.com/nuvola-labs/tine/internal/snapshot/localdir"
 )
 
 // translateRepository returns the path that git gets for source. git runs in the daemon's mount namespace, so a .git

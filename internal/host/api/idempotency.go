@@ -5,6 +5,7 @@ import (
 	"context"
 	"crypto/sha256"
 	"encoding/binary"
+	"slices"
 	"strings"
 
 	"connectrpc.com/connect"
@@ -13,11 +14,11 @@ import (
 	"google.golang.org/protobuf/types/dynamicpb"
 
 	"github.com/nuvola-labs/tine/api/tinev1"
-	"github.com/nuvola-labs/tine/internal/caller"
-	"github.com/nuvola-labs/tine/internal/catalog"
-	"github.com/nuvola-labs/tine/internal/errcode"
+	"github.com/nuvola-labs/tine/internal/base/errcode"
 	"github.com/nuvola-labs/tine/internal/host/call"
-	"github.com/nuvola-labs/tine/internal/requestlog"
+	"github.com/nuvola-labs/tine/internal/host/requestlog"
+	"github.com/nuvola-labs/tine/internal/linux/caller"
+	"github.com/nuvola-labs/tine/internal/protocol/naming"
 )
 
 const (
@@ -26,10 +27,15 @@ const (
 	messageField   protoreflect.Name = "message"
 )
 
-// unboundFields are left out of a fingerprint. A rejected unmount, which may have saved under its request id,
-// advises discard_excluded. A fork that made no mount can be repeated by another process, in another environment.
-var unboundFields = []protoreflect.Name{
-	requestIDField, selectorField, messageField, "discard_excluded", "owner_pid", "git_settings",
+// unboundFields are left out of a fingerprint, as are the request id and the fields that a Binding has apart.
+// The names are full ones, because a field of the same name may change the effect of another call.
+var unboundFields = []protoreflect.FullName{
+	// A rejected unmount, which may have saved under its request id, advises this option.
+	"tine.v1.UnmountRequest.discard_excluded",
+	// Another process can repeat a call, in another environment.
+	"tine.v1.ForkRequest.owner_pid", "tine.v1.ForkRequest.git_settings", "tine.v1.AdvanceRequest.git_settings",
+	// This is only the start of the content, which no import binds.
+	"tine.v1.UploadRequest.data",
 }
 
 // runOnce returns the response of an earlier call with c's request id, or else calls run and records its response.
@@ -44,12 +50,7 @@ func (i *interceptor) runOnce(
 		}
 		restore.Ref = target.Workspace + restore.Ref
 	}
-	binding, err := newBinding(request.Any().(proto.Message), c.Identity)
-	if err != nil {
-		return nil, err
-	}
-	c.Request, err = i.requests.Begin(c.RequestID, binding)
-	if err != nil {
+	if err := beginRequest(i.requests, c, request.Any().(proto.Message)); err != nil {
 		return nil, err
 	}
 	if stored, isDone := c.Request.GetResponse(); isDone {
@@ -68,9 +69,7 @@ func (i *interceptor) runOnce(
 	c.MayHaveCommitted = c.Request.IsRepeated()
 	response, err := run()
 	if err != nil {
-		if !c.MayHaveCommitted && errcode.Classify(err) != errcode.OutcomeUnknown {
-			c.Request.Forget()
-		}
+		forgetIfRejected(c, err)
 		return nil, err
 	}
 	// A stored path would be wrong once the mount is gone. So a repeated fork or mount describes its mount anew,
@@ -97,10 +96,26 @@ func (i *interceptor) runOnce(
 	return response, nil
 }
 
+// beginRequest binds the request id of c to request, and sets c.Request.
+func beginRequest(requests *requestlog.Log, c *call.Call, request proto.Message) error {
+	binding, err := newBinding(request, c.Identity)
+	if err == nil {
+		c.Request, err = requests.Begin(c.RequestID, binding)
+	}
+	return err
+}
+
+// forgetIfRejected frees the request id of c if the call, which has failed with err, certainly had no effect.
+func forgetIfRejected(c *call.Call, err error) {
+	if !c.MayHaveCommitted && errcode.Classify(err) != errcode.OutcomeUnknown {
+		c.Request.Forget()
+	}
+}
+
 // checkStartedRun fails if a restore of the catalog has lost a fork in which `tine run` had started its command.
 // The repetition would create the workspace again, and then not run the command.
 func (i *interceptor) checkStartedRun(ctx context.Context, c *call.Call) error {
-	isClaimed, err := i.requests.HasSucceeded(catalog.GetRunClaimID(c.RequestID))
+	isClaimed, err := i.requests.HasSucceeded(naming.GetRunClaimID(c.RequestID))
 	if !isClaimed {
 		return err
 	}
@@ -118,8 +133,9 @@ func newBinding(request proto.Message, identity caller.Identity) (requestlog.Bin
 	if field := fields.ByName(messageField); field != nil {
 		binding.MessageHash = requestlog.HashMessage(bound.Get(field).String())
 	}
-	for _, name := range unboundFields {
-		if field := fields.ByName(name); field != nil {
+	separateFields := []protoreflect.Name{requestIDField, selectorField, messageField}
+	for field := range bound.Range {
+		if slices.Contains(separateFields, field.Name()) || slices.Contains(unboundFields, field.FullName()) {
 			bound.Clear(field)
 		}
 	}

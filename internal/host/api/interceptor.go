@@ -8,7 +8,6 @@ import (
 	"net/http"
 	"path"
 	"strconv"
-	"strings"
 	"time"
 
 	"connectrpc.com/connect"
@@ -16,20 +15,16 @@ import (
 	"google.golang.org/protobuf/reflect/protoreflect"
 
 	"github.com/nuvola-labs/tine/api/tinev1/tinev1connect"
-	"github.com/nuvola-labs/tine/internal/caller"
-	"github.com/nuvola-labs/tine/internal/catalog"
-	"github.com/nuvola-labs/tine/internal/control"
-	"github.com/nuvola-labs/tine/internal/errcode"
+	"github.com/nuvola-labs/tine/internal/base/errcode"
+	"github.com/nuvola-labs/tine/internal/base/readstat"
 	"github.com/nuvola-labs/tine/internal/host/call"
-	"github.com/nuvola-labs/tine/internal/requestlog"
-)
-
-const (
-	// idleTimeoutHeader says how long a call may wait for any one thing, in milliseconds.
-	idleTimeoutHeader = "Tine-Idle-Timeout-Ms"
-	// directoriesHeader has the elements of caller.Peer.DirectoryIDs, separated by spaces.
-	directoriesHeader = "Tine-Directories"
-	maxRequestBytes   = 1 << 20
+	"github.com/nuvola-labs/tine/internal/host/requestlog"
+	"github.com/nuvola-labs/tine/internal/linux/caller"
+	"github.com/nuvola-labs/tine/internal/protocol/access"
+	"github.com/nuvola-labs/tine/internal/protocol/audit"
+	"github.com/nuvola-labs/tine/internal/protocol/contract"
+	"github.com/nuvola-labs/tine/internal/protocol/control"
+	"github.com/nuvola-labs/tine/internal/protocol/wire"
 )
 
 // authorizeFunc returns the user for whom a request runs. It may reject the request, or rewrite it to what that user
@@ -44,7 +39,8 @@ type (
 
 func newCall(identity caller.Identity, header http.Header) *call.Call {
 	c := call.New(identity)
-	if milliseconds, err := strconv.ParseUint(header.Get(idleTimeoutHeader), 10, 32); err == nil && milliseconds > 0 {
+	milliseconds, err := strconv.ParseUint(header.Get(wire.IdleTimeoutHeader), 10, 32)
+	if err == nil && milliseconds > 0 {
 		c.IdleTimeout = time.Duration(milliseconds) * time.Millisecond
 	}
 	return c
@@ -73,13 +69,10 @@ func newSocketServer(handler http.Handler) *http.Server {
 	}
 }
 
-func (s *Service) newAPIHandler(requests *requestlog.Log, authorize authorizeFunc) (string, http.Handler) {
-	// Compressing for a local socket costs more than it saves.
-	prefix, handler := tinev1connect.NewHostServiceHandler(s, limitDecompressedBytes(maxRequestBytes),
-		connect.WithCompressMinBytes(1<<30),
-		connect.WithCodec(jsonCodec("json")), connect.WithCodec(jsonCodec("json; charset=utf-8")),
-		connect.WithInterceptors(&interceptor{service: s, requests: requests, authorize: authorize}))
-	return prefix, limitRequestBytes(handler, maxRequestBytes)
+func (s *Service) newAPIHandler(i interceptor) (string, http.Handler) {
+	i.service = s
+	prefix, handler := tinev1connect.NewHostServiceHandler(s, wire.WithRequestDecoding(), connect.WithInterceptors(&i))
+	return prefix, wire.LimitRequestBytes(handler, wire.MaxRequestBytes)
 }
 
 // authorizeOperators admits root and the members of a group, which is not root's.
@@ -91,6 +84,11 @@ func (s *Service) authorizeOperators(gid uint32) authorizeFunc {
 			return identity, errcode.PermissionDenied.Errorf(
 				"the caller is neither root nor in the host's operator group")
 		}
+		// The daemon could not resolve this caller's paths, protect its jobs or pause their writes.
+		if sender.ProcessID == 0 {
+			return identity, errcode.Unsupported.Errorf("the daemon's PID namespace does not contain the caller: " +
+				"start the daemon in the machine's PID namespace, as with `docker run --pid=host`")
+		}
 		return identity, s.translatePaths(ctx, message.(proto.Message).ProtoReflect())
 	}
 }
@@ -100,6 +98,8 @@ type interceptor struct {
 	service   *Service
 	requests  *requestlog.Log
 	authorize authorizeFunc
+	// jobWorkspace is empty except on a control socket.
+	jobWorkspace string
 }
 
 func (i *interceptor) WrapUnary(next connect.UnaryFunc) connect.UnaryFunc {
@@ -107,26 +107,28 @@ func (i *interceptor) WrapUnary(next connect.UnaryFunc) connect.UnaryFunc {
 		start := time.Now()
 		response, err := i.runUnary(ctx, request, next)
 		i.service.observeCall(path.Base(request.Spec().Procedure), err, time.Since(start))
+		var reply any
+		if err == nil {
+			reply = response.Any()
+		}
+		i.recordAudit(ctx, request.Spec(), request.Any(), reply, err)
 		return response, i.convertError(request.Spec(), err)
 	}
 }
 
 func (i *interceptor) runUnary(
 	ctx context.Context, request connect.AnyRequest, next connect.UnaryFunc,
-) (connect.AnyResponse, error) {
-	ctx = control.WithStartTime(ctx, getSendTime(request.Header()))
+) (_ connect.AnyResponse, err error) {
 	message := request.Any().(proto.Message).ProtoReflect()
 	field := message.Descriptor().Fields().ByName(requestIDField)
 	hasRequestID := field != nil && request.Spec().Procedure != tinev1connect.HostServiceGetProgressProcedure
 	// callerID lacks the suffix that authorize may add, so it is what a repeated request must carry.
 	var callerID string
+	hasGeneratedID := request.Header().Get(wire.GeneratedIDHeader) != ""
 	if hasRequestID {
+		hasGeneratedID = hasGeneratedID || !message.Has(field)
 		callerID = cmp.Or(message.Get(field).String(), control.NewRequestID())
 		message.Set(field, protoreflect.ValueOfString(callerID))
-	}
-	if peer, isKnown := ctx.Value(connectionKey{}).(caller.Peer); isKnown {
-		peer.DirectoryIDs = strings.Fields(request.Header().Get(directoriesHeader))
-		ctx = context.WithValue(ctx, connectionKey{}, peer)
 	}
 	identity, err := i.admit(ctx, request.Any())
 	if err != nil {
@@ -134,6 +136,15 @@ func (i *interceptor) runUnary(
 	}
 	c := newCall(identity, request.Header())
 	c.Peer, _ = ctx.Value(connectionKey{}).(caller.Peer)
+	c.HasGeneratedID = hasGeneratedID
+	c.Grant = access.GetGrant(ctx)
+	c.Mode = access.Read
+	if audit.IsChange(message.Interface()) {
+		c.Mode = access.Write
+	}
+	reads := &readstat.Meter{}
+	ctx = context.WithValue(ctx, readstat.Key{}, reads)
+	defer func() { i.service.reportSteps(c, request, reads, err) }()
 	run := func() (connect.AnyResponse, error) { return next(context.WithValue(ctx, callKey{}, c), request) }
 	if !hasRequestID {
 		return run()
@@ -146,8 +157,10 @@ func (i *interceptor) runUnary(
 	if err := checkCallerConnected(ctx); err != nil {
 		return nil, err
 	}
-	if request.Spec().Procedure == tinev1connect.HostServiceVerifyProcedure {
-		return run() // It changes nothing, and has its id only for GetProgress.
+	switch request.Spec().Procedure {
+	case tinev1connect.HostServiceVerifyProcedure, tinev1connect.HostServiceWarmTrunkProcedure,
+		tinev1connect.HostServiceBuildSearchIndexProcedure:
+		return run() // They change nothing, and have their ids only for GetProgress.
 	}
 	response, err := i.runOnce(ctx, c, request, run)
 	if code := errcode.Classify(err); code == errcode.OutcomeUnknown ||
@@ -164,8 +177,8 @@ func (i *interceptor) runUnary(
 // classifyRepetitionError returns err, unless that only says that the host may no longer ask for the outcome of an
 // earlier try, because it is removed or a clone has replaced it. hostErr is lease.Status.Err.
 func classifyRepetitionError(err, hostErr error) error {
-	isExcluded := errors.Is(hostErr, errcode.Fenced) || errors.Is(hostErr, catalog.ErrHostRemoved)
-	if errors.Is(err, catalog.ErrHostRemoved) || (isExcluded && errcode.Classify(err) == errcode.Fenced) {
+	isExcluded := errors.Is(hostErr, errcode.Fenced) || errors.Is(hostErr, contract.ErrHostRemoved)
+	if errors.Is(err, contract.ErrHostRemoved) || (isExcluded && errcode.Classify(err) == errcode.Fenced) {
 		return errcode.OutcomeUnknown.Errorf(
 			"an earlier try may have been committed; run `tine log` on another host, or repeat a checkpoint, "+
 				"restore or advance there with the workspace's name: %s", err.Error())
@@ -175,38 +188,10 @@ func classifyRepetitionError(err, hostErr error) error {
 
 // admit checks a request's fields before any other code reads them, and then authorizes it.
 func (i *interceptor) admit(ctx context.Context, message any) (caller.Identity, error) {
-	if err := checkFields(message.(proto.Message).ProtoReflect()); err != nil {
+	if err := wire.CheckFields(message.(proto.Message).ProtoReflect()); err != nil {
 		return caller.Identity{}, err
 	}
 	return i.authorize(ctx, message)
-}
-
-func (i *interceptor) WrapStreamingHandler(next connect.StreamingHandlerFunc) connect.StreamingHandlerFunc {
-	return func(ctx context.Context, stream connect.StreamingHandlerConn) error {
-		c := newCall(caller.Identity{}, stream.RequestHeader())
-		authorized := &authorizedStream{StreamingHandlerConn: stream}
-		authorized.authorize = func(message any) (err error) {
-			c.Identity, err = i.admit(ctx, message)
-			return err
-		}
-		err := next(context.WithValue(ctx, callKey{}, c), authorized)
-		return i.convertError(stream.Spec(), err)
-	}
-}
-
-// authorizedStream authorizes the one request of a server stream, which Connect receives before it calls the handler.
-type authorizedStream struct {
-	connect.StreamingHandlerConn
-	authorize func(message any) error
-}
-
-func (s *authorizedStream) Receive(message any) error {
-	if err := s.StreamingHandlerConn.Receive(message); connect.CodeOf(err) == connect.CodeInvalidArgument {
-		return errcode.InvalidArgument.Errorf("%w", errors.Unwrap(err))
-	} else if err != nil {
-		return err
-	}
-	return s.authorize(message)
 }
 
 func (*interceptor) WrapStreamingClient(next connect.StreamingClientFunc) connect.StreamingClientFunc {

@@ -5,13 +5,13 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/nuvola-labs/tine/internal/catalog"
-	"github.com/nuvola-labs/tine/internal/errcode"
+	"github.com/nuvola-labs/tine/internal/base/errcode"
+	"github.com/nuvola-labs/tine/internal/protocol/contract"
 )
 
 func TestRepetitionOnAnExcludedHostHasNoFinalError(t *testing.T) {
 	t.Parallel()
-	removed := errcode.PermissionDenied.Errorf("host %w", catalog.ErrHostRemoved)
+	removed := errcode.PermissionDenied.Errorf("host %w", contract.ErrHostRemoved)
 	for name, test := range map[string]struct {
 		err, hostErr error
 		expected     errcode.Code

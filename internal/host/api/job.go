@@ -11,18 +11,19 @@ import (
 	"golang.org/x/net/netutil"
 
 	"github.com/nuvola-labs/tine/api/tinev1"
-	"github.com/nuvola-labs/tine/internal/caller"
-	"github.com/nuvola-labs/tine/internal/errcode"
+	"github.com/nuvola-labs/tine/internal/base/errcode"
 	"github.com/nuvola-labs/tine/internal/host/call"
 	"github.com/nuvola-labs/tine/internal/host/mount"
+	"github.com/nuvola-labs/tine/internal/linux/caller"
 )
 
 // ServeJob serves the API for one workspace on listener, until stop is called.
 func (s *Service) ServeJob(scope mount.Scope, listener net.Listener) (stop func()) {
 	mux := http.NewServeMux()
-	mux.Handle(s.newAPIHandler(s.JobRequests, func(ctx context.Context, message any) (caller.Identity, error) {
+	authorize := func(ctx context.Context, message any) (caller.Identity, error) {
 		return scope.Owner, s.restrictToMount(ctx, scope, message)
-	}))
+	}
+	mux.Handle(s.newAPIHandler(interceptor{requests: s.JobRequests, authorize: authorize, jobWorkspace: scope.Name}))
 	server := newJobServer(mux)
 	go func() {
 		_ = s.servers.serve(server,
@@ -55,9 +56,19 @@ func (s *Service) restrictToMount(ctx context.Context, scope mount.Scope, messag
 		return s.restrictComparison(ctx, scope, &request.OldRef, &request.NewRef)
 	case *tinev1.StreamPatchRequest:
 		return s.restrictComparison(ctx, scope, &request.OldRef, &request.NewRef)
+	case *tinev1.ListDirectoryRequest:
+		return s.restrictRefs(ctx, scope, &request.Ref)
+	case *tinev1.StreamFileRequest:
+		return s.restrictRefs(ctx, scope, &request.Ref)
+	case *tinev1.FindSearchCandidatesRequest:
+		if request.GetMount() == scope.MountID { // `tine rg` knows only the id, from the overlay that it searches.
+			return nil
+		}
+		return restrictSelector(scope, &request.Mount)
 	default:
 		return errcode.PermissionDenied.Errorf(
-			"this socket allows only status, checkpoint, log, diff and restore of workspace %q", scope.Name)
+			"this socket allows only status, checkpoint, log, diff, ls, cat, rg and restore of workspace %q",
+			scope.Name)
 	}
 }
 

@@ -8,6 +8,7 @@ import (
 	"golang.org/x/sync/semaphore"
 
 	"github.com/nuvola-labs/tine/api/tinev1/tinev1connect"
+	"github.com/nuvola-labs/tine/internal/protocol/wire"
 )
 
 // These keep one job from using up the daemon's descriptors and memory.
@@ -19,7 +20,7 @@ const (
 	maxJobStreamCount = 16
 	// maxLargeCallCount bounds the running calls of each of largeProcedures.
 	maxLargeCallCount = 4
-	// maxSmallRequestBytes has room for every string of the other procedures at maxStringLength, with JSON's escapes.
+	// maxSmallRequestBytes has room for every string of the other procedures at its limit, with JSON's escapes.
 	maxSmallRequestBytes = 80 << 10
 )
 
@@ -27,6 +28,8 @@ const (
 var largeProcedures = []string{
 	tinev1connect.HostServiceGetStatusProcedure, tinev1connect.HostServiceDiffProcedure,
 	tinev1connect.HostServiceStreamPatchProcedure, tinev1connect.HostServiceListCheckpointsProcedure,
+	tinev1connect.HostServiceListDirectoryProcedure, tinev1connect.HostServiceStreamFileProcedure,
+	tinev1connect.HostServiceFindSearchCandidatesProcedure,
 }
 
 // newJobServer is newSocketServer with the limits of a control socket, except for maxJobConnectionCount.
@@ -35,7 +38,7 @@ func newJobServer(handler http.Handler) *http.Server {
 	for _, procedure := range largeProcedures {
 		slots[procedure] = semaphore.NewWeighted(maxLargeCallCount)
 	}
-	smallHandler := limitRequestBytes(handler, maxSmallRequestBytes)
+	smallHandler := wire.LimitRequestBytes(handler, maxSmallRequestBytes)
 	var connectionCount atomic.Int64
 	server := newSocketServer(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
 		if connectionCount.Load() > maxJobIdleConnectionCount {

@@ -4,30 +4,11 @@ import (
 	"context"
 	"errors"
 	"net"
-	"net/http"
-	"strconv"
-	"time"
 
 	"golang.org/x/sys/unix"
 
-	"github.com/nuvola-labs/tine/internal/errcode"
+	"github.com/nuvola-labs/tine/internal/base/errcode"
 )
-
-// A request waits in its socket while the worker is paused or restarts. Its caller may meanwhile repeat the request id
-// on another host, and take a rejection there as final. Such a request must not count as a new use of that id.
-
-// sendTimeHeader is when the caller sent the request, in nanoseconds of Unix time.
-const sendTimeHeader = "Tine-Send-Time-Ns"
-
-// getSendTime returns the time in sendTimeHeader, with a monotonic reading, or the present time if that is earlier.
-func getSendTime(header http.Header) time.Time {
-	now := time.Now()
-	nanoseconds, err := strconv.ParseInt(header.Get(sendTimeHeader), 10, 64)
-	if err != nil {
-		return now
-	}
-	return now.Add(min(time.Unix(0, nanoseconds).Sub(now), 0))
-}
 
 // checkCallerConnected fails if the caller has closed its connection. net/http cancels ctx for that too, but only once
 // another goroutine has read the socket, which may be after the call has committed.

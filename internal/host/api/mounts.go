@@ -1,6 +1,7 @@
 package api
 
 import (
+	"cmp"
 	"context"
 	"time"
 
@@ -9,7 +10,8 @@ import (
 	"github.com/nuvola-labs/tine/api/controlv1"
 	"github.com/nuvola-labs/tine/api/tinev1"
 	"github.com/nuvola-labs/tine/internal/host/checkpoint"
-	"github.com/nuvola-labs/tine/internal/readstat"
+	"github.com/nuvola-labs/tine/internal/host/mount"
+	"github.com/nuvola-labs/tine/internal/protocol/limits"
 )
 
 // Fork implements the API.
@@ -17,10 +19,13 @@ func (s *Service) Fork(
 	ctx context.Context, request *connect.Request[tinev1.ForkRequest],
 ) (*connect.Response[tinev1.ForkResponse], error) {
 	options, err := convertOptions(request.Msg.GetWorkspaceOptions())
-	if err != nil {
+	if err := cmp.Or(err, s.checkHostName(request.Msg.GetHost())); err != nil {
 		return nil, err
 	}
 	info, err := s.Mounts.Fork(ctx, getCall(ctx), request.Msg, options)
+	if !request.Msg.GetNoMount() {
+		s.recent.recordUse(request.Msg.GetRef(), err)
+	}
 	return connect.NewResponse(&tinev1.ForkResponse{
 		Mount: convertMount(info), Warnings: getCall(ctx).GetWarnings(),
 	}), err
@@ -30,6 +35,9 @@ func (s *Service) Fork(
 func (s *Service) MountWorkspace(
 	ctx context.Context, request *connect.Request[tinev1.MountWorkspaceRequest],
 ) (*connect.Response[tinev1.MountWorkspaceResponse], error) {
+	if err := s.checkHostName(request.Msg.GetHost()); err != nil {
+		return nil, err
+	}
 	info, err := s.Mounts.MountWorkspace(ctx, getCall(ctx), request.Msg)
 	return connect.NewResponse(&tinev1.MountWorkspaceResponse{
 		Mount: convertMount(info), Warnings: getCall(ctx).GetWarnings(),
@@ -40,6 +48,9 @@ func (s *Service) MountWorkspace(
 func (s *Service) CreateCheckpoint(
 	ctx context.Context, request *connect.Request[tinev1.CreateCheckpointRequest],
 ) (*connect.Response[tinev1.CreateCheckpointResponse], error) {
+	if err := limits.CheckCheckpointLabels(request.Msg.GetLabels()); err != nil {
+		return nil, err
+	}
 	result, err := s.Mounts.CreateCheckpoint(ctx, getCall(ctx), request.Msg)
 	return connect.NewResponse(&tinev1.CreateCheckpointResponse{
 		Checkpoint: convertCheckpoint(result.Checkpoint), UploadedBytes: result.UploadedBytes,
@@ -64,6 +75,7 @@ func (s *Service) Unmount(
 ) (*connect.Response[tinev1.UnmountResponse], error) {
 	result, err := s.Mounts.Unmount(ctx, getCall(ctx), request.Msg)
 	return connect.NewResponse(&tinev1.UnmountResponse{
+		Usage:      getCall(ctx).Usage,
 		Checkpoint: convertCheckpoint(result.Checkpoint), UploadedBytes: result.UploadedBytes,
 		Warnings: getCall(ctx).GetWarnings(),
 	}), err
@@ -94,7 +106,7 @@ func (s *Service) Discard(
 	ctx context.Context, request *connect.Request[tinev1.DiscardRequest],
 ) (*connect.Response[tinev1.DiscardResponse], error) {
 	err := s.Mounts.Discard(ctx, getCall(ctx), request.Msg)
-	return connect.NewResponse(&tinev1.DiscardResponse{}), err
+	return connect.NewResponse(&tinev1.DiscardResponse{Usage: getCall(ctx).Usage}), err
 }
 
 // GetStatus implements the API.
@@ -122,7 +134,8 @@ func (s *Service) GetStatus(
 		Changes:                  convertChanges(status.Changes),
 		ChangesTruncated:         status.IsIncomplete || status.HasMoreChanges,
 		NextPageToken:            formatStatusToken(page, status),
-		Reads:                    convertReads(status.Reads),
+		Reads:                    mount.ConvertReads(status.Reads),
+		MountOptions:             describeMountOptions(ctx, status.Origin),
 		CopyUpCount:              uint64(status.CopyUps.FileCount),
 		CopyUpBytes:              uint64(status.CopyUps.ByteCount),
 		Warnings:                 getCall(ctx).GetWarnings(),
@@ -144,15 +157,4 @@ func (s *Service) refreshStagedHead(ctx context.Context, head *controlv1.Checkpo
 		return head
 	}
 	return current
-}
-
-func convertReads(totals [readstat.SourceCount]readstat.Total) (reads []*tinev1.SourceReads) {
-	names := [...]string{readstat.Disk: "disk_cache", readstat.Peer: "peer", readstat.Store: "store"}
-	for source, total := range totals {
-		reads = append(reads, &tinev1.SourceReads{
-			Source: names[source], Count: uint64(total.ReadCount), Bytes: uint64(total.ByteCount),
-			WaitSeconds: total.Wait.Seconds(),
-		})
-	}
-	return reads
 }

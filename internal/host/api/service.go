@@ -12,20 +12,24 @@ import (
 	"connectrpc.com/connect"
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
+	"golang.org/x/sync/semaphore"
+	"golang.org/x/time/rate"
 
 	"github.com/nuvola-labs/tine/api/tinev1"
-	"github.com/nuvola-labs/tine/internal/errcode"
+	"github.com/nuvola-labs/tine/internal/base/errcode"
 	"github.com/nuvola-labs/tine/internal/host/call"
 	"github.com/nuvola-labs/tine/internal/host/checkpoint"
-	"github.com/nuvola-labs/tine/internal/host/datapath"
 	"github.com/nuvola-labs/tine/internal/host/importer"
+	"github.com/nuvola-labs/tine/internal/host/lease"
 	"github.com/nuvola-labs/tine/internal/host/mount"
+	"github.com/nuvola-labs/tine/internal/host/read/datapath"
 	"github.com/nuvola-labs/tine/internal/host/record"
+	"github.com/nuvola-labs/tine/internal/host/requestlog"
+	"github.com/nuvola-labs/tine/internal/host/search"
+	"github.com/nuvola-labs/tine/internal/host/supervisor"
 	"github.com/nuvola-labs/tine/internal/host/verify"
-	"github.com/nuvola-labs/tine/internal/lease"
-	"github.com/nuvola-labs/tine/internal/requestlog"
-	"github.com/nuvola-labs/tine/internal/staging"
-	"github.com/nuvola-labs/tine/internal/supervisor"
+	"github.com/nuvola-labs/tine/internal/protocol/audit"
+	"github.com/nuvola-labs/tine/internal/protocol/staging"
 )
 
 // Config holds what a Service uses.
@@ -43,6 +47,8 @@ type Config struct {
 	Staging               *staging.Client
 	Mounts                *mount.Manager
 	Importer              *importer.Importer
+	Search                *search.Service
+	Audit                 *audit.Log
 	Logger                *slog.Logger
 	Registerer            prometheus.Registerer
 }
@@ -52,24 +58,39 @@ type Service struct {
 	Config
 	calls       call.Table
 	servers     serverGroup
+	recent      recentWorkspaces
 	callSeconds *prometheus.HistogramVec
+	stepSeconds *prometheus.HistogramVec
+	eventCalls  *semaphore.Weighted
+	slowCalls   *rate.Limiter
+	// serving ends when ShutDown begins.
+	serving     context.Context
+	stopServing context.CancelFunc
 }
 
 // NewService returns a Service that serves no socket yet.
 func NewService(config Config) *Service {
+	serving, stopServing := context.WithCancel(context.Background())
 	return &Service{
-		Config:  config,
-		servers: serverGroup{servers: map[*http.Server]struct{}{}},
+		serving: serving, stopServing: stopServing, eventCalls: semaphore.NewWeighted(maxEventCallCount),
+		slowCalls: rate.NewLimiter(slowCallRate, slowCallBurst),
+		Config:    config,
+		recent:    newRecentWorkspaces(),
+		servers:   serverGroup{servers: map[*http.Server]struct{}{}},
 		callSeconds: promauto.With(config.Registerer).NewHistogramVec(prometheus.HistogramOpts{
 			Name: "tine_host_call_duration_seconds", Help: "API calls by method and error code.",
 			Buckets: prometheus.ExponentialBuckets(0.001, 2, 16),
 		}, []string{"method", "code"}),
+		stepSeconds: promauto.With(config.Registerer).NewHistogramVec(prometheus.HistogramOpts{
+			Name: "tine_host_checkpoint_step_duration_seconds", Help: "The steps of checkpoints, which may overlap.",
+			Buckets: prometheus.ExponentialBuckets(0.0005, 2, 14),
+		}, []string{"step"}),
 	}
 }
 
 // NewOperatorHandler returns the path prefix and the handler of the API for root and the group gid.
 func (s *Service) NewOperatorHandler(gid uint32) (string, http.Handler) {
-	return s.newAPIHandler(s.Requests, s.authorizeOperators(gid))
+	return s.newAPIHandler(interceptor{requests: s.Requests, authorize: s.authorizeOperators(gid)})
 }
 
 // Serve serves handler on listener until ShutDown.
@@ -78,14 +99,20 @@ func (s *Service) Serve(handler http.Handler, listener net.Listener) error {
 }
 
 // ShutDown stops every server, and gives running calls a moment to finish.
-func (s *Service) ShutDown(ctx context.Context) { s.servers.shutDown(ctx) }
+func (s *Service) ShutDown(ctx context.Context) {
+	s.stopServing()
+	s.servers.shutDown(ctx)
+}
 
 func (s *Service) observeCall(method string, err error, duration time.Duration) {
-	code := "ok"
-	if err != nil {
-		code = string(errcode.Classify(err))
+	s.callSeconds.WithLabelValues(method, formatCode(err)).Observe(duration.Seconds())
+}
+
+func formatCode(err error) string {
+	if err == nil {
+		return "ok"
 	}
-	s.callSeconds.WithLabelValues(method, code).Observe(duration.Seconds())
+	return string(errcode.Classify(err))
 }
 
 // GetProgress implements the API.
@@ -129,16 +156,22 @@ func (s *Service) Import(
 		}
 	}
 	result, err := s.Importer.Import(ctx, getCall(ctx), request.Msg, options, callerPaths...)
-	return connect.NewResponse(&tinev1.ImportResponse{
+	s.recent.recordUse(request.Msg.GetName(), err)
+	return connect.NewResponse(convertImport(getCall(ctx), result)), err
+}
+
+func convertImport(c *call.Call, result checkpoint.Outcome) *tinev1.ImportResponse {
+	return &tinev1.ImportResponse{
 		Checkpoint: convertCheckpoint(result.Checkpoint), UploadedBytes: result.UploadedBytes,
-		UnappliedFilters: result.UnappliedFilters, Warnings: getCall(ctx).GetWarnings(),
-	}), err
+		UnappliedFilters: result.UnappliedFilters, Warnings: c.GetWarnings(),
+	}
 }
 
 // Verify implements the API.
 func (s *Service) Verify(
 	ctx context.Context, request *connect.Request[tinev1.VerifyRequest],
 ) (*connect.Response[tinev1.VerifyResponse], error) {
+	s.Data.Packs.ForgetIndexes()
 	config := verify.Config{Catalog: s.Catalog, Store: s.Data.StoreUpstream, Staging: s.Staging, Logger: s.Logger}
 	response, err := verify.Run(ctx, getCall(ctx), config, request.Msg)
 	return connect.NewResponse(response), err

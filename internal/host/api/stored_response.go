@@ -13,12 +13,12 @@ import (
 
 	"github.com/nuvola-labs/tine/api/controlv1"
 	"github.com/nuvola-labs/tine/api/tinev1"
-	"github.com/nuvola-labs/tine/internal/errcode"
+	"github.com/nuvola-labs/tine/internal/base/errcode"
 	"github.com/nuvola-labs/tine/internal/host/call"
 )
 
 // generationField is an extra field of a stored response, with the catalog's generation at the time of its call.
-// Release 0.2.0 wrote none, so its responses count for the first generation that the host has seen since.
+// Release 0.2.0 wrote none, so its responses may be of any generation.
 const (
 	generationField protowire.Number = 2047
 	firstGeneration uint64           = 1
@@ -39,8 +39,9 @@ func encodeResponse(response proto.Message, generation uint64) ([]byte, error) {
 func (s *Service) checkStoredResponse(
 	ctx context.Context, c *call.Call, name protoreflect.FullName, stored []byte,
 ) error {
-	generation := max(s.Catalog.Control.GetState().FirstGeneration, firstGeneration)
-	if rest, hasPrefix := bytes.CutPrefix(stored, protowire.AppendTag(nil, generationField, 0)); hasPrefix {
+	generation := firstGeneration
+	rest, hasGeneration := bytes.CutPrefix(stored, protowire.AppendTag(nil, generationField, 0))
+	if hasGeneration {
 		generation, _ = protowire.ConsumeVarint(rest) // Unmarshal reports a malformed number.
 	}
 	messageType, err := protoregistry.GlobalTypes.FindMessageByName(name)
@@ -52,7 +53,13 @@ func (s *Service) checkStoredResponse(
 	if err != nil || generation >= s.getCatalogGeneration() {
 		return err
 	}
-	return s.checkCallSurvived(ctx, c, response)
+	err = s.checkCallSurvived(ctx, c, response)
+	// A call that came after the last restore may have left no trace either: it changed nothing, or was trimmed since.
+	if !hasGeneration && err != nil {
+		return errcode.OutcomeUnknown.Errorf("an earlier release ran request %q, and a restore or recovery of the "+
+			"catalog may have lost its result; check `tine log`, and use a new request id", c.RequestID)
+	}
+	return err
 }
 
 // checkCallSurvived returns nil if the present catalog has what response acknowledges.

@@ -8,11 +8,10 @@ import (
 
 	"github.com/nuvola-labs/tine/api/controlv1"
 	"github.com/nuvola-labs/tine/api/tinev1"
-	"github.com/nuvola-labs/tine/internal/caller"
-	"github.com/nuvola-labs/tine/internal/errcode"
+	"github.com/nuvola-labs/tine/internal/base/errcode"
 	"github.com/nuvola-labs/tine/internal/host/call"
 	"github.com/nuvola-labs/tine/internal/host/checkpoint"
-	"github.com/nuvola-labs/tine/internal/knownbug"
+	"github.com/nuvola-labs/tine/internal/linux/caller"
 	"github.com/nuvola-labs/tine/internal/server"
 	"github.com/nuvola-labs/tine/internal/server/servertest"
 )
@@ -32,28 +31,28 @@ func restoreCatalog(t *testing.T) (earlier, later *servertest.Host) {
 	return earlier, cluster.NewHost(t, "host1")
 }
 
-// checkLostResponse checks a response without generationField, whose checkpoint the catalog of host lacks.
-func checkLostResponse(t *testing.T, host *servertest.Host) error {
+// checkOldResponse checks a response without generationField, whose checkpoint the catalog of host lacks.
+func checkOldResponse(t *testing.T, host *servertest.Host) error {
 	response := &tinev1.CreateCheckpointResponse{Checkpoint: &tinev1.Checkpoint{Workspace: "job", Sequence: 1}}
 	stored, err := proto.Marshal(response)
 	require.NoError(t, err)
 	c := call.New(caller.Identity{})
-	c.RequestID = "lost"
+	c.RequestID = "old"
 	service := &Service{Config: Config{Catalog: &checkpoint.Catalog{Control: host.Client}}}
 	return service.checkStoredResponse(t.Context(), c, proto.MessageName(response), stored)
 }
 
 func TestResponseWithoutGenerationIsCheckedAfterARestore(t *testing.T) {
 	t.Parallel()
-	earlier, _ := restoreCatalog(t)
-	require.ErrorIs(t, checkLostResponse(t, earlier), errcode.FailedPrecondition)
+	earlier, later := restoreCatalog(t)
+	require.Equal(t, errcode.OutcomeUnknown, errcode.Classify(checkOldResponse(t, earlier)))
+	require.Equal(t, errcode.OutcomeUnknown, errcode.Classify(checkOldResponse(t, later)))
 }
 
-func TestResponseWithoutGenerationIsCheckedAfterARestoreThatPrecededTheUpgrade(t *testing.T) {
+func TestResponseWithoutGenerationIsReplayedIfTheCatalogHasItsCall(t *testing.T) {
 	t.Parallel()
-	if knownbug.ExpectFailure(t, "upgrade-reports-saved-calls-lost", "the lost response is replayed") {
-		return
-	}
-	_, later := restoreCatalog(t)
-	require.Error(t, checkLostResponse(t, later), "the lost response is replayed")
+	_, host := restoreCatalog(t)
+	_, err := host.SetCollection(t.Context(), &controlv1.SetCollectionRequest{RequestId: "old"})
+	require.NoError(t, err)
+	require.NoError(t, checkOldResponse(t, host))
 }

@@ -2,8 +2,12 @@ package api
 
 import (
 	"bufio"
+	"cmp"
+	"errors"
 	"io"
 	"slices"
+
+	"github.com/nuvola-labs/tine/internal/base/errcode"
 )
 
 const streamMessageBytes = 256 << 10
@@ -22,8 +26,10 @@ func (send sendFunc) Write(data []byte) (int, error) {
 
 func writeStream(send sendFunc, write func(output io.Writer) error) error {
 	output := bufio.NewWriterSize(send, streamMessageBytes)
-	if err := write(output); err != nil {
+	err := write(output)
+	// The output before a size limit is a result.
+	if err != nil && !errors.Is(err, errcode.LimitExceeded) {
 		return err
 	}
-	return output.Flush()
+	return cmp.Or(output.Flush(), err)
 }

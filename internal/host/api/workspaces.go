@@ -7,10 +7,11 @@ import (
 
 	"github.com/nuvola-labs/tine/api/controlv1"
 	"github.com/nuvola-labs/tine/api/tinev1"
-	"github.com/nuvola-labs/tine/internal/errcode"
-	"github.com/nuvola-labs/tine/internal/exclude"
+	"github.com/nuvola-labs/tine/internal/base/errcode"
 	"github.com/nuvola-labs/tine/internal/host/call"
 	"github.com/nuvola-labs/tine/internal/host/checkpoint"
+	"github.com/nuvola-labs/tine/internal/protocol/audit"
+	"github.com/nuvola-labs/tine/internal/snapshot/exclude"
 )
 
 // ListCheckpoints implements the API.
@@ -20,6 +21,7 @@ func (s *Service) ListCheckpoints(
 	c := getCall(ctx)
 	page, err := call.Control(ctx, c, s.Catalog.Control.ListCheckpoints, &controlv1.ListCheckpointsRequest{
 		Name: request.Msg.GetName(), PageSize: request.Msg.GetPageSize(), PageToken: request.Msg.GetPageToken(),
+		Selector: request.Msg.GetSelector(),
 	})
 	response := &tinev1.ListCheckpointsResponse{NextPageToken: page.GetNextPageToken()}
 	for _, checkpoint := range page.GetCheckpoints() {
@@ -80,6 +82,11 @@ func (s *Service) Delete(
 	}
 	for {
 		page, err := call.Control(ctx, c, s.Catalog.Control.DeleteMatching, matching)
+		if names := page.GetDeletedNames(); len(names) > 0 {
+			s.Audit.Record(audit.Call{
+				Method: "Delete", Caller: describeCaller(ctx), Request: message, DeletedNames: names,
+			})
+		}
 		response.DeletedCount += uint64(len(page.GetDeletedNames()))
 		response.SkippedCount += uint64(len(page.GetSkippedNames()))
 		matching.PageToken = page.GetNextPageToken()

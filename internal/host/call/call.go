@@ -7,8 +7,11 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/nuvola-labs/tine/internal/caller"
-	"github.com/nuvola-labs/tine/internal/requestlog"
+	"github.com/nuvola-labs/tine/api/controlv1"
+	"github.com/nuvola-labs/tine/api/tinev1"
+	"github.com/nuvola-labs/tine/internal/host/requestlog"
+	"github.com/nuvola-labs/tine/internal/linux/caller"
+	"github.com/nuvola-labs/tine/internal/protocol/access"
 )
 
 const (
@@ -22,9 +25,14 @@ const (
 // Call is the state of one API call, or of one that the daemon makes for itself.
 type Call struct {
 	Identity caller.Identity
+	// Grant is nil unless the caller has a token. Mode is the access to a mount that such a call needs.
+	Grant *controlv1.Grant
+	Mode  access.Mode
 	// Peer is the client. It is zero for a call of the daemon itself.
 	Peer      caller.Peer
 	RequestID string
+	// HasGeneratedID is true if RequestID was made for this call, so that no other host can have run it.
+	HasGeneratedID bool
 	// IdleTimeout bounds each wait of the call.
 	IdleTimeout time.Duration
 	// Request is the call's entry in the request log. It is nil unless the call is a client's, and mutates.
@@ -32,6 +40,11 @@ type Call struct {
 	// MayHaveCommitted is true while an earlier call with RequestID has an outcome that this one has not learned.
 	MayHaveCommitted bool
 	*Progress
+	StartTime time.Time
+	// Steps says where the time of a slow call went.
+	Steps Steps
+	// Usage is for the response of a call that removes a mount.
+	Usage *tinev1.MountUsage
 
 	isDone chan struct{}
 	// warnings belongs to the goroutine that serves the call.
@@ -48,6 +61,7 @@ type Progress struct {
 func New(identity caller.Identity) *Call {
 	return &Call{
 		Identity: identity, IdleTimeout: DefaultIdleTimeout, Progress: &Progress{}, isDone: make(chan struct{}),
+		StartTime: time.Now(),
 	}
 }
 
@@ -85,15 +99,6 @@ func Control[Request, Response any](
 ) (Response, error) {
 	ctx, cancel := context.WithTimeout(ctx, min(c.IdleTimeout, ControlTimeout))
 	defer cancel()
+	defer c.Steps.Start("control")()
 	return send(ctx, request)
-}
-
-// Sleep reports whether ctx is still live after duration.
-func Sleep(ctx context.Context, duration time.Duration) bool {
-	select {
-	case <-time.After(duration):
-		return true
-	case <-ctx.Done():
-		return false
-	}
 }

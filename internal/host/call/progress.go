@@ -3,6 +3,8 @@ package call
 import (
 	"context"
 	"time"
+
+	"github.com/nuvola-labs/tine/internal/base/tick"
 )
 
 // maxProgressPollInterval bounds the delay with which a waiting call sees progress.
@@ -21,7 +23,7 @@ func (c *Call) WithSharedProgress(
 	go func() {
 		timeout := time.AfterFunc(c.IdleTimeout, cancel)
 		defer timeout.Stop()
-		for Sleep(ctx, min(c.IdleTimeout/10, maxProgressPollInterval)) {
+		for tick.Sleep(ctx, min(c.IdleTimeout/10, maxProgressPollInterval)) {
 			if count := getProgressCount(); count != seenCount {
 				seenCount = count
 				timeout.Reset(c.IdleTimeout)

@@ -4,7 +4,7 @@ import (
 	"context"
 	"sync"
 
-	"github.com/nuvola-labs/tine/internal/errcode"
+	"github.com/nuvola-labs/tine/internal/base/errcode"
 )
 
 // Table holds the running calls that have a request id.

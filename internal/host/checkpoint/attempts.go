@@ -5,16 +5,20 @@ import (
 	"errors"
 
 	"github.com/nuvola-labs/tine/api/controlv1"
-	"github.com/nuvola-labs/tine/internal/catalog"
-	"github.com/nuvola-labs/tine/internal/errcode"
+	"github.com/nuvola-labs/tine/internal/base/errcode"
 	"github.com/nuvola-labs/tine/internal/host/call"
-	"github.com/nuvola-labs/tine/internal/lease"
-	"github.com/nuvola-labs/tine/internal/requestlog"
+	"github.com/nuvola-labs/tine/internal/host/lease"
+	"github.com/nuvola-labs/tine/internal/host/requestlog"
+	"github.com/nuvola-labs/tine/internal/protocol/contract"
 	"github.com/nuvola-labs/tine/internal/snapshot"
 )
 
 // maxAttemptCount bounds how often a checkpoint starts again after a writer, a new epoch or a collection interfered.
 const maxAttemptCount = 4
+
+// ErrRepairNeeded marks the end of an attempt on a head in which the scrub has found lost data. The next attempt must
+// be a repair.
+var ErrRepairNeeded = errcode.Corrupt.Errorf("the head needs a repair")
 
 // RunAttempts calls try with a new attempt until one fails for a reason that another would not remove.
 // earlierErrors joins the errors of the attempts before.
@@ -25,7 +29,9 @@ func RunAttempts(
 	var history error
 	for count := 1; ; count++ {
 		waitCtx, cancel := c.WithIdleTimeout(ctx)
+		endWait := c.Steps.Start("session")
 		attempt, err := held.BeginAttempt(waitCtx)
+		endWait()
 		cancel()
 		if err != nil {
 			return Outcome{}, err
@@ -33,7 +39,7 @@ func RunAttempts(
 		attempt.SkipsRewrites = errors.Is(history, errRewriteNotStored)
 		result, err := try(attempt, history)
 		if !errors.Is(err, snapshot.ErrChanged) && !errors.Is(err, lease.ErrAttemptOutdated) &&
-			!IsSourceRejected(err) && !errors.Is(err, errRewriteNotStored) {
+			!IsSourceRejected(err) && !errors.Is(err, errRewriteNotStored) && !errors.Is(err, ErrRepairNeeded) {
 			return result, err
 		}
 		history = errors.Join(history, err)
@@ -58,12 +64,12 @@ func ConfirmHead(ctx context.Context, c *call.Call, held Lease, requestID string
 	}
 	return Outcome{
 		Checkpoint: response.GetCheckpoint(), UploadedBytes: response.GetUploadedBytes(),
-		IsReplayed: response.GetReplayed(),
+		IsReplayed: response.GetReplayed(), NeedsRepair: response.GetNeedsRepair(),
 	}, err
 }
 
 // isOtherCall reports whether request differs from the call with fingerprint that has published under its id.
 func isOtherCall(request *requestlog.Request, fingerprint uint64, published *controlv1.Checkpoint) bool {
-	return catalog.IsFingerprintReused(fingerprint, request.GetFingerprint()) ||
+	return contract.IsFingerprintReused(fingerprint, request.GetFingerprint()) ||
 		!request.AcceptsMessage(published.GetMessage())
 }

@@ -7,7 +7,7 @@ import (
 
 	"golang.org/x/sync/semaphore"
 
-	"github.com/nuvola-labs/tine/internal/errcode"
+	"github.com/nuvola-labs/tine/internal/base/errcode"
 	"github.com/nuvola-labs/tine/internal/host/call"
 	"github.com/nuvola-labs/tine/internal/snapshot"
 )
@@ -125,6 +125,7 @@ func (b *Budget) Acquire(ctx context.Context, c *call.Call, resource *semaphore.
 	}
 	b.waitingCount.Add(1)
 	defer b.waitingCount.Add(-1)
+	defer c.Steps.Start("memory")()
 	ctx, cancel := c.WithSharedProgress(ctx, func() uint64 { return b.readCount.Load() + b.getStoreProgress() })
 	defer cancel()
 	if resource.Acquire(ctx, weight) != nil {

@@ -6,10 +6,10 @@ import (
 	"time"
 
 	"github.com/nuvola-labs/tine/api/controlv1"
-	"github.com/nuvola-labs/tine/internal/catalog"
-	"github.com/nuvola-labs/tine/internal/pack"
+	"github.com/nuvola-labs/tine/internal/format/pack"
+	"github.com/nuvola-labs/tine/internal/format/tree"
+	"github.com/nuvola-labs/tine/internal/protocol/contract"
 	"github.com/nuvola-labs/tine/internal/snapshot"
-	"github.com/nuvola-labs/tine/internal/tree"
 )
 
 // Builder turns a publication's changes into a snapshot whose packs are all uploaded.
@@ -37,16 +37,18 @@ func (b *snapshotBuilder) Build(
 	ctx context.Context, p *Publication,
 ) (result *snapshot.BuildResult, head *tree.Entry, err error) {
 	upload := func(ctx context.Context, id pack.ID, data []byte) error {
+		defer p.Call.Steps.Start("upload")()
 		return b.uploader.Upload(ctx, p, id, data)
 	}
+	p.staged.beginBuild()
 	config := snapshot.BuildConfig{
 		Packs: pack.WriterConfig{
 			Workspace: p.Attempt.WorkspaceID, Epoch: p.Attempt.Epoch, Attempt: p.Attempt.Number, Upload: upload,
-			OnSecondPack: func() { p.uploads.hasSeveralPacks.Store(true) },
+			OnFinish: p.staged.setTotalBytes, ChooseBundle: p.chooseBundle,
 		},
 		Rewrite: convertHint(p.Attempt.Hint), SkipsRewrites: p.Attempt.SkipsRewrites,
-		StoresAllChanges: p.StoresAllChanges,
-		OnRewrite:        func() { p.uploads.hasRewrites.Store(true) },
+		StoresAllChanges: p.StoresAllChanges, IsRarelyForked: p.isRarelyForked, AllowsDeltas: p.allowsDeltas,
+		OnRewrite: func() { p.uploads.hasRewrites.Store(true) },
 	}
 	if p.MayStage && b.isStoreLate() {
 		config.OptionalReadTimeout = cachedReadTimeout
@@ -90,7 +92,7 @@ func addReusedRoots(config *snapshot.BuildConfig, p *Publication) (err error) {
 func convertHint(hint *controlv1.RewriteHint) snapshot.RewriteHint {
 	var converted snapshot.RewriteHint
 	for _, id := range hint.GetPacks() {
-		converted.Packs = append(converted.Packs, catalog.DecodePackID(id))
+		converted.Packs = append(converted.Packs, contract.DecodePackID(id))
 	}
 	for _, path := range hint.GetDirectoryPaths() {
 		converted.Directories = append(converted.Directories, string(path))

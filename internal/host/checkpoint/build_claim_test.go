@@ -9,11 +9,12 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/nuvola-labs/tine/api/controlv1"
-	"github.com/nuvola-labs/tine/internal/caller"
-	"github.com/nuvola-labs/tine/internal/errcode"
+	"github.com/nuvola-labs/tine/internal/base/errcode"
+	"github.com/nuvola-labs/tine/internal/base/tick"
+	"github.com/nuvola-labs/tine/internal/format/tree"
 	"github.com/nuvola-labs/tine/internal/host/call"
+	"github.com/nuvola-labs/tine/internal/linux/caller"
 	"github.com/nuvola-labs/tine/internal/snapshot"
-	"github.com/nuvola-labs/tine/internal/tree"
 )
 
 type emptyBuilder struct{}
@@ -33,7 +34,7 @@ func TestFirstImportWaitsWhileTheClaimOfTheStoreAdvances(t *testing.T) {
 		) (*controlv1.ClaimStoreResponse, error) {
 			if !request.GetOnlyProgress() {
 				for range requestCount {
-					if !call.Sleep(ctx, latency) {
+					if !tick.Sleep(ctx, latency) {
 						return nil, ctx.Err()
 					}
 					servedCount.Add(1)

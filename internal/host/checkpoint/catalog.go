@@ -6,12 +6,13 @@ import (
 	"time"
 
 	"github.com/nuvola-labs/tine/api/controlv1"
-	"github.com/nuvola-labs/tine/internal/control"
-	"github.com/nuvola-labs/tine/internal/errcode"
+	"github.com/nuvola-labs/tine/internal/base/errcode"
+	"github.com/nuvola-labs/tine/internal/base/tick"
+	"github.com/nuvola-labs/tine/internal/format/tree"
 	"github.com/nuvola-labs/tine/internal/host/call"
-	"github.com/nuvola-labs/tine/internal/lease"
-	"github.com/nuvola-labs/tine/internal/requestlog"
-	"github.com/nuvola-labs/tine/internal/tree"
+	"github.com/nuvola-labs/tine/internal/host/lease"
+	"github.com/nuvola-labs/tine/internal/host/requestlog"
+	"github.com/nuvola-labs/tine/internal/protocol/control"
 )
 
 // MaxPageSize is the control service's limit on a page of a listing.
@@ -23,6 +24,8 @@ const importPollInterval = 100 * time.Millisecond
 type Catalog struct {
 	Keeper  *lease.Keeper
 	Control *control.Client
+	// CopyPacks has the contract of stagedcopy.Copier.CopyPacks.
+	CopyPacks func(ctx context.Context, needed *controlv1.NeededPacks, reportProgress func()) error
 }
 
 // AcquireFunc takes the lease under which a call publishes. It sets the request's name and purpose.
@@ -84,7 +87,7 @@ func (t *Catalog) acquireAfterImports(
 		if resolved.GetWorkspace().GetHolder().GetPurpose() == controlv1.Purpose_PURPOSE_MOUNT {
 			return nil, err
 		}
-		if time.Until(deadline) < 2*importPollInterval || !call.Sleep(ctx, importPollInterval) {
+		if time.Until(deadline) < 2*importPollInterval || !tick.Sleep(ctx, importPollInterval) {
 			// The holder may be an earlier try of this request, which may still commit.
 			return nil, errcode.OutcomeUnknown.Errorf("%s", err.Error())
 		}

@@ -8,29 +8,29 @@ import (
 	"sync/atomic"
 
 	"github.com/nuvola-labs/tine/api/controlv1"
-	"github.com/nuvola-labs/tine/internal/gitrepo/gitmount"
+	"github.com/nuvola-labs/tine/internal/format/pack"
+	"github.com/nuvola-labs/tine/internal/git/gitmount"
 	"github.com/nuvola-labs/tine/internal/host/call"
-	"github.com/nuvola-labs/tine/internal/lease"
-	"github.com/nuvola-labs/tine/internal/requestlog"
+	"github.com/nuvola-labs/tine/internal/host/lease"
+	"github.com/nuvola-labs/tine/internal/host/requestlog"
 	"github.com/nuvola-labs/tine/internal/snapshot"
-	"github.com/nuvola-labs/tine/internal/staging"
 )
 
 // Lease is the part of a lease.Lease that a host uses.
 type Lease interface {
 	GetMountID() string
 	GetState() lease.State
-	Activate(ctx context.Context) error
 	AddPin(ctx context.Context, ref string) (*controlv1.Checkpoint, error)
 	PinRestoreTarget(ctx context.Context, request *controlv1.PinRequest) (*controlv1.Checkpoint, error)
+	TakeNeededPacks() *controlv1.NeededPacks
 	Confirm(ctx context.Context, requestID string) (*controlv1.ConfirmLeaseResponse, error)
 	RetainHead(ctx context.Context, request *controlv1.RetainHeadRequest) (*controlv1.RetainHeadResponse, error)
 	BeginAttempt(ctx context.Context) (lease.Attempt, error)
 	Publish(ctx context.Context, attempt lease.Attempt, request *controlv1.PublishRequest) (
 		response *controlv1.PublishResponse, isPublished bool, err error)
+	SetUnmountCall(unmount *controlv1.UnmountCall)
 	ReleaseKeepingPins(ctx context.Context)
 	Release(ctx context.Context)
-	ReleaseDiscarded(ctx context.Context, request *controlv1.ReleaseRequest) (*controlv1.ReleaseResponse, error)
 }
 
 // Source is where a publication's changes come from. Each has its own concurrency limits.
@@ -50,6 +50,10 @@ type Publication struct {
 	Attempt                       lease.Attempt
 	RequestID, Message, GitCommit string
 	Changes                       snapshot.Change
+	// Labels, if there are any, get a checkpoint even if it has the head's snapshot.
+	Labels map[string]string
+	// RepeatsHead replaces Changes. Nothing is built.
+	RepeatsHead bool
 	// CheckoutCommit, if set, is recorded unless HEAD is at another commit in the result.
 	CheckoutCommit string
 	// GetMountPath, if set, returns where the files were made. It is called after the build.
@@ -78,15 +82,19 @@ type Publication struct {
 	RestoreTarget *controlv1.Checkpoint
 	// SyncLocalState, if set, runs beside the upload, and must succeed before the checkpoint is published.
 	SyncLocalState func() error
-	// MayStage lets one pack wait on the servers. It needs the lease of a mount.
+	// MayStage lets the packs of a small publication wait on the servers. It needs the lease of a mount.
 	MayStage bool
+	// MayBeRejected lets an overloaded host reject the publication at once. Its caller can simply repeat it.
+	MayBeRejected bool
 
+	// These are those of snapshot.BuildConfig.
+	isRarelyForked, allowsDeltas bool
+	// chooseBundle is nil, or that of pack.WriterConfig.
+	chooseBundle func() (pack.BundleID, bool)
 	// writtenThroughBytes counts the uploads that were offered to the fleet's cache.
 	writtenThroughBytes atomic.Int64
 	uploads             uploadState
-	// hedgedPack belongs to the upload that has set isHedging, until the build ends.
-	isHedging  atomic.Bool
-	hedgedPack *staging.HedgedPack
+	staged              stagedPacks
 }
 
 // Outcome is the result of a publication.
@@ -95,6 +103,8 @@ type Outcome struct {
 	UploadedBytes uint64
 	// IsReplayed is true if checkpoint is an earlier call's, and so need not hold the publication's changes.
 	IsReplayed bool
+	// NeedsRepair is true if nothing was published, and the store has lost data of the head that its writer may have.
+	NeedsRepair bool
 	// UnappliedFilters is set by an import from git; see gitrepo.Import.
 	UnappliedFilters []string
 }

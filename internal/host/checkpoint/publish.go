@@ -3,22 +3,25 @@ package checkpoint
 import (
 	"context"
 	"errors"
+	"fmt"
 	"slices"
 
 	"golang.org/x/sync/errgroup"
 
 	"github.com/nuvola-labs/tine/api/controlv1"
-	"github.com/nuvola-labs/tine/internal/catalog"
-	"github.com/nuvola-labs/tine/internal/errcode"
-	"github.com/nuvola-labs/tine/internal/failpoint"
-	"github.com/nuvola-labs/tine/internal/gitrepo"
-	"github.com/nuvola-labs/tine/internal/gitrepo/gitmount"
+	"github.com/nuvola-labs/tine/internal/base/errcode"
+	"github.com/nuvola-labs/tine/internal/base/failpoint"
+	"github.com/nuvola-labs/tine/internal/format/pack"
+	"github.com/nuvola-labs/tine/internal/format/tree"
+	"github.com/nuvola-labs/tine/internal/git/gitmount"
+	"github.com/nuvola-labs/tine/internal/git/gitrepo"
+	"github.com/nuvola-labs/tine/internal/host/lease"
+	"github.com/nuvola-labs/tine/internal/host/requestlog"
 	"github.com/nuvola-labs/tine/internal/host/unconfirmed"
-	"github.com/nuvola-labs/tine/internal/lease"
-	"github.com/nuvola-labs/tine/internal/pack"
-	"github.com/nuvola-labs/tine/internal/requestlog"
+	"github.com/nuvola-labs/tine/internal/protocol/contract"
+	"github.com/nuvola-labs/tine/internal/protocol/limits"
+	"github.com/nuvola-labs/tine/internal/protocol/staging"
 	"github.com/nuvola-labs/tine/internal/snapshot"
-	"github.com/nuvola-labs/tine/internal/tree"
 )
 
 // Publisher appends a checkpoint.
@@ -39,24 +42,32 @@ func NewPublisher(builder Builder, reader *snapshot.Reader, keeper *lease.Keeper
 }
 
 func (l *leasePublisher) Publish(ctx context.Context, p *Publication) (Outcome, error) {
-	if err := catalog.CheckMessage(p.Message); err != nil {
+	if err := limits.CheckMessage(p.Message); err != nil {
 		return Outcome{}, err
 	}
 	var syncs errgroup.Group
 	syncs.Go(p.getRequest().RecordIntent)
 	if p.SyncLocalState != nil {
-		syncs.Go(p.SyncLocalState)
+		syncs.Go(func() error {
+			defer p.Call.Steps.Start("sync")()
+			return p.SyncLocalState()
+		})
 	}
-	result, head, err := l.builder.Build(ctx, p)
+	result, head, err := l.buildSnapshot(ctx, p)
 	if err == nil && p.CheckResult != nil {
 		err = p.CheckResult(ctx, result)
 	}
 	if err := errors.Join(err, syncs.Wait()); err != nil {
 		return Outcome{}, l.explainFailedBuild(ctx, p, err)
 	}
-	if p.Attempt.Head != nil && !p.isRepair() &&
+	if p.Attempt.Head != nil && !p.ReusesNothing && !p.StoresAllChanges &&
 		(result.Root.IsEquivalent(head) || l.isOnlyGitRecordChanged(ctx, p, *head, result)) {
-		return ConfirmHead(ctx, p.Call, p.Lease, p.RequestID)
+		if len(p.Labels) == 0 {
+			return ConfirmHead(ctx, p.Call, p.Lease, p.RequestID)
+		}
+		if !result.Root.IsEquivalent(head) {
+			result.Root = *head
+		}
 	}
 	l.preferTarget(ctx, p, result)
 	request := newPublishRequest(p, result)
@@ -80,18 +91,35 @@ func (l *leasePublisher) Publish(ctx context.Context, p *Publication) (Outcome, 
 	}, nil
 }
 
+func (l *leasePublisher) buildSnapshot(
+	ctx context.Context, p *Publication,
+) (result *snapshot.BuildResult, head *tree.Entry, err error) {
+	if !p.RepeatsHead {
+		defer p.Call.Steps.Start("build")()
+		return l.builder.Build(ctx, p)
+	}
+	if head, err = DecodeRoot(p.Attempt.Head); err != nil {
+		return nil, nil, err
+	}
+	return &snapshot.BuildResult{Root: *head}, head, nil
+}
+
 // sendRequest adds to request what is known of the location of packs, and sends it.
 func sendRequest(
 	ctx context.Context, p *Publication, request *controlv1.PublishRequest, packs []pack.Info,
 ) (response *controlv1.PublishResponse, isPublished bool, err error) {
-	hedged := p.hedgedPack
-	if hedged != nil && !slices.ContainsFunc(packs, func(info pack.Info) bool { return info.ID == hedged.ID }) {
-		hedged = nil
-	}
-	err = hedged.Publish(ctx, func(staged *controlv1.Staging) (err error) {
-		request.Staging = staged
-		request.KeepsForkable = staged != nil
+	defer p.Call.Steps.Start("publish")()
+	err = staging.PublishPacks(ctx, p.staged.listHedged(packs), func(staged []*controlv1.Staging) (err error) {
+		request.Staging = nil
+		request.FurtherStaging = nil
+		if len(staged) > 0 {
+			request.Staging = staged[0]
+			request.FurtherStaging = staged[1:]
+		}
 		response, isPublished, err = p.Lease.Publish(ctx, p.Attempt, request)
+		if errors.Is(err, errcode.Corrupt) {
+			return fmt.Errorf("%w: %w", ErrRepairNeeded, err)
+		}
 		return err
 	})
 	return response, isPublished, err
@@ -113,10 +141,10 @@ func newPublishRequest(p *Publication, result *snapshot.BuildResult) *controlv1.
 	digest := tree.HashRoot(result.Root)
 	request := &controlv1.PublishRequest{
 		RequestId: p.RequestID, Root: tree.EncodeRoot(result.Root), Digest: digest[:], Message: p.Message,
-		GitCommit: p.GitCommit, IsRepair: p.isRepair(),
+		GitCommit: p.GitCommit, IsRepair: p.isRepair(), Labels: p.Labels,
 	}
 	// The path of a directory need not be valid UTF-8, and the checkpoint matters more.
-	if p.GetMountPath != nil && catalog.CheckMountPath(p.GetMountPath()) == nil {
+	if p.GetMountPath != nil && limits.CheckMountPath(p.GetMountPath()) == nil {
 		request.MountPath = p.GetMountPath()
 	}
 	if p.RestoreTarget != nil {
@@ -125,7 +153,7 @@ func newPublishRequest(p *Publication, result *snapshot.BuildResult) *controlv1.
 	request.Fingerprint = p.getRequest().GetFingerprint()
 	for _, info := range result.Packs {
 		request.Packs = append(request.Packs, &controlv1.Pack{
-			Id: catalog.EncodePackID(info.ID), Size: uint64(info.Size),
+			Id: contract.EncodePackID(info.ID), Size: uint64(info.Size), Crc32C: new(info.Checksum),
 		})
 	}
 	for _, source := range []*controlv1.Checkpoint{p.Parent, p.Base} {

@@ -5,14 +5,14 @@ import (
 	"fmt"
 
 	"github.com/nuvola-labs/tine/api/controlv1"
-	"github.com/nuvola-labs/tine/internal/catalog"
-	"github.com/nuvola-labs/tine/internal/errcode"
-	"github.com/nuvola-labs/tine/internal/tree"
+	"github.com/nuvola-labs/tine/internal/base/errcode"
+	"github.com/nuvola-labs/tine/internal/format/tree"
+	"github.com/nuvola-labs/tine/internal/protocol/naming"
 )
 
 // FormatRef returns NAME@SEQUENCE.
 func FormatRef(checkpoint *controlv1.Checkpoint) string {
-	return catalog.FormatRef(checkpoint)
+	return naming.FormatRef(checkpoint)
 }
 
 func getCheckpointID(checkpoint *controlv1.Checkpoint) *controlv1.CheckpointID {

@@ -14,11 +14,12 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/nuvola-labs/tine/internal/caller"
-	"github.com/nuvola-labs/tine/internal/errcode"
+	"github.com/nuvola-labs/tine/internal/base/errcode"
+	"github.com/nuvola-labs/tine/internal/base/tick"
+	"github.com/nuvola-labs/tine/internal/format/pack"
 	"github.com/nuvola-labs/tine/internal/host/call"
 	"github.com/nuvola-labs/tine/internal/host/checkpoint"
-	"github.com/nuvola-labs/tine/internal/pack"
+	"github.com/nuvola-labs/tine/internal/linux/caller"
 	"github.com/nuvola-labs/tine/internal/store"
 	"github.com/nuvola-labs/tine/internal/store/limit"
 	"github.com/nuvola-labs/tine/internal/store/s3"
@@ -31,7 +32,7 @@ func TestSlowFailuresEndACallWithinItsTimeout(t *testing.T) {
 		c.IdleTimeout = 20 * time.Second
 		base := &failingUploader{}
 		startedAt := time.Now()
-		err := buildTwoPacks(t.Context(), c, checkpoint.NewQueueingUploader(base, base.progressCount.Load))
+		err := buildFile(t.Context(), c, checkpoint.NewQueueingUploader(base, base.progressCount.Load), 200)
 		require.ErrorIs(t, err, errcode.Unavailable)
 		// The limit allows for the try in progress, because failingUploader ignores cancellation.
 		require.Less(t, time.Since(startedAt), c.IdleTimeout+failureDelay, "the build has outlasted IdleTimeout")
@@ -54,11 +55,11 @@ func (f *failingTransport) RoundTrip(request *http.Request) (*http.Response, err
 	}
 	for {
 		_, err := io.CopyN(io.Discard, request.Body, 256<<10)
-		if err != nil || !call.Sleep(request.Context(), time.Second) {
+		if err != nil || !tick.Sleep(request.Context(), time.Second) {
 			break
 		}
 	}
-	if !call.Sleep(request.Context(), f.replyDelay) {
+	if !tick.Sleep(request.Context(), f.replyDelay) {
 		return nil, request.Context().Err()
 	}
 	reply.Header().Set("ETag", `"tag"`)
@@ -136,7 +137,7 @@ func (u *queuedUploader) Upload(ctx context.Context, _ *checkpoint.Publication, 
 		store.ReportEvent(ctx, store.EventQueueServed)
 	}
 	store.ReportEvent(ctx, store.EventActive)
-	if !call.Sleep(ctx, 5*time.Second) || u.tryCount.Add(1) <= 2 {
+	if !tick.Sleep(ctx, 5*time.Second) || u.tryCount.Add(1) <= 2 {
 		return errcode.Unavailable.Errorf("%w", errcode.ErrWriteInDoubt)
 	}
 	return nil

@@ -6,7 +6,7 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/nuvola-labs/tine/internal/pack"
+	"github.com/nuvola-labs/tine/internal/format/pack"
 	"github.com/nuvola-labs/tine/internal/store"
 )
 
@@ -17,7 +17,7 @@ type Uploader interface {
 
 // uploadState is what the concurrent uploads of one publication share.
 type uploadState struct {
-	hasSeveralPacks, hasRewrites atomic.Bool
+	hasRewrites atomic.Bool
 	// failingSince is the last activity of the first attempt that has failed since the last served request, or nil.
 	failingSince atomic.Pointer[time.Time]
 }

@@ -3,8 +3,8 @@ package checkpoint
 import (
 	"context"
 
-	"github.com/nuvola-labs/tine/internal/cache"
-	"github.com/nuvola-labs/tine/internal/pack"
+	"github.com/nuvola-labs/tine/internal/format/pack"
+	"github.com/nuvola-labs/tine/internal/store/cache"
 )
 
 // maxCachedPackBytes selects the packs that are cached when uploaded: those of checkpoints, not of bulk imports.
@@ -15,7 +15,7 @@ type cachingUploader struct {
 	disk *cache.Disk
 }
 
-// NewCachingUploader inserts each small pack into disk once base has uploaded it.
+// NewCachingUploader inserts each small or staged pack into disk once base has uploaded it.
 func NewCachingUploader(base Uploader, disk *cache.Disk) Uploader {
 	return &cachingUploader{base: base, disk: disk}
 }
@@ -24,7 +24,7 @@ func (u *cachingUploader) Upload(ctx context.Context, p *Publication, id pack.ID
 	if err := u.base.Upload(ctx, p, id, data); err != nil {
 		return err
 	}
-	if len(data) <= maxCachedPackBytes {
+	if len(data) <= maxCachedPackBytes || p.staged.isStaged(id) {
 		u.disk.Insert(id, data)
 	}
 	return nil

@@ -3,8 +3,8 @@ package checkpoint
 import (
 	"context"
 
+	"github.com/nuvola-labs/tine/internal/format/pack"
 	"github.com/nuvola-labs/tine/internal/host/unconfirmed"
-	"github.com/nuvola-labs/tine/internal/pack"
 )
 
 type confirmingUploader struct {

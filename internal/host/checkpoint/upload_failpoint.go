@@ -4,8 +4,8 @@ import (
 	"context"
 	"time"
 
-	"github.com/nuvola-labs/tine/internal/failpoint"
-	"github.com/nuvola-labs/tine/internal/pack"
+	"github.com/nuvola-labs/tine/internal/base/failpoint"
+	"github.com/nuvola-labs/tine/internal/format/pack"
 )
 
 type failpointUploader struct{ base Uploader }

@@ -4,8 +4,8 @@ import (
 	"context"
 	"time"
 
-	"github.com/nuvola-labs/tine/internal/pack"
-	"github.com/nuvola-labs/tine/internal/peer"
+	"github.com/nuvola-labs/tine/internal/format/pack"
+	"github.com/nuvola-labs/tine/internal/host/read/peer"
 )
 
 type writeThroughUploader struct {

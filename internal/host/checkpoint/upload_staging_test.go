@@ -9,16 +9,17 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/nuvola-labs/tine/api/controlv1"
-	"github.com/nuvola-labs/tine/internal/caller"
-	"github.com/nuvola-labs/tine/internal/errcode"
+	"github.com/nuvola-labs/tine/internal/base/errcode"
+	"github.com/nuvola-labs/tine/internal/format/pack"
+	"github.com/nuvola-labs/tine/internal/format/tree"
 	"github.com/nuvola-labs/tine/internal/host/call"
 	"github.com/nuvola-labs/tine/internal/host/checkpoint"
-	"github.com/nuvola-labs/tine/internal/pack"
+	"github.com/nuvola-labs/tine/internal/linux/caller"
+	"github.com/nuvola-labs/tine/internal/protocol/limits"
+	"github.com/nuvola-labs/tine/internal/protocol/staging"
 	"github.com/nuvola-labs/tine/internal/snapshot"
 	"github.com/nuvola-labs/tine/internal/snapshot/snapshottest"
-	"github.com/nuvola-labs/tine/internal/staging"
 	"github.com/nuvola-labs/tine/internal/store/storetest"
-	"github.com/nuvola-labs/tine/internal/tree"
 )
 
 // delayedUploader takes its duration for each pack.
@@ -34,11 +35,13 @@ type instantStager struct{ listedAt time.Time }
 
 func (s instantStager) HasServers() bool { return time.Now().After(s.listedAt) }
 
+func (instantStager) OfferCopy(context.Context, pack.ID, []byte) {}
+
 func (instantStager) Stage(context.Context, pack.ID, []byte, bool) (*controlv1.Staging, error) {
 	return &controlv1.Staging{}, nil
 }
 
-func TestOnlyOneSmallPackOfAMountThatIsNotResidentIsStaged(t *testing.T) {
+func TestOnlyTheFirstPacksOfAMountAreStaged(t *testing.T) {
 	const residentID, putDuration = 2, time.Second
 	synctest.Test(t, func(t *testing.T) {
 		hedger := staging.NewHedger(staging.HedgerConfig{Stager: instantStager{}})
@@ -50,10 +53,11 @@ func TestOnlyOneSmallPackOfAMountThatIsNotResidentIsStaged(t *testing.T) {
 			return time.Since(startedAt) < putDuration
 		}
 		p := &checkpoint.Publication{MayStage: true}
-		require.False(t, isStaged(p, residentID, 1))
-		require.False(t, isStaged(p, 1, staging.MaxPackBytes+1))
-		require.True(t, isStaged(p, 1, staging.MaxPackBytes))
-		require.False(t, isStaged(p, 1, 1), "a second pack")
+		require.True(t, isStaged(&checkpoint.Publication{MayStage: true}, residentID, 1), "the store is late")
+		for range limits.MaxStagedPackCount {
+			require.True(t, isStaged(p, 1, 2<<20))
+		}
+		require.False(t, isStaged(p, 1, 1), "one pack too many")
 		require.False(t, isStaged(&checkpoint.Publication{}, 1, 1), "an import")
 	})
 }

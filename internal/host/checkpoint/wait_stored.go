@@ -3,14 +3,19 @@ package checkpoint
 import (
 	"context"
 	"errors"
+	"sync/atomic"
 	"time"
 
 	"github.com/nuvola-labs/tine/api/controlv1"
-	"github.com/nuvola-labs/tine/internal/errcode"
+	"github.com/nuvola-labs/tine/internal/base/errcode"
+	"github.com/nuvola-labs/tine/internal/base/tick"
 	"github.com/nuvola-labs/tine/internal/host/call"
 )
 
-const storedPollInterval = 20 * time.Millisecond
+const (
+	storedPollInterval = 20 * time.Millisecond
+	copyRetryDelay     = 100 * time.Millisecond
+)
 
 // RetryUntilStored calls try, which builds on ref. While that fails with errcode.NotStored, it has the staged packs
 // of ref flushed and calls try again. It returns errcode.Unavailable once ctx has ended, or the flush has not advanced
@@ -51,7 +56,7 @@ func retryUntilStored(
 		if lastRef := response.GetLastCompleteRef(); lastRef != "" {
 			remediation = "retry when the store is available, or use " + lastRef
 		}
-		if !call.Sleep(ctx, storedPollInterval) {
+		if !tick.Sleep(ctx, storedPollInterval) {
 			err := errcode.Unavailable.Errorf("%q is saved on the servers, but not yet in the object store: %s",
 				ref, remediation)
 			if advancedAt.IsZero() {
@@ -74,6 +79,59 @@ func (p *flushProgress) observe(response *controlv1.WaitForStoredResponse) (hasA
 	hasAdvanced = p.flushedCount != nil && response.GetFlushedCount() > *p.flushedCount
 	p.flushedCount = new(response.GetFlushedCount())
 	return hasAdvanced
+}
+
+// CopyStagedPacks returns nil once a read of checkpoint needs no server. needed is what the catalog returned with it.
+// If the packs cannot be copied, it waits for the store, and fails once neither has advanced for the idle timeout.
+func (t *Catalog) CopyStagedPacks(
+	ctx context.Context, c *call.Call, checkpoint *controlv1.Checkpoint, needed *controlv1.NeededPacks,
+) error {
+	if needed == nil {
+		return nil
+	}
+	defer c.Steps.Start("copy")()
+	var progressCount atomic.Uint64
+	ctx, cancel := c.WithSharedProgress(ctx, progressCount.Load)
+	defer cancel()
+	var flush flushProgress
+	remediation := ""
+	for {
+		err := t.CopyPacks(ctx, needed, func() { progressCount.Add(1) })
+		if err == nil {
+			return nil
+		}
+		// After an error the response is nil, and the next try follows.
+		response, _ := t.Control.WaitForStored(ctx, &controlv1.WaitForStoredRequest{Ref: FormatRef(checkpoint)})
+		if response.GetIsStored() {
+			return nil
+		}
+		if flush.observe(response) {
+			progressCount.Add(1)
+		}
+		if lastRef := response.GetLastCompleteRef(); lastRef != "" {
+			remediation = "; retry when the store is available, or use " + lastRef
+		}
+		if !tick.Sleep(ctx, copyRetryDelay) {
+			return errcode.Unavailable.Errorf("%q is saved on the servers, but not yet in the object store: %s%s",
+				FormatRef(checkpoint), err.Error(), remediation)
+		}
+	}
+}
+
+// RecopyStagedPacks is CopyStagedPacks for a checkpoint whose needed packs the caller does not have. It may be nil.
+func (t *Catalog) RecopyStagedPacks(ctx context.Context, c *call.Call, checkpoint *controlv1.Checkpoint) error {
+	if !checkpoint.GetIncomplete() {
+		return nil
+	}
+	response, err := call.Control(ctx, c, t.Control.CheckCopies, &controlv1.CheckCopiesRequest{Checkpoint: checkpoint})
+	if err != nil {
+		return err
+	}
+	needed := response.GetNeededPacks()
+	if len(needed.GetStaged()) == 0 && !needed.GetIsOverLimit() {
+		return nil // The checkpoint has become complete.
+	}
+	return t.CopyStagedPacks(ctx, c, checkpoint, needed)
 }
 
 // AddPin adds ref to the pins of held, once all of that checkpoint is in the store.

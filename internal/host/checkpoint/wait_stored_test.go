@@ -9,9 +9,9 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/nuvola-labs/tine/api/controlv1"
-	"github.com/nuvola-labs/tine/internal/caller"
-	"github.com/nuvola-labs/tine/internal/errcode"
+	"github.com/nuvola-labs/tine/internal/base/errcode"
 	"github.com/nuvola-labs/tine/internal/host/call"
+	"github.com/nuvola-labs/tine/internal/linux/caller"
 )
 
 func TestWaitForStagedPacksLastsWhileTheirCountFalls(t *testing.T) {

@@ -10,14 +10,15 @@ import (
 
 	"github.com/nuvola-labs/tine/api/controlv1"
 	"github.com/nuvola-labs/tine/api/tinev1"
-	"github.com/nuvola-labs/tine/internal/catalog"
-	"github.com/nuvola-labs/tine/internal/control"
-	"github.com/nuvola-labs/tine/internal/errcode"
-	"github.com/nuvola-labs/tine/internal/gitrepo"
-	"github.com/nuvola-labs/tine/internal/gitrepo/gitconfig"
+	"github.com/nuvola-labs/tine/internal/base/errcode"
+	"github.com/nuvola-labs/tine/internal/format/tree"
+	"github.com/nuvola-labs/tine/internal/git/gitconfig"
+	"github.com/nuvola-labs/tine/internal/git/gitrepo"
 	"github.com/nuvola-labs/tine/internal/host/call"
 	"github.com/nuvola-labs/tine/internal/host/checkpoint"
-	"github.com/nuvola-labs/tine/internal/tree"
+	"github.com/nuvola-labs/tine/internal/protocol/control"
+	"github.com/nuvola-labs/tine/internal/protocol/limits"
+	"github.com/nuvola-labs/tine/internal/protocol/naming"
 )
 
 // advancedTTL is for how long the jobs of one commit share its advanced snapshot.
@@ -58,7 +59,7 @@ func (i *Importer) FindCheckout(
 	ctx context.Context, c *call.Call, ref string, target *controlv1.Checkpoint,
 ) (*controlv1.Checkpoint, error) {
 	named, err := i.Resolve(ctx, c, ref)
-	if err != nil || catalog.CheckName(ref) != nil {
+	if err != nil || limits.CheckName(ref) != nil {
 		return named, err
 	}
 	var history gitrepo.History
@@ -93,7 +94,7 @@ func (i *Importer) PublishAdvance(ctx context.Context, c *call.Call, request Adv
 	}
 	digest := sha256.Sum256([]byte(key))
 	w := &sharedWorkspace{
-		source: checkout.GetWorkspace(), suffix: fmt.Sprintf(".advance.%x", digest[:8]),
+		source: checkout.GetWorkspace(), suffix: naming.FormatAdvanceSuffix(digest[:]),
 		commit: request.Target.GetGitCommit(), ttl: advancedTTL,
 		listPins: func() ([]*controlv1.Checkpoint, error) {
 			return []*controlv1.Checkpoint{checkout, request.Target}, nil

@@ -14,20 +14,20 @@ import (
 
 	"github.com/nuvola-labs/tine/api/controlv1"
 	"github.com/nuvola-labs/tine/api/tinev1"
-	"github.com/nuvola-labs/tine/internal/caller"
-	"github.com/nuvola-labs/tine/internal/catalog"
-	"github.com/nuvola-labs/tine/internal/errcode"
-	"github.com/nuvola-labs/tine/internal/gitrepo"
+	"github.com/nuvola-labs/tine/internal/base/errcode"
+	"github.com/nuvola-labs/tine/internal/base/tick"
+	"github.com/nuvola-labs/tine/internal/format/tree"
+	"github.com/nuvola-labs/tine/internal/git/gitrepo"
 	"github.com/nuvola-labs/tine/internal/host/call"
 	"github.com/nuvola-labs/tine/internal/host/checkpoint"
-	"github.com/nuvola-labs/tine/internal/tree"
+	"github.com/nuvola-labs/tine/internal/linux/caller"
+	"github.com/nuvola-labs/tine/internal/protocol/limits"
+	"github.com/nuvola-labs/tine/internal/protocol/naming"
 )
 
 const (
-	defaultDetachedTTL = 7 * 24 * time.Hour
-	// detachedNameDigitCount digits of a commit are in the name of its workspace, so a ref needs as many to find it.
-	detachedNameDigitCount = 12
-	maxMissedCommitCount   = 4096
+	defaultDetachedTTL   = 7 * 24 * time.Hour
+	maxMissedCommitCount = 4096
 	// boundRepositoryPath is where a scratch directory shows the .git of an import.
 	boundRepositoryPath = "source/repository"
 )
@@ -37,13 +37,13 @@ type missedCommit struct{ digest, prefix string }
 
 // newDetachedWorkspace returns the workspace of a commit that is no checkpoint of trunk.
 func newDetachedWorkspace(trunk, commit string) *sharedWorkspace {
-	return &sharedWorkspace{source: trunk, suffix: ".git." + commit[:detachedNameDigitCount], commit: commit}
+	return &sharedWorkspace{source: trunk, suffix: naming.FormatDetachedSuffix(commit), commit: commit}
 }
 
 // Resolve returns the checkpoint that ref names. For NAME@git:COMMIT that may be a detached import, which it makes if
 // COMMIT is an ancestor of the import at NAME's head.
 func (i *Importer) Resolve(ctx context.Context, c *call.Call, ref string) (*controlv1.Checkpoint, error) {
-	parsed, err := catalog.ParseRef(ref)
+	parsed, err := naming.ParseRef(ref)
 	if err != nil {
 		return nil, err
 	}
@@ -64,12 +64,12 @@ func needsImport(found *controlv1.Checkpoint, err error) bool {
 }
 
 // resolveDetached returns nil if the commit of ref has no detached import, and is no ancestor of the head's import.
-func (i *Importer) resolveDetached(ctx context.Context, c *call.Call, ref catalog.Ref) (*controlv1.Checkpoint, error) {
+func (i *Importer) resolveDetached(ctx context.Context, c *call.Call, ref naming.Ref) (*controlv1.Checkpoint, error) {
 	head, err := i.Catalog.Resolve(ctx, c, ref.Name)
 	if err != nil {
 		return nil, err
 	}
-	if len(ref.GitCommit) >= detachedNameDigitCount {
+	if len(ref.GitCommit) >= naming.DetachedDigitCount {
 		found, err := i.resolveShared(ctx, c, newDetachedWorkspace(ref.Name, ref.GitCommit))
 		isOfEarlierTrunk := err == nil && found.GetWorkspaceId() < head.GetWorkspaceId()
 		if !errors.Is(err, errcode.NotFound) && !isOfEarlierTrunk {
@@ -103,7 +103,7 @@ func (i *Importer) resolveDetached(ctx context.Context, c *call.Call, ref catalo
 
 // importAncestor imports the commit of ref from the .git of the import at root. It returns nil if that lacks it.
 func (i *Importer) importAncestor(
-	ctx context.Context, c *call.Call, ref catalog.Ref, root tree.Entry,
+	ctx context.Context, c *call.Call, ref naming.Ref, root tree.Entry,
 ) (*controlv1.Checkpoint, error) {
 	history, err := gitrepo.ReadHistory(ctx, i.Reader, root)
 	if err != nil || (history.IsComplete() && !history.Contains(ref.GitCommit)) {
@@ -159,7 +159,7 @@ func (i *Importer) importDetached(
 		return checkpoint.Outcome{}, errcode.InvalidArgument.Errorf("a detached import leaves workspace %q as it is, "+
 			"so force, base, labels, keep_last and exclude do not apply", request.GetName())
 	}
-	if err := catalog.CheckName(request.GetName()); err != nil {
+	if err := limits.CheckName(request.GetName()); err != nil {
 		return checkpoint.Outcome{}, err
 	}
 	commit, history, err := i.resolveRevision(ctx, c, request)
@@ -180,7 +180,7 @@ func (i *Importer) importDetached(
 		if !errors.Is(err, errcode.NotFound) {
 			return outcome, err
 		}
-		if time.Now().After(deadline) || !call.Sleep(ctx, maxSharedPollInterval) {
+		if time.Now().After(deadline) || !tick.Sleep(ctx, maxSharedPollInterval) {
 			return checkpoint.Outcome{}, newSharedTimeoutError(w)
 		}
 	}

@@ -10,20 +10,16 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/nuvola-labs/tine/api/tinev1"
-	"github.com/nuvola-labs/tine/internal/gitrepo"
+	"github.com/nuvola-labs/tine/internal/git/gitrepo"
 	"github.com/nuvola-labs/tine/internal/host/call"
 	"github.com/nuvola-labs/tine/internal/host/checkpoint"
 	"github.com/nuvola-labs/tine/internal/snapshot"
 )
 
-// importCommit costs about the difference from the head, so it reads the reused objects only if request has force.
 func (i *Importer) importCommit(
 	ctx context.Context, p *checkpoint.Publication, request *tinev1.ImportRequest,
 ) (checkpoint.Outcome, error) {
-	check := i.ReuseChecker.CheckPacks
-	if request.GetForce() {
-		check = i.ReuseChecker.CheckObjects
-	}
+	check := i.selectReuseCheck(p, request)
 	return publishIntact(p, check, i.ReuseChecker.GetProgressCount, func() (checkpoint.Outcome, error) {
 		return i.publishCommit(ctx, p, request)
 	})

@@ -9,24 +9,25 @@ import (
 	"path/filepath"
 	"slices"
 	"sync"
+	"sync/atomic"
 
 	lru "github.com/hashicorp/golang-lru/v2"
 	"golang.org/x/sync/semaphore"
 
 	"github.com/nuvola-labs/tine/api/controlv1"
 	"github.com/nuvola-labs/tine/api/tinev1"
-	"github.com/nuvola-labs/tine/internal/caller"
-	"github.com/nuvola-labs/tine/internal/errcode"
-	"github.com/nuvola-labs/tine/internal/exclude"
-	"github.com/nuvola-labs/tine/internal/gitrepo"
-	"github.com/nuvola-labs/tine/internal/gitrepo/gitmount"
+	"github.com/nuvola-labs/tine/internal/base/errcode"
+	"github.com/nuvola-labs/tine/internal/git/gitmount"
+	"github.com/nuvola-labs/tine/internal/git/gitrepo"
 	"github.com/nuvola-labs/tine/internal/host/call"
 	"github.com/nuvola-labs/tine/internal/host/checkpoint"
+	"github.com/nuvola-labs/tine/internal/host/lease"
+	"github.com/nuvola-labs/tine/internal/host/read/lowerfs"
 	"github.com/nuvola-labs/tine/internal/host/verify"
-	"github.com/nuvola-labs/tine/internal/lease"
-	"github.com/nuvola-labs/tine/internal/localdir"
-	"github.com/nuvola-labs/tine/internal/lowerfs"
+	"github.com/nuvola-labs/tine/internal/linux/caller"
 	"github.com/nuvola-labs/tine/internal/snapshot"
+	"github.com/nuvola-labs/tine/internal/snapshot/exclude"
+	"github.com/nuvola-labs/tine/internal/snapshot/localdir"
 )
 
 // maxGitImportCount bounds git's processes, and the list of changes that an import prepares before its build.
@@ -51,6 +52,8 @@ type Config struct {
 type Importer struct {
 	Config
 	gitSlots *semaphore.Weighted
+	// uploadBytes is the scratch space of the running uploads.
+	uploadBytes atomic.Int64
 	// sharedCalls maps the name of a sharedWorkspace to its *sharedCall.
 	sharedCalls sync.Map
 	// missedCommits spares the jobs that wait for a commit from running git until the head moves.
@@ -74,9 +77,9 @@ func (i *Importer) Import(
 	switch {
 	case !filepath.IsAbs(message.GetPath()):
 		return checkpoint.Outcome{}, errcode.InvalidArgument.Errorf("source path %q is not absolute", message.GetPath())
-	case !message.GetGit() && (message.GetRevision() != "" || message.GetForce() || message.GetDetached()):
+	case !message.GetGit() && (message.GetRevision() != "" || message.GetDetached()):
 		return checkpoint.Outcome{}, errcode.InvalidArgument.Errorf(
-			"revision, force and detached apply only to an import from git")
+			"revision and detached apply only to an import from git")
 	case message.GetDetached():
 		return i.importDetached(ctx, c, message)
 	}
@@ -147,8 +150,8 @@ func (i *Importer) importWithLease(
 		if request.GetGit() {
 			return i.importCommit(ctx, p, request)
 		}
-		checker := i.ReuseChecker
-		return publishIntact(p, checker.CheckObjects, checker.GetProgressCount, func() (checkpoint.Outcome, error) {
+		check := i.selectReuseCheck(p, request)
+		return publishIntact(p, check, i.ReuseChecker.GetProgressCount, func() (checkpoint.Outcome, error) {
 			return i.importDirectory(ctx, p, request.GetPath(), c.Identity, callerPaths)
 		})
 	})

@@ -9,9 +9,10 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/nuvola-labs/tine/api/controlv1"
-	"github.com/nuvola-labs/tine/internal/caller"
+	"github.com/nuvola-labs/tine/internal/base/tick"
 	"github.com/nuvola-labs/tine/internal/host/call"
 	"github.com/nuvola-labs/tine/internal/host/checkpoint"
+	"github.com/nuvola-labs/tine/internal/linux/caller"
 	"github.com/nuvola-labs/tine/internal/snapshot"
 )
 
@@ -22,7 +23,7 @@ func TestReuseCheckTimesOutOnlyWithoutProgress(t *testing.T) {
 			p := &checkpoint.Publication{Call: call.New(caller.Identity{})}
 			p.Attempt.Head = &controlv1.Checkpoint{}
 			check := func(ctx context.Context, _ *snapshot.BuildResult) error {
-				call.Sleep(ctx, 2*p.Call.IdleTimeout)
+				tick.Sleep(ctx, 2*p.Call.IdleTimeout)
 				return ctx.Err()
 			}
 			_, err := publishIntact(p, check, getProgressCount, func() (checkpoint.Outcome, error) {

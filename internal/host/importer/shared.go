@@ -9,12 +9,14 @@ import (
 	"google.golang.org/protobuf/types/known/durationpb"
 
 	"github.com/nuvola-labs/tine/api/controlv1"
-	"github.com/nuvola-labs/tine/internal/catalog"
-	"github.com/nuvola-labs/tine/internal/control"
-	"github.com/nuvola-labs/tine/internal/errcode"
+	"github.com/nuvola-labs/tine/internal/base/errcode"
+	"github.com/nuvola-labs/tine/internal/base/tick"
 	"github.com/nuvola-labs/tine/internal/host/call"
 	"github.com/nuvola-labs/tine/internal/host/checkpoint"
-	"github.com/nuvola-labs/tine/internal/lease"
+	"github.com/nuvola-labs/tine/internal/host/lease"
+	"github.com/nuvola-labs/tine/internal/protocol/control"
+	"github.com/nuvola-labs/tine/internal/protocol/limits"
+	"github.com/nuvola-labs/tine/internal/protocol/naming"
 )
 
 const (
@@ -40,14 +42,14 @@ type sharedWorkspace struct {
 }
 
 func (w *sharedWorkspace) getName() string {
-	return w.source[:min(len(w.source), catalog.MaxNameLength-len(w.suffix))] + w.suffix
+	return w.source[:min(len(w.source), limits.MaxNameLength-len(w.suffix))] + w.suffix
 }
 
 func (w *sharedWorkspace) getRef() string { return w.getName() + "@git:" + w.commit }
 
 func (w *sharedWorkspace) getOptions() *controlv1.WorkspaceOptions {
 	return &controlv1.WorkspaceOptions{
-		Labels: map[string]string{catalog.DerivedFromLabel: w.source}, Ttl: durationpb.New(w.ttl),
+		Labels: map[string]string{naming.DerivedFromLabel: w.source}, Ttl: durationpb.New(w.ttl),
 	}
 }
 
@@ -60,7 +62,7 @@ func (i *Importer) resolveShared(ctx context.Context, c *call.Call, w *sharedWor
 		return found, err
 	}
 	// A later checkpoint is a user's, and cannot be computed again.
-	isDerived := response.GetWorkspace().GetOptions().GetLabels()[catalog.DerivedFromLabel] != ""
+	isDerived := response.GetWorkspace().GetOptions().GetLabels()[naming.DerivedFromLabel] != ""
 	if !isDerived || !checkpoint.IsSame(found, response.GetWorkspace().GetHead()) {
 		if !found.GetCorrupt() {
 			return nil, errcode.FailedPrecondition.Errorf("workspace %q derives from an earlier %q; delete it",
@@ -128,7 +130,7 @@ func (i *Importer) publishOrWait(ctx context.Context, c *call.Call, w *sharedWor
 		if !errors.Is(err, errcode.AlreadyExists) {
 			return outcome, err
 		}
-		if time.Until(deadline) < interval || !call.Sleep(ctx, interval) {
+		if time.Until(deadline) < interval || !tick.Sleep(ctx, interval) {
 			return checkpoint.Outcome{}, newSharedTimeoutError(w)
 		}
 		found, err := i.resolveShared(ctx, c, w)

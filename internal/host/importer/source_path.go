@@ -4,9 +4,9 @@ import (
 	"bytes"
 	"sync/atomic"
 
-	"github.com/nuvola-labs/tine/internal/object"
+	"github.com/nuvola-labs/tine/internal/format/object"
+	"github.com/nuvola-labs/tine/internal/format/tree"
 	"github.com/nuvola-labs/tine/internal/snapshot"
-	"github.com/nuvola-labs/tine/internal/tree"
 )
 
 // pathFinder notices whether the files of a directory mention its absolute path, as those of a virtualenv or a CMake

@@ -6,11 +6,11 @@ import (
 	"os"
 	"time"
 
-	"github.com/nuvola-labs/tine/internal/errcode"
-	"github.com/nuvola-labs/tine/internal/failpoint"
-	"github.com/nuvola-labs/tine/internal/host/call"
+	"github.com/nuvola-labs/tine/internal/base/errcode"
+	"github.com/nuvola-labs/tine/internal/base/failpoint"
+	"github.com/nuvola-labs/tine/internal/base/tick"
+	"github.com/nuvola-labs/tine/internal/host/lease"
 	"github.com/nuvola-labs/tine/internal/host/mount/lifecycle"
-	"github.com/nuvola-labs/tine/internal/lease"
 )
 
 const (
@@ -41,6 +41,7 @@ func (g *Manager) getHostInputs() (inputs lifecycle.Inputs) {
 func (m *Mount) completeInputs(inputs lifecycle.Inputs) lifecycle.Inputs {
 	inputs.Lease = m.lease.GetState().Phase
 	inputs.IsLayerFailed = m.layer.CheckVolume() != nil
+	inputs.MayLackCopies = m.recopy.isPending()
 	return inputs
 }
 
@@ -61,7 +62,7 @@ func (m *Mount) enforce() error {
 			return err
 		}
 		if m.getLifecycle().IsWritable {
-			m.attachGit()
+			m.manager.background.Go(m.attachGit)
 		}
 		m.manager.Logger.Info("mount changed state",
 			"workspace", m.getName(), "path", m.record.Path, "state", m.getState())
@@ -163,7 +164,8 @@ func (g *Manager) SignalEnforcer() {
 // runEnforcer gives each mount that needs a switch its own goroutine, so a slow one delays no other.
 func (g *Manager) runEnforcer(ctx context.Context) {
 	var nextSweep time.Time
-	for ticks := time.Tick(enforceInterval); ctx.Err() == nil; {
+	for ctx.Err() == nil {
+		ticks := tick.After(enforceInterval)
 		g.updateGraceWindow()
 		g.extendDeadlines()
 		if isOpen := g.grace.isOpen(g.Leases.GetStatus()); !isOpen || time.Now().After(nextSweep) {
@@ -197,7 +199,7 @@ func (g *Manager) startSwitches(ctx context.Context) (isNeeded bool) {
 			g.background.Go(func() {
 				defer m.isEnforcing.Store(false)
 				if m.enforce() != nil {
-					call.Sleep(ctx, enforceRetryDelay)
+					tick.Sleep(ctx, enforceRetryDelay)
 				}
 			})
 		}

@@ -3,16 +3,18 @@ package mount
 import (
 	"cmp"
 	"context"
+	"io"
 	"os"
 	"path/filepath"
+	"syscall"
 
 	"golang.org/x/sys/unix"
 
-	"github.com/nuvola-labs/tine/internal/caller"
-	"github.com/nuvola-labs/tine/internal/errcode"
-	"github.com/nuvola-labs/tine/internal/failpoint"
-	"github.com/nuvola-labs/tine/internal/fd"
-	"github.com/nuvola-labs/tine/internal/localdir"
+	"github.com/nuvola-labs/tine/internal/base/errcode"
+	"github.com/nuvola-labs/tine/internal/base/failpoint"
+	"github.com/nuvola-labs/tine/internal/linux/caller"
+	"github.com/nuvola-labs/tine/internal/linux/fd"
+	"github.com/nuvola-labs/tine/internal/snapshot/localdir"
 )
 
 // keepDirectoryBeneath keeps the directory that the overlay covers open, for checkNothingBeneath.
@@ -44,8 +46,7 @@ func (m *Mount) findDirectoryBeneath() error {
 // checkNothingBeneath fails if a process that does not see the overlay has created a file at the mount's path.
 // It needs operationLock.
 func (m *Mount) checkNothingBeneath() error {
-	var stat unix.Stat_t
-	if m.beneath != nil && unix.Fstat(int(m.beneath.Fd()), &stat) == nil && stat.Nlink == 0 {
+	if m.beneath != nil && isDeleted(m.beneath) {
 		_ = m.beneath.Close() // removeUnusedCopies has replaced the directory.
 		m.beneath = nil
 	}
@@ -53,11 +54,10 @@ func (m *Mount) checkNothingBeneath() error {
 		return nil // The parent is unbindable, or denies root. Checkpoints matter more than this check.
 	}
 	failpoint.Pause("check-directory-beneath")
-	// The end of the mount's lifetime closes the directory at any time.
-	if _, err := m.beneath.Seek(0, 0); err != nil {
+	names, err := listOpenDirectory(m.beneath)
+	if err != nil {
 		return cmp.Or(m.lifetime.Err(), err)
 	}
-	names, _ := m.beneath.Readdirnames(1) // An empty directory gives an error too.
 	if len(names) == 0 {
 		return m.lifetime.Err()
 	}
@@ -65,4 +65,23 @@ func (m *Mount) checkNothingBeneath() error {
 		"the files beneath the mount at %q, such as %q, are outside workspace %q, because their writer's mount "+
 			"namespace lacks that mount: move them elsewhere, from that namespace or after `unshare --mount` and "+
 			"`umount --lazy` of the path", m.record.Path, names[0], m.getName())
+}
+
+func isDeleted(directory *os.File) bool {
+	info, err := directory.Stat()
+	return err == nil && info.Sys().(*syscall.Stat_t).Nlink == 0
+}
+
+// listOpenDirectory may run beside a Close of directory, as at the end of a mount's lifetime. Readdirnames may not.
+func listOpenDirectory(directory *os.File) (names []string, err error) {
+	connection, err := directory.SyscallConn()
+	if err != nil {
+		return nil, err
+	}
+	controlErr := connection.Control(func(descriptor uintptr) {
+		if _, err = unix.Seek(int(descriptor), 0, io.SeekStart); err == nil {
+			names, _ = fd.ReadNames(int(descriptor)) // A deleted directory gives an error, and has no names.
+		}
+	})
+	return names, cmp.Or(controlErr, err)
 }

@@ -2,7 +2,6 @@ package mount
 
 import (
 	"errors"
-	"fmt"
 	"maps"
 	"os"
 	"path/filepath"
@@ -10,12 +9,12 @@ import (
 	"strconv"
 	"strings"
 
-	"github.com/nuvola-labs/tine/internal/caller"
-	"github.com/nuvola-labs/tine/internal/errcode"
+	"github.com/nuvola-labs/tine/internal/base/errcode"
+	"github.com/nuvola-labs/tine/internal/host/layer"
 	"github.com/nuvola-labs/tine/internal/host/mount/placeholder"
-	"github.com/nuvola-labs/tine/internal/layer"
-	"github.com/nuvola-labs/tine/internal/localdir"
-	"github.com/nuvola-labs/tine/internal/mounttable"
+	"github.com/nuvola-labs/tine/internal/linux/caller"
+	"github.com/nuvola-labs/tine/internal/linux/mounttable"
+	"github.com/nuvola-labs/tine/internal/snapshot/localdir"
 )
 
 // PathUse is what a call does with a path of its caller.
@@ -64,20 +63,11 @@ func (g *Manager) TranslatePath(peer caller.Peer, path string, use PathUse) (Tra
 	}
 	// This comes last, since only then is it certain that /proc has described peer.
 	if !peer.IsVisible() {
-		return g.translateForInvisiblePeer(peer, path, use)
+		return Translation{}, errcode.FailedPrecondition.Errorf(
+			"cannot resolve path %q, because the process that opened the connection has exited: "+
+				"give a workspace name, or open a new connection", path)
 	}
 	return translation, err
-}
-
-// translateForInvisiblePeer uses the daemon's view only if peer has said that it reaches the same directory.
-func (g *Manager) translateForInvisiblePeer(peer caller.Peer, path string, use PathUse) (Translation, error) {
-	resolution, err := localdir.Resolver{Root: "/", Identity: peer.Identity}.Resolve(path)
-	if err != nil || !slices.Contains(peer.DirectoryIDs, fmt.Sprint(resolution.ID.Device, ":", resolution.ID.Inode)) {
-		return Translation{}, errcode.FailedPrecondition.Errorf(
-			"path %q may mean another directory for the daemon, and %s: give a workspace name, or a shared path",
-			path, errcode.InvisibleCallerText)
-	}
-	return g.getOwnView(peer.Identity).translatePath(path, use)
 }
 
 func (g *Manager) getOwnView(identity caller.Identity) callerView {

@@ -8,12 +8,12 @@ import (
 
 	"github.com/nuvola-labs/tine/api/controlv1"
 	"github.com/nuvola-labs/tine/api/tinev1"
-	"github.com/nuvola-labs/tine/internal/errcode"
-	"github.com/nuvola-labs/tine/internal/failpoint"
+	"github.com/nuvola-labs/tine/internal/base/errcode"
+	"github.com/nuvola-labs/tine/internal/base/failpoint"
 	"github.com/nuvola-labs/tine/internal/host/call"
 	"github.com/nuvola-labs/tine/internal/host/checkpoint"
-	"github.com/nuvola-labs/tine/internal/layer"
-	"github.com/nuvola-labs/tine/internal/lease"
+	"github.com/nuvola-labs/tine/internal/host/layer"
+	"github.com/nuvola-labs/tine/internal/host/lease"
 	"github.com/nuvola-labs/tine/internal/snapshot"
 )
 
@@ -37,11 +37,13 @@ func (g *Manager) CreateCheckpoint(
 		if err := m.checkRollback(c, clientAudience); err != nil {
 			return err
 		}
-		result, err = m.saveMount(ctx, c, saveOptions{requestID: c.RequestID, message: request.GetMessage()})
+		result, err = m.saveMount(ctx, c, saveOptions{
+			requestID: c.RequestID, message: request.GetMessage(), labels: request.GetLabels(), mayBeRejected: true,
+		})
 		if err != nil {
 			return err
 		}
-		return m.clearOwnNameTarget()
+		return m.getRestorer().AcceptHead()
 	})
 	if errors.Is(err, errcode.Fenced) {
 		_ = m.enforce() // A caller who is told that the mount is fenced finds it read-only. The enforcer retries.
@@ -58,19 +60,17 @@ func (g *Manager) findMountToSave(
 	if err == nil && !m.record.IsReadOnly {
 		return m, checkpoint.Outcome{}, nil
 	}
-	if (err == nil || errors.Is(err, errcode.NotFound)) && c.MayHaveCommitted {
-		if result, isFound, err := g.findPublishedFinally(ctx, c); isFound || err != nil {
-			return nil, result, err
-		}
-	} else if (err == nil || errors.Is(err, errcode.NotFound)) && g.Leases.GetStatus().Err == nil {
-		// The first try may have been on a host that can no longer ask, because it was removed or replaced.
-		result, isFound, lookupErr := g.Catalog.FindPublished(ctx, c, selector)
-		if isFound || (lookupErr != nil && !errors.Is(lookupErr, errcode.InvalidArgument)) {
-			return nil, result, lookupErr
-		}
-	}
 	if err == nil {
 		err = m.lease.GetState().CheckHeld()
+	} else if !errors.Is(err, errcode.NotFound) {
+		return nil, checkpoint.Outcome{}, err
+	}
+	if !c.MayHaveCommitted {
+		result, err := g.findSaveElsewhere(ctx, c, selector, err)
+		return nil, result, err
+	}
+	if result, isFound, err := g.findPublishedFinally(ctx, c); isFound || err != nil {
+		return nil, result, err
 	}
 	return nil, checkpoint.Outcome{}, err
 }
@@ -88,21 +88,22 @@ func (g *Manager) findPublishedFinally(ctx context.Context, c *call.Call) (check
 
 type saveOptions struct {
 	requestID, message string
+	labels             map[string]string
 	// reference is a pinned checkpoint that the mount's contents probably resemble.
 	reference *controlv1.Checkpoint
 	// isFullScan examines the whole layer, instead of relying on change notification.
 	isFullScan bool
+	// storesTouchedFiles stores each file again whose ctime has changed, even if its content has not.
+	storesTouchedFiles bool
+	// mayBeRejected is that of checkpoint.Publication.
+	mayBeRejected bool
 }
 
 // saveMount finishes an interrupted restore, and then publishes the mount's contents. It needs the operation lock.
 func (m *Mount) saveMount(ctx context.Context, c *call.Call, options saveOptions) (checkpoint.Outcome, error) {
-	if m.record.Restore != nil {
-		if _, err := m.finishRestore(ctx, c); err != nil && m.record.Restore != nil {
-			return checkpoint.Outcome{}, err
-		}
+	if err := m.getRestorer().PrepareSave(ctx, c); err != nil {
+		return checkpoint.Outcome{}, err
 	}
-	m.removeRestoreLeftovers(ctx, c)
-	m.releaseRetainedHead(ctx, c) // An outage or a crash may have prevented that after the rollback.
 	return m.saveLayer(ctx, c, options)
 }
 
@@ -110,14 +111,16 @@ func (m *Mount) saveLayer(ctx context.Context, c *call.Call, options saveOptions
 	defer m.saveHead()
 	runAttempt := func(attempt lease.Attempt, earlierErrors error) (checkpoint.Outcome, error) {
 		m.rebase(attempt.Head)
-		isRepair := m.storeState.needsRepair && options.reference == nil
+		isRepair := m.lastCopy.NeedsRepair() && options.reference == nil
 		if isRepair {
 			m.resetLayer()
 		}
+		endCapture := c.Steps.Start("capture")
 		capture, err := m.layer.Capture(ctx, layer.CaptureOptions{
 			CopyAll: errors.Is(earlierErrors, snapshot.ErrChanged), FullScan: options.isFullScan,
 			ReportProgress: c.ReportActivity,
 		})
+		endCapture()
 		if err != nil {
 			return checkpoint.Outcome{}, err
 		}
@@ -132,27 +135,27 @@ func (m *Mount) saveLayer(ctx context.Context, c *call.Call, options saveOptions
 			capture.Change = nil
 		}
 		if capture.Change == nil {
-			return checkpoint.ConfirmHead(ctx, c, m.lease, options.requestID)
+			return saveUnchanged(ctx, c, m, attempt, capture, options)
 		}
-		captureID := attempt.IdentifyCapture()
+		syncLayer := prepareSync(m.layer, &attempt, capture)
 		p := &checkpoint.Publication{
 			Call: c, Lease: m.lease, Attempt: attempt, RequestID: options.requestID, Message: options.message,
 			Changes: *capture.Change, ContentBytes: capture.ContentBytes, Git: m.git, Base: m.record.Base.Checkpoint,
 			MayStage:       !m.record.NoStaging,
+			MayBeRejected:  options.mayBeRejected,
 			GetMountPath:   m.record.GetJobPath,
 			RestoreTarget:  options.reference,
 			CheckoutCommit: cmp.Or(options.reference, attempt.Head).GetCheckoutCommit(),
-			// A layer that a power loss left older than its head would make the next checkpoint revert this one.
-			SyncLocalState: func() error {
-				if err := m.layer.SetLastCapture(captureID.ParentSequence, captureID.Nonce); err != nil {
-					return err
-				}
-				return m.layer.SyncCapture(capture, attempt.Number)
-			},
+			Labels:         options.labels,
+			SyncLocalState: syncLayer,
 		}
 		switch {
 		case isRepair:
 			p.StoresAllChanges = true
+		case options.storesTouchedFiles, attempt.Head.GetCorrupt() && options.reference == nil:
+			// An equal object of a marked head may be the lost one.
+			p.StoresAllChanges = true
+			p.HasNoKnownLoss = true
 		case checkpoint.IsSourceRejected(earlierErrors):
 			m.manager.recentUploads.clear()
 		case options.reference != nil:
@@ -164,19 +167,34 @@ func (m *Mount) saveLayer(ctx context.Context, c *call.Call, options saveOptions
 		result, err := m.manager.Publisher.Publish(ctx, p)
 		if err == nil && !result.IsReplayed {
 			m.commit(capture, result.Checkpoint)
-			m.storeState.recordPublication(p, result.Checkpoint)
+			if result.Checkpoint.GetCorrupt() && !attempt.Head.GetCorrupt() {
+				m.resetLayer() // The mark is news, so the next checkpoint stores what this one has reused.
+			}
+			m.lastCopy.RecordPublication(p, result.Checkpoint)
 			m.manager.recentUploads.add(m, result)
 		}
 		return result, err
 	}
-	result, err := checkpoint.RunAttempts(ctx, c, m.lease, runAttempt)
-	if errcode.Classify(err) == errcode.Corrupt {
+	result, err := checkpoint.RunAttempts(ctx, c, m.lease, m.lastCopy.WithRepair(c, runAttempt))
+	if errcode.Classify(err) == errcode.Corrupt && !errors.Is(err, layer.ErrTorn) {
 		m.hasCorruptSave = true
 		err = fmt.Errorf("%w; `tine rescue` saves what remains of workspace %q", err, m.getName())
 	} else if err == nil {
 		m.hasCorruptSave = false
 	}
 	return result, err
+}
+
+// prepareSync gives attempt its nonce, and returns Publication.SyncLocalState for it. A layer that a power loss left
+// older than its head would make the next checkpoint revert this one.
+func prepareSync(synced Layer, attempt *lease.Attempt, capture *layer.Capture) func() error {
+	captureID := attempt.IdentifyCapture()
+	return func() error {
+		if err := synced.SetLastCapture(captureID.ParentSequence, captureID.Nonce); err != nil {
+			return err
+		}
+		return synced.SyncCapture(capture, attempt.Number)
+	}
 }
 
 // rebase makes the layer's next capture apply to head. A head that is not the baseline was published by a call whose

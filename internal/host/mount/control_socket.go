@@ -1,25 +1,21 @@
 package mount
 
 import (
-	"cmp"
 	"context"
 	"errors"
-	"fmt"
 	"io/fs"
 	"net"
 	"os"
-	"path/filepath"
 	"slices"
 	"strings"
 	"syscall"
 
-	"github.com/nuvola-labs/tine/internal/caller"
-	"github.com/nuvola-labs/tine/internal/errcode"
-	"github.com/nuvola-labs/tine/internal/host/call"
+	"github.com/nuvola-labs/tine/internal/base/errcode"
 	"github.com/nuvola-labs/tine/internal/host/record"
 	"github.com/nuvola-labs/tine/internal/host/socket"
-	"github.com/nuvola-labs/tine/internal/localdir"
-	"github.com/nuvola-labs/tine/internal/supervisor"
+	"github.com/nuvola-labs/tine/internal/host/supervisor"
+	"github.com/nuvola-labs/tine/internal/linux/caller"
+	"github.com/nuvola-labs/tine/internal/snapshot/localdir"
 )
 
 // serveControlSocket gives a job the API for its own workspace. The socket's file permissions say who the job is,
@@ -34,34 +30,6 @@ func (m *Mount) serveControlSocket(ctx context.Context) (closeSocket func(), err
 		listener.Release()
 		stopServing()
 	}, nil
-}
-
-// getPendingSocketPath returns the file that exists from before a mount's record until its first control socket.
-// While it exists, no call has returned the mount.
-func (g *Manager) getPendingSocketPath(mountID string) string {
-	return filepath.Join(filepath.Dir(g.SealedPath), "pending-socket-"+mountID)
-}
-
-// finishControlSocket creates the control socket of a mount whose worker died before that.
-// If the cause of a failure will not pass, it removes the mount, unless a process has written to it.
-func (m *Mount) finishControlSocket(ctx context.Context, c *call.Call) error {
-	if _, err := os.Lstat(m.manager.getPendingSocketPath(m.record.ID)); errors.Is(err, fs.ErrNotExist) {
-		return nil
-	}
-	var socketErr error
-	err := m.runLocked(ctx, c, func(ctx context.Context) error {
-		if m.stopServices != nil && !m.isSocketServed {
-			socketErr = m.startControlSocket(ctx)
-		}
-		return nil
-	})
-	needsWritableMount := errors.Is(socketErr, errcode.Unavailable) ||
-		errors.Is(socketErr, syscall.EROFS) && !errors.Is(socketErr, errcode.InvalidArgument)
-	if socketErr == nil || isResourceShortage(socketErr) || needsWritableMount && m.getState() != stateFenced {
-		return cmp.Or(err, socketErr)
-	}
-	return errors.Join(fmt.Errorf("workspace %q stays, but its mount has failed: %w", m.getName(), socketErr),
-		m.removeUnchanged(ctx, c))
 }
 
 // listenForJob returns the control socket of an earlier worker if its path still accepts connections, or else a new

@@ -37,5 +37,5 @@ func TestForkAttachesNothingIfTheFlushFails(t *testing.T) {
 	c := f.newCall(rand.Text())
 	_, err := f.Fork(f.Context(), c, &tinev1.ForkRequest{RequestId: c.RequestID, Ref: "main", Name: "job"}, nil)
 	require.ErrorIs(t, err, errInjected)
-	require.NotContains(t, f.faults.stop(), "Mount#1")
+	require.NotContains(t, f.faults.stop(), "FinishLayer#1")
 }

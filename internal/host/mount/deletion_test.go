@@ -8,10 +8,10 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/nuvola-labs/tine/api/tinev1"
-	"github.com/nuvola-labs/tine/internal/caller"
-	"github.com/nuvola-labs/tine/internal/errcode"
+	"github.com/nuvola-labs/tine/internal/base/errcode"
 	"github.com/nuvola-labs/tine/internal/host/call"
 	"github.com/nuvola-labs/tine/internal/host/mount/lifecycle"
+	"github.com/nuvola-labs/tine/internal/linux/caller"
 )
 
 // forkWithOwner is forkWithWork for a fork that has an owner process.
@@ -35,37 +35,24 @@ func (f *fixture) hasWorkspace(name string) bool {
 	return err == nil
 }
 
-// waitForReaper returns after a whole pass of the reaper.
+// waitForReaper returns once the exits of owner processes so far have had their effect.
 func (f *fixture) waitForReaper() {
-	for range 2 {
-		name := rand.Text()
-		f.forkWithOwner(name)()
-		f.waitUntil("a pass of the reaper", func() bool { return !f.hasWorkspace(name) })
-	}
+	require.NoError(f, f.Leases.WaitForSession(f.Context()))
+	f.ReportLeaseChange()
+	f.waitForCleanup()
 }
 
-func TestReaperKeepsAWorkspaceThatWasUnmountedDuringItsPass(t *testing.T) {
+func TestReaperKeepsAWorkspaceThatWasUnmountedDuringItsStep(t *testing.T) {
 	t.Parallel()
 	f := startFixture(t)
-	killers := []func(){f.forkWithOwner("first"), f.forkWithOwner("second")}
-	killTrigger := f.forkWithOwner("trigger")
-	saved := make(chan string, 1)
+	killOwner := f.forkWithOwner("job")
 	f.faults.start("")
-	f.faults.setHook("Destroy#1", func() {
-		for _, killOwner := range killers {
-			killOwner()
-		}
-	})
-	// The reaper is removing one of the two, and has the other in its list.
-	f.faults.setHook("Destroy#2", func() {
-		name := f.List()[0].Name
-		assert.NoError(t, runUnmount(true)(f, f.newCall("unmount"), name))
-		saved <- name
-	})
-	killTrigger()
-	name := <-saved
+	// The reconciler has chosen the discard, and waits for the control service.
+	f.faults.setHook("ConfirmLease#1", func() { assert.NoError(t, runUnmount(true)(f, f.newCall("unmount"), "job")) })
+	killOwner()
 	f.waitForReaper()
-	require.Equal(t, "work", f.readHead(name))
+	require.Empty(t, f.List())
+	require.Equal(t, "work", f.readHead("job"))
 }
 
 func TestReaperLeavesALayerThatIsKeptForARescue(t *testing.T) {

@@ -9,9 +9,10 @@ import (
 
 	"github.com/nuvola-labs/tine/api/controlv1"
 	"github.com/nuvola-labs/tine/api/tinev1"
-	"github.com/nuvola-labs/tine/internal/errcode"
-	"github.com/nuvola-labs/tine/internal/failpoint"
+	"github.com/nuvola-labs/tine/internal/base/errcode"
+	"github.com/nuvola-labs/tine/internal/base/failpoint"
 	"github.com/nuvola-labs/tine/internal/host/call"
+	"github.com/nuvola-labs/tine/internal/host/record"
 )
 
 // Discard removes a mount with its unsaved changes, and then its workspace if request asks for that.
@@ -37,31 +38,35 @@ func (g *Manager) Discard(ctx context.Context, c *call.Call, request *tinev1.Dis
 		return err
 	}
 	if isUnrecovered {
-		return g.discardUnrecovered(ctx, u)
+		return u.discard(ctx, c)
 	}
+	c.Usage = measureUsage(ctx, m)
 	failpoint.Reach("discard-before-removal")
 	if err := m.discard(ctx, c, request.GetDeleteWorkspace()); err != nil && m.getLifecycle().IsListed() {
 		return err
+	} else if deletion == nil {
+		g.waitForRepeatedRelease(ctx, c)
 	}
 	return g.deleteDiscardedWorkspace(ctx, c, deletion)
 }
 
-// discard removes m. It schedules the deletion of the workspace if deletesWorkspace is set or m has an owner process.
+// discard removes m. Its workspace goes too: at once with deletesWorkspace, or else with m's owner process, if any.
 func (m *Mount) discard(ctx context.Context, c *call.Call, deletesWorkspace bool) error {
-	process := m.record.OwnerProcess
-	if deletesWorkspace {
-		process = nil
-	} else if process == nil {
-		return m.remove(ctx)
+	stage := record.Deleting
+	if !deletesWorkspace && m.record.OwnerProcess == nil {
+		return m.remove(ctx, c)
+	} else if !deletesWorkspace {
+		stage = record.Discarded
 	}
-	deletion, err := m.removeWithWorkspace(ctx, process)
-	switch {
-	case err != nil:
+	if isCommitted, err := m.commitDiscard(stage); err != nil {
 		return err
-	case deletion == nil:
-		return m.remove(ctx)
-	case !deletesWorkspace && m.manager.Leases.GetStatus().IsReachable:
-		_, _ = m.manager.sendDeletion(ctx, c, deletion) // This frees the lease. The reaper repeats a failed call.
+	} else if !isCommitted {
+		return m.remove(ctx, c)
+	}
+	// The mount must be gone whether or not the catalog replies, and the reconciler repeats a failed report.
+	_ = m.reconciler.reconcile(context.WithoutCancel(ctx), c, false)
+	if !deletesWorkspace && m.manager.Leases.GetStatus().IsReachable {
+		_ = m.reconciler.reconcile(ctx, c, true)
 	}
 	return nil
 }
@@ -77,7 +82,7 @@ func (m *Mount) encodeDeletion() ([]byte, error) {
 	})
 }
 
-// deleteDiscardedWorkspace sends the pending deletion of a result of encodeDeletion, unless encoded is empty.
+// deleteDiscardedWorkspace waits for the deletion of a result of encodeDeletion, unless encoded is empty.
 func (g *Manager) deleteDiscardedWorkspace(ctx context.Context, c *call.Call, encoded []byte) error {
 	var target controlv1.DeleteWorkspaceRequest
 	if err := proto.Unmarshal(encoded, &target); err != nil || len(encoded) == 0 {
@@ -92,11 +97,9 @@ func (g *Manager) deleteDiscardedWorkspace(ctx context.Context, c *call.Call, en
 
 // finishDeletion succeeds if the workspace target is gone, or another mount has had it since.
 func (g *Manager) finishDeletion(ctx context.Context, c *call.Call, target *controlv1.DeleteWorkspaceRequest) error {
-	for _, value := range g.deletions.Range {
-		if deletion := value.(*pendingDeletion); deletion.WorkspaceID == target.GetWorkspaceId() {
-			if isDeleted, err := g.sendDeletion(ctx, c, deletion); isDeleted || err != nil {
-				return err
-			}
+	if r := g.findReconciler(c.Request.GetMountID()); r != nil {
+		if err := r.reconcile(ctx, c, true); err != nil || r.getState().isWorkspaceDeleted {
+			return err
 		}
 	}
 	resolved, err := call.Control(ctx, c, g.Catalog.Control.Resolve, &controlv1.ResolveRequest{Ref: target.GetName()})

@@ -12,10 +12,10 @@ import (
 
 	"github.com/nuvola-labs/tine/api/controlv1"
 	"github.com/nuvola-labs/tine/api/tinev1"
-	"github.com/nuvola-labs/tine/internal/errcode"
+	"github.com/nuvola-labs/tine/internal/base/errcode"
 	"github.com/nuvola-labs/tine/internal/host/call"
+	"github.com/nuvola-labs/tine/internal/host/lease"
 	"github.com/nuvola-labs/tine/internal/host/mount/lifecycle"
-	"github.com/nuvola-labs/tine/internal/lease"
 )
 
 const (
@@ -42,8 +42,7 @@ func (g *Manager) CountPresent() (count int) {
 // countUnverifiedLayers returns the number of unmounted layers that may hold the last copy of a file.
 func (g *Manager) countUnverifiedLayers() (count int) {
 	for _, m := range g.mounts.list() {
-		if m.getLifecycle().Phase == lifecycle.Unmounted &&
-			(m.storeState.isAwaitingStore.Load() || !m.storeState.isUnmountVerified.Load()) {
+		if m.getLifecycle().Phase == lifecycle.Unmounted && !m.lastCopy.IsPresumedSaved() {
 			count++
 		}
 	}
@@ -84,6 +83,7 @@ func (g *Manager) UnmountIdle(ctx context.Context, c *call.Call) error {
 		})
 	}
 	_ = group.Wait() // The goroutines report their own errors.
+	g.waitForVerifications(ctx)
 	for _, value := range g.unrecovered.Range {
 		u := value.(*unrecoveredMount)
 		reasons = append(reasons, fmt.Sprintf("the mount of %q stays, and was not saved: %v", u.getName(), u))

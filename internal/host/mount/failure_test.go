@@ -3,10 +3,8 @@ package mount
 import (
 	"crypto/rand"
 	"errors"
-	"maps"
 	"os"
 	"path/filepath"
-	"slices"
 	"strings"
 	"testing"
 
@@ -16,13 +14,14 @@ import (
 
 	"github.com/nuvola-labs/tine/api/controlv1"
 	"github.com/nuvola-labs/tine/api/tinev1"
-	"github.com/nuvola-labs/tine/internal/caller"
-	"github.com/nuvola-labs/tine/internal/errcode"
+	"github.com/nuvola-labs/tine/internal/base/errcode"
 	"github.com/nuvola-labs/tine/internal/host/call"
 	"github.com/nuvola-labs/tine/internal/host/checkpoint"
+	"github.com/nuvola-labs/tine/internal/host/lease"
+	"github.com/nuvola-labs/tine/internal/host/mount/lifecycle"
 	"github.com/nuvola-labs/tine/internal/host/record"
-	"github.com/nuvola-labs/tine/internal/lease"
-	"github.com/nuvola-labs/tine/internal/requestlog"
+	"github.com/nuvola-labs/tine/internal/host/requestlog"
+	"github.com/nuvola-labs/tine/internal/linux/caller"
 	"github.com/nuvola-labs/tine/internal/snapshot"
 )
 
@@ -84,7 +83,9 @@ var operations = map[string]operation{
 			return err
 		},
 		after: "base",
-		head:  "base", requiredSteps: "Fork#1 ForkReply#1 AttachLower#1 SaveMount#1 FlushMount#1 CreateLayer#1 Mount#1",
+		head:  "base",
+		requiredSteps: "SaveMount#1 FlushRequest#1 Fork#1 ForkReply#1 AttachLower#1 OpenMount#1 FlushMount#1 " +
+			"CreateLayer#1 Mount#1",
 	},
 	"mount": {
 		prepare: prepareUnmounted, run: runMount(false),
@@ -205,10 +206,21 @@ func (f *fixture) runWithFailure(op operation, failingStep string, shouldRepeat 
 	return steps
 }
 
+// isReconciled reports whether every record belongs to a listed mount, or only waits for its owner process.
+func (f *fixture) isReconciled() bool {
+	for _, value := range f.reconcilers.Range {
+		r := value.(*reconciler)
+		isWaiting := r.getState().stage == record.Requested || f.Leases.GetClaim(r.id) == lease.Ended
+		if isWaiting || r.getNextStep(true) != lifecycle.Wait || r.isRunning.Load() {
+			return false
+		}
+	}
+	return true
+}
+
 func (f *fixture) waitForCleanup() {
-	f.waitUntil("the deletion of unmounted layers", func() bool {
-		return len(f.mounts.list()) == f.GetCount() && len(f.recordDeletions) == 0
-	})
+	f.Helper()
+	f.waitUntil("the end of the reconcilers' steps", f.isReconciled)
 }
 
 // checkStatus compares status with the kernel and the catalog, and returns the mount's file, or "" if there is no
@@ -265,18 +277,16 @@ func (f *fixture) saveAndRemove(name string) {
 	}
 }
 
-// checkNothingIsLeft allows only what the next start deletes.
 func (f *fixture) checkNothingIsLeft(name string) {
 	f.waitForCleanup()
 	require.Empty(f, f.List())
 	require.NoDirExists(f, f.getPath(name))
 	stages, err := f.Records.ListMounts()
 	require.NoError(f, err)
+	require.Empty(f, stages)
 	layerIDs, err := f.Layers.List()
 	require.NoError(f, err)
-	for _, id := range append(layerIDs, slices.Collect(maps.Keys(stages))...) {
-		require.Equal(f, record.Removed, stages[id])
-	}
+	require.Empty(f, layerIDs)
 	require.NoError(f, f.Catalog.Keeper.WaitForSession(f.Context()))
 	if resolved, err := f.Catalog.Control.Resolve(f.Context(), &controlv1.ResolveRequest{Ref: name}); err == nil {
 		require.NotEqual(f, "host", resolved.GetWorkspace().GetHolder().GetHostName())

@@ -1,6 +1,7 @@
 package mount
 
 import (
+	"cmp"
 	"context"
 	"crypto/rand"
 	"log/slog"
@@ -16,39 +17,52 @@ import (
 
 	"github.com/nuvola-labs/tine/api/controlv1"
 	"github.com/nuvola-labs/tine/api/tinev1"
-	"github.com/nuvola-labs/tine/internal/caller"
+	"github.com/nuvola-labs/tine/internal/format/tree"
 	"github.com/nuvola-labs/tine/internal/host/call"
 	"github.com/nuvola-labs/tine/internal/host/checkpoint"
 	"github.com/nuvola-labs/tine/internal/host/importer"
+	"github.com/nuvola-labs/tine/internal/host/layer"
+	"github.com/nuvola-labs/tine/internal/host/lease"
+	"github.com/nuvola-labs/tine/internal/host/read/lowerfs"
+	"github.com/nuvola-labs/tine/internal/host/read/lowerfs/fusedev"
+	"github.com/nuvola-labs/tine/internal/host/read/profile"
 	"github.com/nuvola-labs/tine/internal/host/record"
+	"github.com/nuvola-labs/tine/internal/host/requestlog"
 	"github.com/nuvola-labs/tine/internal/host/verify"
-	"github.com/nuvola-labs/tine/internal/layer"
-	"github.com/nuvola-labs/tine/internal/lease"
-	"github.com/nuvola-labs/tine/internal/lowerfs"
-	"github.com/nuvola-labs/tine/internal/lowerfs/fusedev"
-	"github.com/nuvola-labs/tine/internal/lowerfs/lowerfstest"
-	"github.com/nuvola-labs/tine/internal/packstore"
-	"github.com/nuvola-labs/tine/internal/profile"
-	"github.com/nuvola-labs/tine/internal/requestlog"
+	"github.com/nuvola-labs/tine/internal/linux/caller"
+	"github.com/nuvola-labs/tine/internal/linux/namespacetest"
+	"github.com/nuvola-labs/tine/internal/protocol/control"
 	"github.com/nuvola-labs/tine/internal/server/servertest"
 	"github.com/nuvola-labs/tine/internal/snapshot"
 	"github.com/nuvola-labs/tine/internal/snapshot/snapshottest"
-	"github.com/nuvola-labs/tine/internal/tree"
+	"github.com/nuvola-labs/tine/internal/store/packstore"
 )
 
-func TestMain(m *testing.M) { os.Exit(lowerfstest.RunInMountNamespace(m)) }
+func TestMain(m *testing.M) { os.Exit(namespacetest.RunInMountNamespace(m)) }
 
 // fixture is a Manager with real layers, records, leases and lower filesystem, whose steps can fail.
 // The workspace "main" has one file, "work", that holds "base".
 type fixture struct {
 	*testing.T
 	*Manager
-	faults    *injector
-	directory string
-	packs     *snapshottest.Packs
-	requests  *requestlog.Log
+	faults *injector
+	// callContext replaces the test's context, if it is not nil.
+	callContext context.Context
+	directory   string
+	packs       *snapshottest.Packs
+	requests    *requestlog.Log
 	// otherHost takes leases away.
 	otherHost *lease.Keeper
+
+	cluster *servertest.Cluster
+	client  *control.Client
+	layers  *layer.Manager
+	lower   Lower
+	// disk holds the mounts' records, unless it is nil.
+	disk       *memoryDirectory
+	stopWorker func()
+	// mayConnect, unless it is nil, delays the first session of the next worker until it is closed.
+	mayConnect chan struct{}
 }
 
 // runUntilCleanup runs a goroutine until the cleanups that were registered after it have ended.
@@ -65,30 +79,88 @@ func runUntilCleanup(t *testing.T, run func(ctx context.Context)) {
 func startFixture(t *testing.T) *fixture { return startFixtureWithServers(t, servertest.Options{}) }
 
 func startFixtureWithServers(t *testing.T, options servertest.Options) *fixture {
-	f := &fixture{T: t, faults: &injector{}, directory: t.TempDir(), packs: &snapshottest.Packs{}}
-	cluster := servertest.Start(t, options)
-	client := cluster.NewClient(t, "host")
-	keeper := lease.NewKeeper(lease.Config{Service: faultyService{client, f.faults}, HostID: "host"})
-	f.otherHost = lease.NewKeeper(lease.Config{Service: cluster.NewClient(t, "other"), HostID: "other"})
-	runUntilCleanup(t, keeper.Run)
-	runUntilCleanup(t, f.otherHost.Run)
+	return startFixtureOnDisk(t, options, nil)
+}
 
-	records, _, err := record.Open(f.directory, cluster.ClusterID)
+func startFixtureOnDisk(t *testing.T, options servertest.Options, disk *memoryDirectory) *fixture {
+	f := &fixture{T: t, directory: t.TempDir(), packs: &snapshottest.Packs{}, disk: disk}
+	f.cluster = servertest.Start(t, options)
+	f.otherHost = lease.NewKeeper(lease.Config{Service: f.cluster.NewClient(t, "other"), HostID: "other"})
+	runUntilCleanup(t, f.otherHost.Run)
+	t.Cleanup(func() { require.NoError(t, f.requests.Close()) })
+	f.lower = f.startLower(f.openRecords())
+	f.layers = f.startLayers()
+	f.client = f.cluster.NewClient(t, "host")
+	f.startWorker(t.TempDir())
+	t.Cleanup(func() {
+		for _, m := range f.mounts.list() {
+			_ = m.remove(f.lifetime, call.New(caller.Identity{})) // Its own cleanup may come first.
+			_ = m.reconciler.reconcile(f.lifetime, call.New(caller.Identity{}), false)
+		}
+		f.stopWorker()
+	})
+
+	source := t.TempDir()
+	f.writeWork(source, "base")
+	imports := importer.New(importer.Config{
+		HostID: rand.Text(), Catalog: f.Catalog, Publisher: f.Publisher, Reader: f.Reader,
+		Budget: checkpoint.NewBuildBudget(func() uint64 { return 0 }),
+	})
+	request := &tinev1.ImportRequest{Name: "main", Path: source}
+	_, err := imports.Import(t.Context(), f.newCall(rand.Text()), request, nil)
 	require.NoError(t, err)
+	return f
+}
+
+func (f *fixture) openRecords() record.Store {
+	records, _, err := record.Open(f.directory, f.cluster.ClusterID)
+	require.NoError(f, err)
+	if f.disk != nil {
+		return records.WithMountDirectory(f.disk)
+	}
+	return records
+}
+
+// restartWorker replaces the Manager as a crash of the daemon does.
+func (f *fixture) restartWorker() {
+	f.faults.hasCrashed.Store(true)
+	f.stopWorker()
+	_ = f.requests.Close() // A crash may have closed it.
+	for _, m := range f.mounts.list() {
+		m.endServices()
+		require.NoError(f, m.layer.Detach())
+		m.layer.Close()
+	}
+	require.NoError(f, os.Remove(f.SealedPath))
+	f.startWorker(f.MountDirectory)
+}
+
+func (f *fixture) startWorker(mountDirectory string) {
+	t := f.T
+	cluster := f.cluster
+	client := f.client
+	f.faults = &injector{}
+	records := f.openRecords()
+	var err error
 	f.requests, err = requestlog.Open(requestlog.Config{Directory: filepath.Join(f.directory, "requests")})
 	require.NoError(t, err)
-	t.Cleanup(func() { require.NoError(t, f.requests.Close()) })
+	var manager *Manager
+	keeper := lease.NewKeeper(lease.Config{
+		Service: faultyService{client, f.faults}, HostID: "host", InstanceID: "instance",
+		OnChange: func() { manager.ReportLeaseChange() },
+	})
 	reader := snapshot.NewReader(f.packs, snapshot.ReaderConfig{})
 	budget := checkpoint.NewBuildBudget(func() uint64 { return 0 })
 	config := Config{
-		MountDirectory: t.TempDir(), SealedPath: filepath.Join(f.directory, "sealed"),
+		MountDirectory: mountDirectory, SealedPath: filepath.Join(f.directory, "sealed"),
 		MaxLayerBytes: 1 << 30, MaxMountCount: 100,
-		Records: faultyRecords{records, f.faults}, Leases: NewLeases(keeper), Reader: reader,
+		Notes:   faultyNotes{f.requests, f.faults},
+		Records: faultyRecords{records, f.faults}, Leases: keeper, Reader: reader,
 		Catalog: &checkpoint.Catalog{Keeper: keeper, Control: client},
 		Publisher: checkpoint.NewPublisher(checkpoint.NewBuilder(reader, budget,
 			faultyUploader{f.packs, cluster, f.faults}, func() bool { return false }),
 			reader, keeper),
-		Lower: faultyLower{f.startLower(records), f.faults}, Layers: faultyLayers{f.startLayers(), f.faults},
+		Lower: faultyLower{f.lower, f.faults}, Layers: faultyLayers{NewLayers(f.layers), f.faults},
 		LossChecker: verify.NewLossChecker(reader,
 			packstore.Upstream{Packs: packstore.NewReader(cluster.Store, cluster.ClusterID, nil)},
 			func() uint64 { return 0 }),
@@ -99,25 +171,26 @@ func startFixtureWithServers(t *testing.T, options servertest.Options) *fixture 
 		Logger:     slog.New(slog.NewTextHandler(t.Output(), &slog.HandlerOptions{Level: slog.LevelWarn})),
 	}
 	lifetime, cancel := context.WithCancel(context.Background())
-	f.Manager = NewManager(lifetime, config)
-	require.NoError(t, f.Recover(lifetime))
-	t.Cleanup(func() {
-		for _, m := range f.mounts.list() {
-			_ = m.remove(lifetime) // Its own cleanup may come first.
-		}
-		cancel()
-		f.Wait()
-	})
-
-	source := t.TempDir()
-	f.writeWork(source, "base")
-	imports := importer.New(importer.Config{
-		HostID: rand.Text(), Catalog: config.Catalog, Publisher: config.Publisher, Budget: budget, Reader: reader,
-	})
-	request := &tinev1.ImportRequest{Name: "main", Path: source}
-	_, err = imports.Import(t.Context(), f.newCall(rand.Text()), request, nil)
+	manager = NewManager(lifetime, config)
+	f.Manager = manager
+	stages, err := records.ListMounts()
 	require.NoError(t, err)
-	return f
+	require.NoError(t, f.requests.CancelRemovals(func(id string) bool { return stages[id].HasPath() }))
+	require.NoError(t, f.Recover(lifetime))
+	mayConnect := f.mayConnect
+	manager.background.Go(func() {
+		if mayConnect != nil {
+			select {
+			case <-mayConnect:
+			case <-lifetime.Done():
+			}
+		}
+		keeper.Run(lifetime)
+	})
+	f.stopWorker = func() {
+		cancel()
+		manager.Wait()
+	}
 }
 
 func (f *fixture) startLower(records record.Store) Lower {
@@ -133,7 +206,7 @@ func (f *fixture) startLower(records record.Store) Lower {
 	return lower
 }
 
-func (f *fixture) startLayers() Layers {
+func (f *fixture) startLayers() *layer.Manager {
 	directory := f.TempDir()
 	require.NoError(f, unix.Mount("layers", directory, "tmpfs", 0, "size=16g"))
 	f.Cleanup(func() { require.NoError(f, unix.Unmount(directory, unix.MNT_DETACH)) })
@@ -142,8 +215,10 @@ func (f *fixture) startLayers() Layers {
 		layer.Config{Directory: directory, CapacityBytes: 1 << 30, MaxHeadroomBytes: 256 << 20})
 	require.NoError(f, err)
 	f.Cleanup(func() { require.NoError(f, layers.Close()) })
-	return NewLayers(layers)
+	return layers
 }
+
+func (f *fixture) Context() context.Context { return cmp.Or(f.callContext, f.T.Context()) }
 
 // withTest returns the fixture for a subtest.
 func (f fixture) withTest(t *testing.T) *fixture {

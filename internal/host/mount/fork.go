@@ -8,10 +8,11 @@ import (
 
 	"github.com/nuvola-labs/tine/api/controlv1"
 	"github.com/nuvola-labs/tine/api/tinev1"
-	"github.com/nuvola-labs/tine/internal/caller"
-	"github.com/nuvola-labs/tine/internal/errcode"
+	"github.com/nuvola-labs/tine/internal/base/errcode"
 	"github.com/nuvola-labs/tine/internal/host/call"
-	"github.com/nuvola-labs/tine/internal/host/checkpoint"
+	"github.com/nuvola-labs/tine/internal/host/lease"
+	"github.com/nuvola-labs/tine/internal/linux/caller"
+	"github.com/nuvola-labs/tine/internal/protocol/naming"
 )
 
 // maxForkAttemptCount bounds how often an advance starts again because a checkpoint that it chose has expired.
@@ -22,7 +23,11 @@ func (g *Manager) Fork(
 	ctx context.Context, c *call.Call, message *tinev1.ForkRequest, options *controlv1.WorkspaceOptions,
 ) (Info, error) {
 	startTime := time.Now()
-	if err := g.releaseEarlierTries(ctx, c); err != nil {
+	options, err := withForkSettings(options, message.GetMountOptions(), c.Identity)
+	if err != nil {
+		return Info{}, err
+	}
+	if err := g.endEarlierTries(ctx, c); err != nil {
 		return Info{}, err
 	}
 	for count := 1; ; count++ {
@@ -47,31 +52,28 @@ func (g *Manager) tryFork(
 	if err != nil {
 		return Info{}, err
 	}
+	fork.CopiesStaged = true
 	if message.GetNoMount() {
 		return g.forkWithoutMount(ctx, c, fork, message.GetPath())
 	}
+	placedFork := ""
+	if c.Grant != nil {
+		placedFork = message.GetName()
+	}
 	return g.openMount(ctx, c, openRequest{
+		placedFork: placedFork, name: message.GetName(),
 		subject: fmt.Sprintf("fork %q as %q", message.GetRef(), message.GetName()),
 		path:    message.GetPath(), options: message.GetMountOptions(), ownerProcess: owner, ref: fork.GetRef(),
-		takeLease: func(ctx context.Context) (checkpoint.Lease, workspaceOrigin, error) {
-			if owner != nil { // If the owner's death cancelled the call, no record would name the workspace.
-				var cancel context.CancelFunc
-				ctx, cancel = context.WithTimeout(context.WithoutCancel(ctx), min(c.IdleTimeout, call.ControlTimeout))
-				defer cancel()
+		takeLease: func(ctx context.Context, taken *lease.Lease) (workspaceOrigin, error) {
+			isReplayed, err := taken.Fork(ctx, fork)
+			switch {
+			case err != nil:
+				return existingWorkspace, err
+			case isReplayed && !g.isFirstMount(ctx, c, taken.GetMountID(), taken.GetState()):
+				return replayedWorkspace, nil
+			default:
+				return newWorkspace, nil
 			}
-			held, isReplayed, err := g.takeForkLease(ctx, fork, owner)
-			if err != nil {
-				if errcode.Classify(err) == errcode.OutcomeUnknown && fork.GetMount() != nil {
-					g.abandonedForks.add(c.RequestID, fork.GetMount().GetMountId(), owner)
-				}
-				return nil, existingWorkspace, err
-			}
-			abandoned := g.abandonedForks.get(c.RequestID)
-			g.abandonedForks.remove(c.RequestID, abandoned)
-			if isReplayed && !g.isFirstMount(ctx, c, abandoned, held) {
-				return held, replayedWorkspace, nil
-			}
-			return held, newWorkspace, nil
 		},
 	})
 }
@@ -118,23 +120,34 @@ func (g *Manager) MountWorkspace(
 		return Info{}, errcode.InvalidArgument.Errorf(
 			"a read-only mount takes no lease, so force and autosave do not apply")
 	}
+	workspace, err := g.resolveMounted(ctx, c, message)
+	if err != nil {
+		return Info{}, err
+	}
+	options, settings := g.inheritOptions(c, message, workspace)
+	ref, _ := naming.ParseRef(message.GetRef()) // The catalog rejects an invalid ref.
 	request := openRequest{
 		subject: fmt.Sprintf("mount %q, read-only %t", message.GetRef(), message.GetReadOnly()),
-		path:    message.GetPath(), options: message.GetMountOptions(), ref: message.GetRef(),
+		path:    message.GetPath(), options: options, ref: message.GetRef(), name: ref.Name,
 	}
 	if message.GetForce() {
 		request.takeover = message.GetRef()
 	}
-	request.takeLease = func(ctx context.Context) (held checkpoint.Lease, _ workspaceOrigin, err error) {
+	if message.GetForce() || workspace.GetHolder() == nil { // An expired lease is not listed, and is fenced too.
+		request.contestedHead = workspace.GetHead()
+	}
+	request.takeLease = func(ctx context.Context, taken *lease.Lease) (workspaceOrigin, error) {
 		if message.GetReadOnly() {
-			held, err = g.Leases.Pin(ctx, message.GetRef())
-			return held, existingWorkspace, err
+			return existingWorkspace, taken.Pin(ctx, message.GetRef())
 		}
-		held, err = g.Leases.Acquire(ctx, &controlv1.AcquireRequest{
+		return existingWorkspace, taken.Acquire(ctx, &controlv1.AcquireRequest{
 			RequestId: message.GetRequestId(), Name: message.GetRef(), Force: message.GetForce(),
-			Purpose: controlv1.Purpose_PURPOSE_MOUNT,
+			Purpose: controlv1.Purpose_PURPOSE_MOUNT, Options: &controlv1.WorkspaceOptions{MountSettings: settings},
+			CopiesStaged: true,
 		})
-		return held, existingWorkspace, err
+	}
+	if err := g.endEarlierTries(ctx, c); err != nil {
+		return Info{}, err
 	}
 	return g.openMount(ctx, c, request)
 }

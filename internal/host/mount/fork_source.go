@@ -13,11 +13,12 @@ import (
 
 	"github.com/nuvola-labs/tine/api/controlv1"
 	"github.com/nuvola-labs/tine/api/tinev1"
-	"github.com/nuvola-labs/tine/internal/catalog"
-	"github.com/nuvola-labs/tine/internal/errcode"
+	"github.com/nuvola-labs/tine/internal/base/errcode"
+	"github.com/nuvola-labs/tine/internal/base/tick"
 	"github.com/nuvola-labs/tine/internal/host/call"
 	"github.com/nuvola-labs/tine/internal/host/checkpoint"
 	"github.com/nuvola-labs/tine/internal/host/importer"
+	"github.com/nuvola-labs/tine/internal/protocol/naming"
 )
 
 const refPollInterval = 200 * time.Millisecond
@@ -27,7 +28,7 @@ const refPollInterval = 200 * time.Millisecond
 func (g *Manager) selectSource(
 	ctx context.Context, c *call.Call, message *tinev1.ForkRequest, fork *controlv1.ForkRequest,
 ) (*controlv1.ForkRequest, error) {
-	ref, err := catalog.ParseRef(message.GetRef())
+	ref, err := naming.ParseRef(message.GetRef())
 	if err != nil {
 		return nil, err
 	}
@@ -44,12 +45,12 @@ func (g *Manager) selectSource(
 	if err != nil {
 		return nil, err
 	}
-	if selected, _ := catalog.ParseRef(source); !mayBeShared || selected.Name == ref.Name {
+	if selected, _ := naming.ParseRef(source); !mayBeShared || selected.Name == ref.Name {
 		return fork, nil
 	}
 	// A shared workspace has no exclude patterns, so that each fork gets those which its source has now.
 	if ref.Digest == nil {
-		ref = catalog.Ref{Name: ref.Name}
+		ref = naming.Ref{Name: ref.Name}
 	}
 	named, err := call.Control(ctx, c, g.Catalog.Control.Resolve, &controlv1.ResolveRequest{Ref: ref.String()})
 	fork = proto.CloneOf(fork)
@@ -119,7 +120,7 @@ func (g *Manager) resolveRef(ctx context.Context, c *call.Call, ref string, wait
 		if !errors.Is(err, errcode.NotFound) && (ctx.Err() == nil || err == nil) {
 			return found, err
 		}
-		if !call.Sleep(ctx, min(refPollInterval, time.Until(deadline))) || !time.Now().Before(deadline) {
+		if !tick.Sleep(ctx, min(refPollInterval, time.Until(deadline))) || !time.Now().Before(deadline) {
 			return nil, errcode.NotFound.Errorf(
 				"%q did not appear before the timeout: check that its import has started", ref)
 		}

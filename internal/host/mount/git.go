@@ -4,15 +4,23 @@ import (
 	"context"
 	"errors"
 	"os"
+	"strings"
+	"time"
 
-	"github.com/nuvola-labs/tine/internal/gitrepo/gitindex"
-	"github.com/nuvola-labs/tine/internal/gitrepo/gitmount"
+	"github.com/nuvola-labs/tine/internal/base/errcode"
+	"github.com/nuvola-labs/tine/internal/base/failpoint"
+	"github.com/nuvola-labs/tine/internal/base/tick"
+	"github.com/nuvola-labs/tine/internal/format/tree"
+	"github.com/nuvola-labs/tine/internal/git/gitindex"
+	"github.com/nuvola-labs/tine/internal/git/gitmount"
 	"github.com/nuvola-labs/tine/internal/host/call"
 	"github.com/nuvola-labs/tine/internal/host/checkpoint"
-	"github.com/nuvola-labs/tine/internal/layer"
+	"github.com/nuvola-labs/tine/internal/host/layer"
 	"github.com/nuvola-labs/tine/internal/snapshot"
-	"github.com/nuvola-labs/tine/internal/tree"
 )
+
+// gitOpenTimeout bounds how long an open in a .git waits for directories that its own lookups did not need.
+const gitOpenTimeout = time.Second
 
 var errDetaching = errors.New("the mount is being detached")
 
@@ -62,18 +70,57 @@ func (m *Mount) diffMount(ctx context.Context, root tree.Entry, visit func(snaps
 	})
 }
 
-// attachGitToNewMount attaches before the job can start if the snapshot's directories are cached, and never waits for
-// a fetch. A git command that came first would examine every file. On a cold host git needs the same fetches, and more.
-func (m *Mount) attachGitToNewMount() {
-	if m.watchCachedGitPaths(*m.base) != nil {
-		m.attachGit()
+// attachGit starts to serve git, and never waits for a fetch. If a path needs one, that runs in the background, and
+// meanwhile each open in a .git first attaches what is cached by then. git opens HEAD before any watched path.
+func (m *Mount) attachGit() {
+	head, err := m.getHeadRoot()
+	if err != nil {
+		m.reportGitFailure(err)
+		return
 	}
+	if !failpoint.Enabled("git-paths-uncached") && m.watchCachedGitPaths(*head) == nil {
+		return
+	}
+	stopHook, err := m.manager.databaseGate.HookOpens(m.layer.OpenAttachedRoot, func(openerPath string) {
+		if strings.Contains(openerPath, "/.git/") {
+			m.attachGitBeforeOpen(*head)
+		}
+	})
+	if err != nil {
+		stopHook = func() {} // The Interceptor needs the same of the kernel, and its failure is logged.
+	}
+	m.manager.background.Go(func() {
+		defer stopHook()
+		failpoint.Pause("git-before-fetch")
+		m.fetchGitPaths(*head)
+	})
 }
 
-// attachGitAfterRestore watches the new files before the restore returns, if their directories are cached.
-func (m *Mount) attachGitAfterRestore() {
-	if head, err := m.getHeadRoot(); err != nil || m.watchCachedGitPaths(*head) != nil {
-		m.attachGit()
+// attachGitBeforeOpen relies on the opener's lookups, which have fetched the directories of its repository.
+func (m *Mount) attachGitBeforeOpen(head tree.Entry) {
+	if m.watchCachedGitPaths(head) == nil {
+		return
+	}
+	// The kernel may have served those lookups from its cache, or from the layer.
+	ctx, cancel := context.WithTimeout(m.lifetime, gitOpenTimeout)
+	defer cancel()
+	for _, root := range []tree.Entry{*m.base, head} {
+		_, _ = gitmount.IsImported(ctx, m.manager.Reader, root) // This only fills the cache.
+	}
+	_ = m.watchCachedGitPaths(head) // fetchGitPaths reports a failure.
+}
+
+func (m *Mount) fetchGitPaths(head tree.Entry) {
+	err := m.watchGitPaths(m.lifetime, head)
+	for errors.Is(err, errcode.Unavailable) && tick.Sleep(m.lifetime, resumeDelay) {
+		err = m.watchGitPaths(m.lifetime, head)
+	}
+	m.reportGitFailure(err)
+}
+
+func (m *Mount) reportGitFailure(err error) {
+	if err != nil && !errors.Is(err, errDetaching) && m.lifetime.Err() == nil {
+		m.manager.Logger.Warn("git will examine every file of this mount", "workspace", m.getName(), "error", err)
 	}
 }
 
@@ -86,19 +133,6 @@ func (m *Mount) watchCachedGitPaths(head tree.Entry) error {
 
 func (m *Mount) watchGitPaths(ctx context.Context, head tree.Entry) error {
 	return m.manager.gitInterceptor.FindWatchedPaths(ctx, m.manager.Reader, *m.base, head, m.attachGitMonitor)
-}
-
-// attachGit starts to serve git in the background.
-func (m *Mount) attachGit() {
-	m.manager.background.Go(func() {
-		head, err := m.getHeadRoot()
-		if err == nil && m.watchCachedGitPaths(*head) != nil {
-			err = m.watchGitPaths(m.lifetime, *head)
-		}
-		if err != nil && !errors.Is(err, errDetaching) && m.lifetime.Err() == nil {
-			m.manager.Logger.Warn("git will examine every file of this mount", "workspace", m.getName(), "error", err)
-		}
-	})
 }
 
 func (m *Mount) attachGitMonitor(watchedPath string) error {

@@ -6,11 +6,11 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/nuvola-labs/tine/internal/failpoint"
-	"github.com/nuvola-labs/tine/internal/host/call"
+	"github.com/nuvola-labs/tine/internal/base/failpoint"
+	"github.com/nuvola-labs/tine/internal/base/processors"
+	"github.com/nuvola-labs/tine/internal/base/tick"
+	"github.com/nuvola-labs/tine/internal/host/lease"
 	"github.com/nuvola-labs/tine/internal/host/mount/lifecycle"
-	"github.com/nuvola-labs/tine/internal/lease"
-	"github.com/nuvola-labs/tine/internal/processors"
 )
 
 // graceWindow decides when writes must stop so that every mount is read-only by the deadline.
@@ -20,6 +20,8 @@ type graceWindow struct {
 	closedDeadline atomic.Int64
 	// switchEstimate is the time.Duration that making every mount read-only would take.
 	switchEstimate atomic.Int64
+	// walkEstimate is the time.Duration of the part that flags the files, by the layers' own counts of them.
+	walkEstimate atomic.Int64
 	// isEnforced is false until the worker has its keeper and has recovered its mounts.
 	isEnforced atomic.Bool
 	// extendedDeadline is the last that extendDeadlines gave to the layers. Only the enforcer uses it.
@@ -29,33 +31,62 @@ type graceWindow struct {
 const (
 	// minSwitchDuration is what a switch of empty layers may take before it is overdue.
 	minSwitchDuration = 10 * enforceInterval
-	// minSealDuration is the time that the supervisor gets for its seal, which takes about 10 ms on an idle machine.
-	// It is twice the longest on an overloaded one, where the seal waits for processors and for the kernel's locks.
-	minSealDuration = 1300 * time.Millisecond
+	// minEnforcerDuration is the time that the supervisor gets for its switch, which takes about 10 ms on an idle
+	// machine. It is twice the longest on an overloaded one, where the switch waits for processors and for the kernel's
+	// locks.
+	minEnforcerDuration = 1300 * time.Millisecond
 )
 
-// GetMaxOverdueLead returns how early a writable mount can be overdue. The worker begins up to grace/8 before that.
+// GetMaxOverdueLead returns how early a writable mount can be overdue.
 func GetMaxOverdueLead(grace time.Duration) time.Duration { return grace * 3 / 8 }
+
+func getMinOverdueLead(grace time.Duration) time.Duration {
+	return min(grace/20+minEnforcerDuration, GetMaxOverdueLead(grace))
+}
+
+// GetConfirmationTimeout returns how long a worker may be overdue or silent before it is replaced. A late heartbeat on
+// a loaded host takes less.
+func GetConfirmationTimeout(grace time.Duration) time.Duration {
+	return max(grace/40, 4*enforceInterval)
+}
 
 // getLeads returns how long before the deadline the switch begins, and how long before it every mount must be
 // read-only. The latter leaves the supervisor time to notice one that is not, and to repeat the whole switch.
 func (w *graceWindow) getLeads(grace time.Duration) (startLead, overdueLead time.Duration) {
 	estimate := time.Duration(w.switchEstimate.Load())
-	overdueLead = min(grace/20+minSealDuration+estimate, GetMaxOverdueLead(grace))
-	return overdueLead + min(minSwitchDuration+estimate/2, grace/8), overdueLead
+	overdueLead = min(getMinOverdueLead(grace)+estimate, GetMaxOverdueLead(grace))
+	startLead = overdueLead + min(minSwitchDuration+estimate/2, grace/8)
+	// The lead for a walk ends only where the interval between renewals, of up to grace/8, would close the window.
+	walkLead := min(getMinOverdueLead(grace)+time.Duration(w.walkEstimate.Load()), grace*3/4)
+	return max(startLead, walkLead), overdueLead
+}
+
+// GetEnforcedUntil returns when the mounts will be overdue if the worker does nothing more, plus
+// GetConfirmationTimeout. While no mount is writable, that is half a window away, since a renewal may come.
+func (g *Manager) GetEnforcedUntil() lease.Instant {
+	status := g.Leases.GetStatus()
+	_, overdueLead := g.grace.getLeads(status.Grace)
+	overdueAt := status.Deadline - lease.Instant(overdueLead-GetConfirmationTimeout(status.Grace))
+	if g.grace.isOpen(status) || g.hasWritableMount() {
+		return overdueAt
+	}
+	return max(overdueAt, lease.Now()+lease.Instant(status.Grace/2))
+}
+
+func (g *Manager) hasWritableMount() bool {
+	return slices.ContainsFunc(g.mounts.list(), func(m *Mount) bool { return m.getLifecycle().IsWritable })
 }
 
 // IsKeepingDeadline judges the mounts' state, not the enforcer's progress, so it is false whatever has blocked a
 // switch.
 func (g *Manager) IsKeepingDeadline() bool {
-	mounts := g.mounts.list()
+	hasWritableMount := g.hasWritableMount()
 	if !g.grace.isEnforced.Load() {
 		return false
 	}
 	status := g.Leases.GetStatus()
 	_, overdueLead := g.grace.getLeads(status.Grace)
-	return status.Deadline.GetRemaining() > overdueLead ||
-		!slices.ContainsFunc(mounts, func(m *Mount) bool { return m.getLifecycle().IsWritable })
+	return status.Deadline.GetRemaining() > overdueLead || !hasWritableMount
 }
 
 // isOpen reports whether mounts may be writable. A renewal opens a closed window only if the next one may take as long
@@ -106,22 +137,33 @@ func (g *Manager) extendDeadlines() {
 // runSwitchEstimator is apart from the enforcer because an estimate can wait for the lock of sysfs for longer
 // than the lead.
 func (g *Manager) runSwitchEstimator(ctx context.Context) {
-	for call.Sleep(ctx, enforceInterval) {
+	for tick.Sleep(ctx, tick.GetDelay(enforceInterval)) {
 		g.updateSwitchEstimate()
 	}
 }
 
-// updateSwitchEstimate does nothing while renewals succeed, and starts before the longest lead of half the window.
+// updateSwitchEstimate does nothing while renewals succeed, and starts before the longest lead.
 func (g *Manager) updateSwitchEstimate() {
-	if status := g.Leases.GetStatus(); !g.grace.isOpen(status) || status.Deadline.GetRemaining() > status.Grace*2/3 {
+	if status := g.Leases.GetStatus(); !g.grace.isOpen(status) || status.Deadline.GetRemaining() > status.Grace*4/5 {
 		return
 	}
 	failpoint.Pause("switch-estimate")
-	var longest, total time.Duration
+	var totals, walks []time.Duration
 	for _, m := range g.mounts.list() {
-		estimate := m.layer.EstimateReadOnlyDuration()
-		longest = max(longest, estimate)
-		total += estimate
+		total, walk := m.layer.EstimateReadOnlyDuration()
+		totals = append(totals, total)
+		walks = append(walks, walk)
 	}
-	g.grace.switchEstimate.Store(int64(max(longest, total/time.Duration(processors.GetParallelism()))))
+	g.grace.switchEstimate.Store(int64(estimateParallelDuration(totals)))
+	g.grace.walkEstimate.Store(int64(estimateParallelDuration(walks)))
+}
+
+// estimateParallelDuration returns how long tasks of the given durations take on this machine's processors.
+func estimateParallelDuration(durations []time.Duration) time.Duration {
+	var longest, sum time.Duration
+	for _, duration := range durations {
+		longest = max(longest, duration)
+		sum += duration
+	}
+	return max(longest, sum/time.Duration(processors.GetParallelism()))
 }

@@ -6,7 +6,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/nuvola-labs/tine/internal/lease"
+	"github.com/nuvola-labs/tine/internal/host/lease"
 )
 
 func TestLeadsLeaveTheSupervisorTimeForTheWholeSwitch(t *testing.T) {
@@ -21,6 +21,17 @@ func TestLeadsLeaveTheSupervisorTimeForTheWholeSwitch(t *testing.T) {
 		startLead, overdueLead := window.getLeads(c.grace)
 		require.Equal(t, c.startLead, startLead, "%+v", c)
 		require.Equal(t, c.overdueLead, overdueLead, "%+v", c)
+	}
+}
+
+func TestWalkOfALargeLayerBeginsBeyondHalfOfTheWindow(t *testing.T) {
+	for walk, expected := range map[time.Duration]time.Duration{
+		0: 7800 * time.Millisecond, 70 * time.Second: 77300 * time.Millisecond, time.Hour: 90 * time.Second,
+	} {
+		var window graceWindow
+		window.walkEstimate.Store(int64(walk))
+		startLead, _ := window.getLeads(2 * time.Minute)
+		require.Equal(t, expected, startLead, "walk of %s", walk)
 	}
 }
 

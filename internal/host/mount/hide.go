@@ -3,36 +3,35 @@ package mount
 import (
 	"os"
 	"slices"
-	"time"
 
 	"golang.org/x/sync/errgroup"
 
-	"github.com/nuvola-labs/tine/internal/caller"
-	"github.com/nuvola-labs/tine/internal/errcode"
-	"github.com/nuvola-labs/tine/internal/failpoint"
-	"github.com/nuvola-labs/tine/internal/fd"
+	"github.com/nuvola-labs/tine/internal/base/errcode"
+	"github.com/nuvola-labs/tine/internal/base/failpoint"
+	"github.com/nuvola-labs/tine/internal/host/job/jobpath"
 	"github.com/nuvola-labs/tine/internal/host/mount/cover"
 	"github.com/nuvola-labs/tine/internal/host/mount/placeholder"
+	"github.com/nuvola-labs/tine/internal/linux/caller"
+	"github.com/nuvola-labs/tine/internal/linux/fd"
 )
 
-const (
-	// hideTimeout keeps a job's own stalled mounts from blocking the mounts of others.
-	hideTimeout = 5 * time.Second
-	// maxConcurrentCoverCount bounds the threads of one new mount. They all contend for the kernel's lock on mounts.
-	maxConcurrentCoverCount = 4
-)
+// maxConcurrentCoverCount bounds the threads of one new mount. They all contend for the kernel's lock on mounts.
+const maxConcurrentCoverCount = 4
 
 // hideFromJobs precedes each attachment of the overlay on target, and endAttach follows it.
 //
-// While any job has a mount namespace, a placeholder goes on target first, and is covered in each such namespace: here
-// for a running job, and by `tine run` for one that starts later. The kernel puts the overlay on the placeholder, which
-// in those namespaces is beneath the cover. Without a job, the next one starts only after endAttach.
+// A path that every job has masked needs nothing. For any other, while any job has a mount namespace, a placeholder
+// goes on target first, and is covered in each such namespace: here for a running job, and by `tine run` for one that
+// starts later. The kernel puts the overlay on the placeholder, which in those namespaces is beneath the cover.
+// Without a job, the next one starts only after endAttach.
 // It needs accessMutex, unless m is new.
 func (m *Mount) hideFromJobs(target *os.File) (endAttach func(), err error) {
 	failpoint.Pause("mount-before-hiding")
-	directories := &m.manager.mounts.jobDirectories
+	if m.manager.mounts.jobPaths.IsMasked(m.record.Path) {
+		return func() {}, nil
+	}
 	if m.placeholder == 0 {
-		if endAttach, isBegun := directories.beginAttachWithoutJobs(); isBegun {
+		if endAttach, isBegun := m.manager.mounts.jobPaths.BeginAttachWithoutJobs(); isBegun {
 			return endAttach, nil
 		}
 		m.placeholder, err = placeholder.Install(m.record.ID, target)
@@ -48,10 +47,10 @@ func (m *Mount) hideFromJobs(target *os.File) (endAttach func(), err error) {
 
 // coverInJobs fails only if the daemon lacks a resource. No job can fail the mounts of others.
 func (m *Mount) coverInJobs() error {
-	coverer := cover.New(m.record.ID, hideTimeout)
+	coverer := cover.New(m.record.ID, jobpath.HideTimeout)
 	var group errgroup.Group
 	group.SetLimit(maxConcurrentCoverCount)
-	for _, job := range m.manager.mounts.jobDirectories.listHolders() {
+	for _, job := range m.manager.mounts.jobPaths.ListJobs() {
 		fork := m.manager.mounts.findByID(job.MountID)
 		if fork == nil || fork == m || slices.Contains(m.record.CreatorJobIDs, job.MountID) {
 			continue
@@ -75,7 +74,7 @@ func (m *Mount) coverInJobs() error {
 
 // listJobs returns the mounts that hold a job path.
 func (g *Manager) listJobs() (jobs []*Mount) {
-	for _, holder := range g.mounts.jobDirectories.listHolders() {
+	for _, holder := range g.mounts.jobPaths.ListJobs() {
 		if job := g.mounts.findByID(holder.MountID); job != nil {
 			jobs = append(jobs, job)
 		}

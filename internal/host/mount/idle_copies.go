@@ -4,7 +4,7 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/nuvola-labs/tine/internal/host/call"
+	"github.com/nuvola-labs/tine/internal/base/tick"
 	"github.com/nuvola-labs/tine/internal/host/mount/placeholder"
 )
 
@@ -30,7 +30,7 @@ func (m *Mount) startCopyRemoval() {
 			m.manager.Logger.Warn("another mount namespace keeps a dead overlay", "path", m.record.Path, "error", err)
 		}
 		r.delay = min(max(2*r.delay, enforceRetryDelay), maxCopySearchDelay)
-		call.Sleep(m.lifetime, r.delay)
+		tick.Sleep(m.lifetime, r.delay)
 	})
 }
 
@@ -45,7 +45,7 @@ func (m *Mount) removeUnusedCopies() error {
 	m.accessMutex.Lock()
 	defer m.accessMutex.Unlock()
 	// The new directory would also detach the fork of a job that has path as its job path.
-	if m.placeholder == 0 || m.getLifecycle().IsAttached || m.manager.mounts.jobDirectories.isHeld(path) {
+	if m.placeholder == 0 || m.getLifecycle().IsAttached || m.manager.mounts.jobPaths.IsHeld(path) {
 		return err
 	}
 	m.placeholder, err = m.placeholder.ReplaceDirectory(m.record.ID, path)

@@ -9,15 +9,15 @@ import (
 	"sync/atomic"
 
 	"github.com/nuvola-labs/tine/api/controlv1"
-	"github.com/nuvola-labs/tine/internal/errcode"
+	"github.com/nuvola-labs/tine/internal/base/errcode"
+	"github.com/nuvola-labs/tine/internal/format/pack"
+	"github.com/nuvola-labs/tine/internal/format/tree"
 	"github.com/nuvola-labs/tine/internal/host/checkpoint"
+	"github.com/nuvola-labs/tine/internal/host/layer"
+	"github.com/nuvola-labs/tine/internal/host/lease"
 	"github.com/nuvola-labs/tine/internal/host/record"
-	"github.com/nuvola-labs/tine/internal/layer"
-	"github.com/nuvola-labs/tine/internal/lease"
-	"github.com/nuvola-labs/tine/internal/pack"
 	"github.com/nuvola-labs/tine/internal/server/servertest"
 	"github.com/nuvola-labs/tine/internal/snapshot/snapshottest"
-	"github.com/nuvola-labs/tine/internal/tree"
 )
 
 var errInjected = errors.New("injected failure")
@@ -36,6 +36,10 @@ type injector struct {
 	hasLostData atomic.Bool
 	// shouldFailExtraSpace makes the next WithExtraSpace fail, which clears it. A restore then changes no file.
 	shouldFailExtraSpace atomic.Bool
+	// hasCrashed makes every step fail, so the worker has no more effect.
+	hasCrashed atomic.Bool
+	// independentCaptureCount counts the captures that make their caller read a whole layer.
+	independentCaptureCount atomic.Int64
 }
 
 // start begins a recording in which the step failing, if any, fails.
@@ -61,7 +65,7 @@ func (i *injector) reach(name string) error {
 	if hook, exists := i.hooks.Load(step); exists {
 		hook.(func())()
 	}
-	if isFailing {
+	if isFailing || i.hasCrashed.Load() {
 		return errors.Join(errInjected, i.cause)
 	}
 	return nil
@@ -113,6 +117,15 @@ type faultyService struct {
 	*injector
 }
 
+func (s faultyService) Reconcile(
+	ctx context.Context, r *controlv1.ReconcileRequest,
+) (*controlv1.ReconcileResponse, error) {
+	if s.hasCrashed.Load() {
+		return nil, errInjected
+	}
+	return s.Service.Reconcile(ctx, r)
+}
+
 func (s faultyService) Fork(ctx context.Context, r *controlv1.ForkRequest) (*controlv1.ForkResponse, error) {
 	return runCommit(ctx, s.injector, "Fork", s.Service.Fork, r)
 }
@@ -123,12 +136,6 @@ func (s faultyService) Acquire(ctx context.Context, r *controlv1.AcquireRequest)
 
 func (s faultyService) Pin(ctx context.Context, r *controlv1.PinRequest) (*controlv1.PinResponse, error) {
 	return runCommit(ctx, s.injector, "Pin", s.Service.Pin, r)
-}
-
-func (s faultyService) Activate(
-	ctx context.Context, r *controlv1.ActivateRequest,
-) (*controlv1.ActivateResponse, error) {
-	return runCommit(ctx, s.injector, "Activate", s.Service.Activate, r)
 }
 
 func (s faultyService) Publish(ctx context.Context, r *controlv1.PublishRequest) (*controlv1.PublishResponse, error) {
@@ -175,9 +182,26 @@ type faultyRecords struct {
 	*injector
 }
 
-func (r faultyRecords) CreateMount(saved *record.Mount) (func() error, error) {
-	flush, err := runStep(r.injector, "SaveMount", func() (func() error, error) { return r.Records.CreateMount(saved) })
-	return func() error { return errors.Join(r.reach("FlushMount"), flush()) }, err
+func (r faultyRecords) CreateMount(saved *record.Mount) ([]byte, error) {
+	return runStep(r.injector, "SaveMount", func() ([]byte, error) { return r.Records.CreateMount(saved) })
+}
+
+func (r faultyRecords) OpenMount(saved *record.Mount) error {
+	return r.run("OpenMount", func() error { return r.Records.OpenMount(saved) })
+}
+
+func (r faultyRecords) FlushMount(id string) error {
+	return r.run("FlushMount", func() error { return r.Records.FlushMount(id) })
+}
+
+type faultyNotes struct {
+	Notes
+	*injector
+}
+
+func (n faultyNotes) PutNote(mountID string, request []byte) (func() error, error) {
+	flush, err := n.Notes.PutNote(mountID, request)
+	return func() error { return n.run("FlushRequest", flush) }, err
 }
 
 func (r faultyRecords) SaveMount(saved *record.Mount) error {
@@ -269,5 +293,8 @@ func (l faultyLayer) OpenRoot() (*os.File, error) {
 }
 
 func (l faultyLayer) Capture(ctx context.Context, options layer.CaptureOptions) (*layer.Capture, error) {
+	if options.IsIndependent {
+		l.independentCaptureCount.Add(1)
+	}
 	return runStep(l.injector, "Capture", func() (*layer.Capture, error) { return l.Layer.Capture(ctx, options) })
 }

@@ -4,7 +4,7 @@ import (
 	"context"
 	"time"
 
-	"github.com/nuvola-labs/tine/internal/errcode"
+	"github.com/nuvola-labs/tine/internal/base/errcode"
 )
 
 // linkLoadTimeout is for how long after its recovery a mount waits for the hard links of its base. The daemon serves

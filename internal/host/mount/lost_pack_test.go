@@ -7,18 +7,19 @@ import (
 	"os"
 	"path/filepath"
 	"strings"
+	"sync"
 	"sync/atomic"
 	"testing"
-	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/nuvola-labs/tine/api/tinev1"
-	"github.com/nuvola-labs/tine/internal/errcode"
-	"github.com/nuvola-labs/tine/internal/host/call"
+	"github.com/nuvola-labs/tine/internal/base/errcode"
+	"github.com/nuvola-labs/tine/internal/base/tick"
+	"github.com/nuvola-labs/tine/internal/format/tree"
+	"github.com/nuvola-labs/tine/internal/host/checkpoint"
 	"github.com/nuvola-labs/tine/internal/host/mount/lifecycle"
 	"github.com/nuvola-labs/tine/internal/host/verify"
-	"github.com/nuvola-labs/tine/internal/knownbug"
 	"github.com/nuvola-labs/tine/internal/server/servertest"
 	"github.com/nuvola-labs/tine/internal/store"
 	"github.com/nuvola-labs/tine/internal/store/memory"
@@ -40,8 +41,8 @@ func (s *packReadInterceptor) Get(ctx context.Context, key string, offset, lengt
 	return s.Store.Get(ctx, key, offset, length)
 }
 
-// unmountWithPacks saves packCount packs in a mount, and unmounts it with beforeRead in the servers' store.
-func unmountWithPacks(t *testing.T, packCount int, beforeRead func(ctx context.Context) error) error {
+// forkWithPacks saves packCount packs in the mount "job", and then sets beforeRead in the store.
+func forkWithPacks(t *testing.T, packCount int, beforeRead func(ctx context.Context) error) *fixture {
 	objects := &packReadInterceptor{Store: memory.New()}
 	f := startFixtureWithServers(t, servertest.Options{Store: objects})
 	f.forkWithWork("job")
@@ -51,35 +52,70 @@ func unmountWithPacks(t *testing.T, packCount int, beforeRead func(ctx context.C
 		require.NoError(t, f.saveMount("job"))
 	}
 	objects.beforeRead.Store(&beforeRead)
-	c := f.newCall(rand.Text())
-	_, err := f.Unmount(t.Context(), c, &tinev1.UnmountRequest{RequestId: c.RequestID, Mount: "job"})
-	return err
+	return f
 }
 
-func TestUnmountChecksAllPacksInASlowStore(t *testing.T) {
+func (f *fixture) waitForVerification(m *Mount) lifecycle.Phase {
+	f.waitUntil("the check ends", func() bool { return m.getLifecycle().Phase != lifecycle.Unmounted })
+	return m.getLifecycle().Phase
+}
+
+func TestUnmountOnADrainingHostChecksAllPacksInASlowStore(t *testing.T) {
 	t.Parallel()
 	// The replies come one at a time, and together take longer than LossCheckTimeout. The last is a miss.
 	const packCount, latency = 12, verify.LossCheckTimeout / 10
 	var readCount atomic.Int64
 	slot := make(chan struct{}, 1)
-	err := unmountWithPacks(t, packCount, func(ctx context.Context) error {
+	f := forkWithPacks(t, packCount, func(ctx context.Context) error {
 		slot <- struct{}{}
 		defer func() { <-slot }()
-		call.Sleep(ctx, latency)
+		tick.Sleep(ctx, latency)
 		if readCount.Add(1) >= packCount {
 			return errcode.NotFound.Errorf("injected loss of a pack")
 		}
 		return ctx.Err()
 	})
+	f.IsDraining = func() bool { return true }
+	err := runUnmount(false)(f, f.newCall(rand.Text()), "job")
 	require.ErrorIs(t, err, errcode.UnsavedChanges, "after %d reads", readCount.Load())
 }
 
-func TestUnmountSucceedsWhileTheStoreHangs(t *testing.T) {
+func TestUnmountDoesNotWaitForTheStoreButADrainDoes(t *testing.T) {
 	t.Parallel()
-	require.NoError(t, unmountWithPacks(t, verify.LossCheckConcurrency+1, func(ctx context.Context) error {
+	f := forkWithPacks(t, verify.LossCheckConcurrency+1, func(ctx context.Context) error {
 		<-ctx.Done()
 		return ctx.Err()
-	}))
+	})
+	require.NoError(t, runUnmount(false)(f, f.newCall(rand.Text()), "job"))
+	require.NoError(t, f.UnmountIdle(t.Context(), f.newCall(rand.Text())))
+	require.Equal(t, 1, f.CountRemaining())
+}
+
+func TestUnmountReadsItsLayerOnceAndAfterTheCall(t *testing.T) {
+	t.Parallel()
+	objects := &packReadInterceptor{Store: memory.New()}
+	f := startFixtureWithServers(t, servertest.Options{Store: objects})
+	f.forkWithWork("job")
+	require.NoError(t, f.saveMount("job"))
+	var readCount atomic.Int64
+	countRead := func(context.Context) error {
+		readCount.Add(1)
+		return nil
+	}
+	objects.beforeRead.Store(&countRead)
+	mayVerify := make(chan struct{})
+	allowVerification := sync.OnceFunc(func() { close(mayVerify) })
+	defer allowVerification()
+	f.faults.start("")
+	f.faults.setHook("IsOverlayAlive#1", func() { <-mayVerify })
+
+	require.NoError(t, runUnmount(true)(f, f.newCall(rand.Text()), "job"))
+	require.Zero(t, f.faults.independentCaptureCount.Load())
+	require.Zero(t, readCount.Load())
+	allowVerification()
+	f.waitForCleanup()
+	require.EqualValues(t, 1, f.faults.independentCaptureCount.Load())
+	require.EqualValues(t, 1, readCount.Load())
 }
 
 func TestUnmountAndRestoreReadOnlyThePacksThatTheyNeed(t *testing.T) {
@@ -103,6 +139,7 @@ func TestUnmountAndRestoreReadOnlyThePacksThatTheyNeed(t *testing.T) {
 	request := &tinev1.UnmountRequest{RequestId: c.RequestID, Mount: "short", Checkpoint: true}
 	_, err := f.Unmount(t.Context(), c, request)
 	require.NoError(t, err)
+	f.waitForCleanup()
 	require.Zero(t, readCount.Load(), "the unmount read its own upload again")
 
 	f.forkWithWork("long")
@@ -144,6 +181,7 @@ func unmountInAnOutage(t *testing.T) (f *fixture, m *Mount, failWith func(error)
 func TestLayerOfAnUnmountInAnOutageIsDeletedAfterIt(t *testing.T) {
 	t.Parallel()
 	f, m, failWith := unmountInAnOutage(t)
+	require.NoError(t, f.UnmountIdle(t.Context(), f.newCall(rand.Text())))
 	require.Equal(t, lifecycle.Unmounted, m.getLifecycle().Phase)
 	require.Equal(t, 1, f.CountRemaining(), "a drain would let the host go")
 	failWith(nil)
@@ -155,8 +193,7 @@ func TestLayerOfAnUnmountInAnOutageIsKeptAfterALoss(t *testing.T) {
 	t.Parallel()
 	f, m, failWith := unmountInAnOutage(t)
 	failWith(errcode.NotFound.Errorf("injected loss of a pack"))
-	f.waitUntil("the check ends", func() bool { return m.getLifecycle().Phase != lifecycle.Unmounted })
-	require.Equal(t, lifecycle.Kept, m.getLifecycle().Phase)
+	require.Equal(t, lifecycle.Kept, f.waitForVerification(m))
 	c := f.newCall(rand.Text())
 	_, err := f.Unmount(t.Context(), c, &tinev1.UnmountRequest{RequestId: c.RequestID, Mount: "job"})
 	require.ErrorContains(t, err, "`tine rescue`")
@@ -171,37 +208,23 @@ func TestLayerOfAnUnmountInAnOutageIsKeptAfterALoss(t *testing.T) {
 
 func TestRestoreInAnOutageKeepsTheLastCopyOfALostPack(t *testing.T) {
 	t.Parallel()
-	if knownbug.ExpectFailure(t, "restore-overwrites-lost-pack", "the restore removed a file that it could not check") {
-		return
-	}
 	f, _ := startOutageAfterSave(t)
 	c := f.newCall(rand.Text())
 	_, err := f.Restore(t.Context(), c, &tinev1.RestoreRequest{RequestId: c.RequestID, Mount: "job", Ref: "job@0"})
-	require.Error(t, err, "the restore removed a file that it could not check")
-}
-
-func TestUnreadableDataCountsAsLostOnlyInAStoreThatServes(t *testing.T) {
-	t.Parallel()
-	var state storeState
-	now := time.Now()
-	require.False(t, state.recordIncompleteCheck(now, true))
-	now = now.Add(time.Hour)
-	require.False(t, state.recordIncompleteCheck(now, false))
-	start := now
-	for checkCount := 1; !state.recordIncompleteCheck(now, true); checkCount++ {
-		require.Less(t, checkCount, 12)
-		now = state.nextCheckAt.Add(lastCleanupInterval)
+	require.NoError(t, err)
+	findFile := func(ref string) tree.Ref {
+		saved, err := f.Catalog.Resolve(t.Context(), c, ref)
+		require.NoError(t, err)
+		root, err := checkpoint.DecodeRoot(saved)
+		require.NoError(t, err)
+		entry, err := f.Reader.Lookup(t.Context(), root.Ref, "work")
+		require.NoError(t, err)
+		return entry.Ref
 	}
-	require.GreaterOrEqual(t, now.Sub(start), maxUnreadableDuration)
-}
-
-func TestStoreOfAnIdleHostServesIfItsProbeSucceeds(t *testing.T) {
-	t.Parallel()
-	f := startFixture(t)
-	progressCount := f.LossChecker.GetStoreProgress()
-	require.False(t, f.isStoreServing(t.Context(), progressCount))
-	f.ProbeStore = func(context.Context) error { return nil }
-	require.True(t, f.isStoreServing(t.Context(), progressCount))
+	unchecked := findFile("job@1")
+	stored := findFile("job@2")
+	require.Equal(t, unchecked.Digest, stored.Digest, "the restore removed a file that it could not check")
+	require.NotEqual(t, unchecked.Locator.Pack, stored.Locator.Pack)
 }
 
 func TestForksOfOneBaseReadItsPackOnce(t *testing.T) {
@@ -221,6 +244,35 @@ func TestForksOfOneBaseReadItsPackOnce(t *testing.T) {
 		request := &tinev1.UnmountRequest{RequestId: c.RequestID, Mount: name, Checkpoint: true}
 		_, err := f.Unmount(t.Context(), c, request)
 		require.NoError(t, err)
+		f.waitForCleanup()
 		require.EqualValues(t, 1, readCount.Load(), name)
 	}
+}
+
+func TestRepeatedRestoreInAnOutageSavesOnce(t *testing.T) {
+	t.Parallel()
+	t.Run("interrupted", func(t *testing.T) { testRepeatedRestoreSavesOnce(t, false) })
+	t.Run("rejected", func(t *testing.T) { testRepeatedRestoreSavesOnce(t, true) })
+}
+
+func testRepeatedRestoreSavesOnce(t *testing.T, isFirstTryRejected bool) {
+	t.Parallel()
+	f, _ := startOutageAfterSave(t)
+	request := &tinev1.RestoreRequest{RequestId: rand.Text(), Mount: "job", Ref: "job@0"}
+	first := f.newCall(request.GetRequestId())
+	require.NoError(t, first.Request.RecordIntent())
+	f.faults.start("SaveMount#1") // That is the restore's intent, which follows its first checkpoint.
+	_, err := f.Restore(t.Context(), first, request)
+	require.ErrorIs(t, err, errInjected)
+	f.faults.stop()
+	if isFirstTryRejected {
+		first.Request.Forget()
+	}
+
+	repeated := f.newCall(request.GetRequestId())
+	_, err = f.Restore(t.Context(), repeated, request)
+	require.ErrorIs(t, err, errcode.Unavailable)
+	head, err := f.Catalog.Resolve(t.Context(), repeated, "job")
+	require.NoError(t, err)
+	require.EqualValues(t, 2, head.GetSequence())
 }

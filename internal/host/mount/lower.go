@@ -1,8 +1,8 @@
 package mount
 
 import (
-	"github.com/nuvola-labs/tine/internal/layer"
-	"github.com/nuvola-labs/tine/internal/lowerfs"
+	"github.com/nuvola-labs/tine/internal/host/layer"
+	"github.com/nuvola-labs/tine/internal/host/read/lowerfs"
 )
 
 // getLower describes the mount's base for its layer.
@@ -11,6 +11,7 @@ func (m *Mount) getLower() layer.Lower {
 	lower.Path = m.lowerPath
 	lower.EmptyPath = m.manager.Lower.GetEmptyPath()
 	lower.HasLinks = m.base.HasLinks()
+	lower.IsVolatile = m.record.OwnerProcess != nil // Its caller has asked for a discard, which any reboot brings.
 	lower.LoadLinks = m.loadLinks
 	return lower
 }

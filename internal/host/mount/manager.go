@@ -1,4 +1,5 @@
 // Package mount is the lifecycle of a host's mounts: it ties each layer to its lease and its record.
+// Package lifecycle explains the stages, their invariants and the lock order.
 package mount
 
 import (
@@ -15,16 +16,17 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
-	"github.com/nuvola-labs/tine/internal/gitrepo/gitmount"
+	"github.com/nuvola-labs/tine/internal/format/tree"
+	"github.com/nuvola-labs/tine/internal/git/gitmount"
 	"github.com/nuvola-labs/tine/internal/host/checkpoint"
 	"github.com/nuvola-labs/tine/internal/host/importer"
+	"github.com/nuvola-labs/tine/internal/host/layer/writers/gate"
+	"github.com/nuvola-labs/tine/internal/host/lease"
 	"github.com/nuvola-labs/tine/internal/host/mount/lifecycle"
+	"github.com/nuvola-labs/tine/internal/host/read/profile"
+	"github.com/nuvola-labs/tine/internal/host/supervisor"
 	"github.com/nuvola-labs/tine/internal/host/verify"
-	"github.com/nuvola-labs/tine/internal/profile"
 	"github.com/nuvola-labs/tine/internal/snapshot"
-	"github.com/nuvola-labs/tine/internal/supervisor"
-	"github.com/nuvola-labs/tine/internal/tree"
-	"github.com/nuvola-labs/tine/internal/writers/gate"
 )
 
 // The values of Info.State.
@@ -47,7 +49,8 @@ type Config struct {
 	MaxMountCount int
 
 	Records   Records
-	Leases    Leases
+	Notes     Notes
+	Leases    *lease.Keeper
 	Catalog   *checkpoint.Catalog
 	Publisher checkpoint.Publisher
 	Importer  *importer.Importer
@@ -83,10 +86,13 @@ type Manager struct {
 	openingCount atomic.Int64
 	// unrecovered maps a mount id to its *unrecoveredMount.
 	unrecovered sync.Map
-	// deletions maps a mount id to its *pendingDeletion.
-	deletions      sync.Map
-	abandonedForks abandonedForks
-	// recordDeletions has one element for each pending startRecordDeletion.
+	// reopenMutex keeps two unrecovered mounts from taking one path.
+	reopenMutex sync.Mutex
+	// reconcilers maps the id of each record to its *reconciler.
+	reconcilers sync.Map
+	// sweepSignal wakes the loop that starts the reconcilers.
+	sweepSignal chan struct{}
+	// recordDeletions has one element for each running step lifecycle.DeleteRecord.
 	recordDeletions chan struct{}
 	// releasedPaths maps the path of an earlier mount to the digest of its last files, or to "" after a discard.
 	releasedPaths *lru.Cache[string, string]
@@ -116,8 +122,10 @@ func NewManager(lifetime context.Context, config Config) *Manager {
 		mounts:     mountTable{byID: map[string]*Mount{}, byPath: map[string]*Mount{}},
 		headSignal: make(chan struct{}, 1), recordDeletions: make(chan struct{}, maxRecordDeletionCount),
 		previews: checkpoint.NewPreviewBudget(), enforceSignal: make(chan struct{}, 1),
+		sweepSignal: make(chan struct{}, 1),
 	}
 	g.releasedPaths, _ = lru.New[string, string](maxReleasedPathCount) // It fails only for a size below 1.
+	g.mounts.jobPaths = g.newJobPathRegistry()
 	g.registerMetrics()
 	g.gitInterceptor = gitmount.NewInterceptor(g.Logger, g.Records.GetWorktreeDirectory())
 	return g
@@ -132,6 +140,11 @@ func (g *Manager) GetCount() int { return len(g.mounts.listVisible()) }
 // List describes every mount, in the order of names and paths. It needs no control service.
 func (g *Manager) List() []Info {
 	var infos []Info
+	for _, value := range g.reconcilers.Range { // These come first, because each becomes one of the others.
+		if info, isUnbuilt := value.(*reconciler).describeUnbuilt(); isUnbuilt {
+			infos = append(infos, info)
+		}
+	}
 	for _, value := range g.unrecovered.Range {
 		u := value.(*unrecoveredMount)
 		infos = append(infos, Info{
@@ -162,12 +175,8 @@ func (g *Manager) registerMetrics() {
 	}
 	factory.NewGaugeFunc(prometheus.GaugeOpts{
 		Name: "tine_host_unmounted_layers",
-		Help: "Layers that wait for a copy of their mount in another namespace to go, or for the store.",
-	}, func() float64 {
-		return float64(len(slices.DeleteFunc(g.mounts.list(), func(m *Mount) bool {
-			return m.getLifecycle().Phase != lifecycle.Unmounted
-		})))
-	})
+		Help: "Unmounted layers that wait for their last check, or for the release of their pins after it.",
+	}, func() float64 { return float64(g.countUnmountedLayers()) })
 	g.stepSeconds = newStepHistogram(factory)
 	g.autosaveFailures = factory.NewCounter(prometheus.CounterOpts{
 		Name: "tine_host_autosave_failures_total", Help: "Autosaves that failed.",

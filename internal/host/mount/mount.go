@@ -2,26 +2,27 @@ package mount
 
 import (
 	"context"
-	"fmt"
 	"os"
 	"sync"
 	"sync/atomic"
 	"time"
 
 	"github.com/nuvola-labs/tine/api/controlv1"
-	"github.com/nuvola-labs/tine/internal/errcode"
-	"github.com/nuvola-labs/tine/internal/exclude"
-	"github.com/nuvola-labs/tine/internal/gitrepo/gitmount"
+	"github.com/nuvola-labs/tine/internal/base/errcode"
+	"github.com/nuvola-labs/tine/internal/base/readstat"
+	"github.com/nuvola-labs/tine/internal/format/tree"
+	"github.com/nuvola-labs/tine/internal/git/gitmount"
 	"github.com/nuvola-labs/tine/internal/host/call"
 	"github.com/nuvola-labs/tine/internal/host/checkpoint"
+	"github.com/nuvola-labs/tine/internal/host/layer"
+	"github.com/nuvola-labs/tine/internal/host/lease"
+	"github.com/nuvola-labs/tine/internal/host/mount/lastcopy"
 	"github.com/nuvola-labs/tine/internal/host/mount/lifecycle"
 	"github.com/nuvola-labs/tine/internal/host/mount/placeholder"
+	"github.com/nuvola-labs/tine/internal/host/mount/restorer"
 	"github.com/nuvola-labs/tine/internal/host/record"
-	"github.com/nuvola-labs/tine/internal/layer"
-	"github.com/nuvola-labs/tine/internal/readstat"
-	"github.com/nuvola-labs/tine/internal/restore"
-	"github.com/nuvola-labs/tine/internal/restore/view"
-	"github.com/nuvola-labs/tine/internal/tree"
+	"github.com/nuvola-labs/tine/internal/host/restore/view"
+	"github.com/nuvola-labs/tine/internal/snapshot/exclude"
 )
 
 // Mount ties a layer to its lease and its record. Package lifecycle has its states.
@@ -30,7 +31,8 @@ import (
 // The grace deadline needs only accessMutex and stateMutex, and a status only those after operationLock, so neither
 // waits for the network.
 type Mount struct {
-	manager *Manager
+	manager    *Manager
+	reconciler *reconciler
 	// record is constant, except for Restore and EndedRestore, which operationLock guards, and Runner, whose change
 	// needs stateMutex too.
 	record    *record.Mount
@@ -42,10 +44,12 @@ type Mount struct {
 	layer     Layer
 	git       *gitmount.Monitor
 	openedAt  time.Time
-	// beganWithReplays is true if the record had an intent of planReplays at openedAt.
-	beganWithReplays bool
+	// getRestorer may be called once the mount has its layer and its lease.
+	getRestorer func() *restorer.Restorer
 	// isOpening is true until the call that made the mount returns. That call runs the replays, to report their result.
 	isOpening atomic.Bool
+	// openDuration is the time.Duration of the call that made the mount, or 0 if another worker ran that.
+	openDuration atomic.Int64
 	// reads counts since openedAt.
 	reads readstat.Meter
 	// lifetime ends once the mount is removed or the worker stops, which cancels every call that uses it.
@@ -54,6 +58,8 @@ type Mount struct {
 	// isEnforcing is true while the enforcer has a goroutine for the mount.
 	isEnforcing atomic.Bool
 	copyRemover copyRemover
+	// recopy is nil unless the mount is recovered, and has been built on an incomplete checkpoint.
+	recopy *stagedRecopy
 	// linkLoad gets the result of the goroutine of loadLinks, and is nil without one.
 	linkLoad chan error
 	// hasJobEnded is true once the runner has asked for the mount's removal.
@@ -73,12 +79,10 @@ type Mount struct {
 	isSocketServed bool
 	// hasPath is true until the mount's path and control socket are given up.
 	hasPath bool
-	// isRetentionReleased is true once releaseRetainedHead has succeeded for record.EndedRestore.
-	isRetentionReleased bool
-	rootTimeRepair      restore.RootTimeRepair
 	// hasCorruptSave is true if a checkpoint has failed with errcode.Corrupt since the last one that succeeded.
 	hasCorruptSave bool
-	storeState     storeState
+	// lastCopy needs operationLock, or in the phase lifecycle.Unmounted belongs to the reconciler.
+	lastCopy lastcopy.Guard
 	// beneath is the directory that the overlay covers, or nil if it has not been opened.
 	beneath *os.File
 
@@ -105,12 +109,11 @@ type Mount struct {
 	problem string
 }
 
-// newMount attaches the base. The caller sets the layer, or calls abandon.
-func (g *Manager) newMount(saved *record.Mount, held checkpoint.Lease) (*Mount, error) {
+// newMount attaches the base. The caller sets the lease and the layer, or calls abandon.
+func (g *Manager) newMount(r *reconciler, saved *record.Mount) (*Mount, error) {
 	m := &Mount{
-		manager: g, record: saved, lease: held, baseline: saved.Base.Checkpoint, openedAt: time.Now(),
+		manager: g, reconciler: r, record: saved, baseline: saved.Base.Checkpoint, openedAt: time.Now(),
 		operationLock: make(chan struct{}, 1), hasPath: true,
-		beganWithReplays: saved.Restore.HasReplays(),
 	}
 	var err error
 	m.base, err = checkpoint.DecodeRoot(saved.Base.Checkpoint)
@@ -151,6 +154,12 @@ func (m *Mount) setLayer(opened Layer) {
 	m.layer = opened
 	opened.SetPolicy(m.getCapturePolicy())
 	m.git = m.newGitMonitor()
+	m.lastCopy.Config = lastcopy.Config{
+		Layer: opened, Base: m.record.Base.Checkpoint, BaseRoot: m.base, IsReadOnly: m.record.IsReadOnly,
+		GetLeaseState: func() lease.State { return m.lease.GetState() }, Catalog: m.manager.Catalog.Control,
+		Reader: m.manager.Reader, Checker: m.manager.LossChecker, ProbeStore: m.manager.ProbeStore,
+	}
+	m.getRestorer = sync.OnceValue(m.newRestorer)
 }
 
 func (m *Mount) getName() string { return m.record.Base.GetWorkspace() }
@@ -181,10 +190,13 @@ func (m *Mount) commitStageLocked(stage record.Stage, event lifecycle.Event) err
 	if _, isValid := m.getLifecycle().Apply(event); !isValid {
 		return m.newRemovedError()
 	}
-	if err := m.manager.Records.SetStage(m.record.ID, stage); err != nil {
-		return fmt.Errorf("update the record of the mount of %q: %w", m.getName(), err)
+	if err := m.reconciler.commitStage(stage); err != nil {
+		return err
 	}
 	m.apply(event)
+	if stage.IsEnded() {
+		m.cancel() // Every operation and step then ends promptly.
+	}
 	return nil
 }
 
@@ -233,9 +245,11 @@ func (m *Mount) runLocked(ctx context.Context, c *call.Call, operation func(ctx 
 	})
 	defer cancelWait()
 	var err error
+	endWait := c.Steps.Start("lock")
 	select {
 	case m.operationLock <- struct{}{}:
 		defer m.unlock()
+		endWait()
 		cancelWait()
 		m.lockHolder.Store(c)
 		defer m.lockHolder.Store(nil)
@@ -244,6 +258,7 @@ func (m *Mount) runLocked(ctx context.Context, c *call.Call, operation func(ctx 
 		}
 		err = operation(ctx)
 	case <-waitCtx.Done():
+		endWait()
 		err = errcode.Unavailable.Errorf(
 			"another operation on workspace %q is still running; retry when it has ended", m.getName())
 	}
@@ -307,13 +322,23 @@ type Origin struct {
 	CreatedAt      time.Time
 	OwnerUID       uint32
 	OwnerProcessID uint32
+	// These are the mount's options, as in record.Mount.
+	MaxBytes       int64
+	Autosave       time.Duration
+	JobPath        string
+	NoStaging      bool
+	CopyUpPatterns []string
 }
 
 func newOrigin(saved *record.Mount) *Origin {
 	if saved == nil {
 		return nil
 	}
-	origin := &Origin{CreatedAt: saved.CreatedAt, OwnerUID: saved.Owner.UID}
+	origin := &Origin{
+		CreatedAt: saved.CreatedAt, OwnerUID: saved.Owner.UID,
+		MaxBytes: saved.MaxBytes, Autosave: saved.Autosave, JobPath: saved.JobPath, NoStaging: saved.NoStaging,
+		CopyUpPatterns: saved.CopyUpPatterns,
+	}
 	if saved.OwnerProcess != nil {
 		origin.OwnerProcessID = uint32(saved.OwnerProcess.ID)
 	}
@@ -323,6 +348,9 @@ func newOrigin(saved *record.Mount) *Origin {
 func (m *Mount) describe() Info {
 	state := m.lease.GetState()
 	info := Info{Name: m.getName(), State: m.getState(), Head: state.Head, Epoch: state.Epoch, Options: state.Options}
+	if m.layer.HasUnflaggedFiles() { // The other states promise that no change succeeds.
+		info.State = stateWritable
+	}
 	info.ID = m.record.ID
 	info.Origin = newOrigin(m.record)
 	if m.getLifecycle().Phase != lifecycle.Kept {

@@ -5,24 +5,23 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"math"
-	"os"
-	"slices"
 	"time"
+
+	"google.golang.org/protobuf/proto"
 
 	"github.com/nuvola-labs/tine/api/controlv1"
 	"github.com/nuvola-labs/tine/api/tinev1"
-	"github.com/nuvola-labs/tine/internal/caller"
-	"github.com/nuvola-labs/tine/internal/errcode"
-	"github.com/nuvola-labs/tine/internal/failpoint"
+	"github.com/nuvola-labs/tine/internal/base/errcode"
+	"github.com/nuvola-labs/tine/internal/base/failpoint"
 	"github.com/nuvola-labs/tine/internal/host/call"
-	"github.com/nuvola-labs/tine/internal/host/checkpoint"
+	"github.com/nuvola-labs/tine/internal/host/job/jobpath"
+	"github.com/nuvola-labs/tine/internal/host/lease"
 	"github.com/nuvola-labs/tine/internal/host/mount/lifecycle"
+	"github.com/nuvola-labs/tine/internal/host/read/profile"
 	"github.com/nuvola-labs/tine/internal/host/record"
-	"github.com/nuvola-labs/tine/internal/lease"
-	"github.com/nuvola-labs/tine/internal/localdir"
-	"github.com/nuvola-labs/tine/internal/profile"
-	"github.com/nuvola-labs/tine/internal/requestlog"
+	"github.com/nuvola-labs/tine/internal/host/requestlog"
+	"github.com/nuvola-labs/tine/internal/linux/caller"
+	"github.com/nuvola-labs/tine/internal/snapshot/localdir"
 )
 
 const minAutosaveInterval = 100 * time.Millisecond
@@ -31,16 +30,22 @@ const minAutosaveInterval = 100 * time.Millisecond
 type openRequest struct {
 	// subject describes the call in its record, which outlasts the request log.
 	subject string
+	// name is record.Mount.RequestedName.
+	name    string
 	path    string
 	options *tinev1.MountOptions
 	// takeover names the workspace if takeLease may fence another mount, which cannot be undone.
 	takeover string
+	// contestedHead is the workspace's head if takeLease may fence another mount, with or without force.
+	contestedHead *controlv1.Checkpoint
+	// placedFork names the workspace of a gateway's fork, which a full host rejects before it takes the lease.
+	placedFork string
 	// ownerProcess is record.Mount.OwnerProcess.
 	ownerProcess *caller.Process
 	// ref is what takeLease builds on.
 	ref string
 	// takeLease takes the lease or pin.
-	takeLease func(ctx context.Context) (checkpoint.Lease, workspaceOrigin, error)
+	takeLease func(ctx context.Context, taken *lease.Lease) (workspaceOrigin, error)
 }
 
 // workspaceOrigin says which call created the workspace of a new mount, and so what a failure does with it.
@@ -53,24 +58,10 @@ const (
 	newWorkspace
 	// replayedWorkspace is the result of this request id, and may have had a mount. It stays.
 	replayedWorkspace
+	// interruptedWorkspace is a newWorkspace whose caller's cancellation or deadline has ended the mount. That caller
+	// may get no reply, so the workspace stays for a repetition.
+	interruptedWorkspace
 )
-
-// opening is a mount that is being made, with the steps that undo it.
-type opening struct {
-	record *record.Mount
-	target *os.File
-	undo   []func() error
-	timer  stepTimer
-
-	prefetchPaths []string
-	origin        workspaceOrigin
-	// hasFenced is set if taking the lease has fenced another mount.
-	hasFenced bool
-	// waitForRecord returns once the mount's record is durable.
-	waitForRecord func() error
-	// hasFailedActivation makes the undo leave what a lost reply to the lease leaves, for a repetition.
-	hasFailedActivation bool
-}
 
 // findOpenedMount returns the mount that an earlier call with c's request id made, or nil.
 func (g *Manager) findOpenedMount(c *call.Call) *Mount {
@@ -83,7 +74,7 @@ func (g *Manager) findOpenedMount(c *call.Call) *Mount {
 	return opened[0]
 }
 
-// openMount makes a mount, or leaves nothing behind. After a crash, recovery keeps it exactly if its record was saved.
+// openMount makes a mount, or leaves nothing behind. After a crash, recovery finishes it exactly if it has its lease.
 func (g *Manager) openMount(ctx context.Context, c *call.Call, request openRequest) (Info, error) {
 	if repeated := g.findOpenedMount(c); repeated != nil {
 		if repeated.record.RequestSubject != request.subject {
@@ -106,32 +97,21 @@ func (g *Manager) openMount(ctx context.Context, c *call.Call, request openReque
 	saved.RequestSubject = request.subject
 	saved.OwnerProcess = request.ownerProcess
 	saved.CreatedAt = time.Now()
-	o := &opening{record: saved, prefetchPaths: request.options.GetPrefetch()}
-	o.timer = stepTimer{histogram: g.stepSeconds, startTime: saved.CreatedAt}
-	m, err := g.runOpening(ctx, c, o, request)
-	if o.target != nil {
-		_ = o.target.Close() // It was opened read-only.
+	o := g.newOpening(saved, request.options)
+	o.timer.steps = &c.Steps
+	m, err := o.run(ctx, c, request)
+	if err != nil {
+		return Info{}, o.addLastingEffects(o.fail(context.WithoutCancel(ctx), c, err))
 	}
-	if err == nil {
-		defer m.isOpening.Store(false)
-		if err := m.finishReplays(ctx, c); err != nil {
-			// The mount has been writable, and visible to other processes, during the replay.
-			ctx, cancel := c.WithIdleTimeout(context.WithoutCancel(ctx))
-			defer cancel()
-			return Info{}, o.addLastingEffects(m.classifyOpenError(errors.Join(err, m.removeUnchanged(ctx, c))))
-		}
-		m.addOpenWarnings(c)
-		return m.describe(), nil
+	o.reconciler.unlock()
+	defer m.isOpening.Store(false)
+	defer c.Steps.Start("replay")()
+	if err := m.finishOpening(ctx, c); err != nil {
+		return Info{}, o.addLastingEffects(m.removeUnready(ctx, c, err))
 	}
-	for _, undo := range slices.Backward(o.undo) {
-		if undoErr := undo(); undoErr != nil {
-			g.Logger.Warn("cannot undo a step of a failed mount", "path", saved.Path, "error", undoErr)
-			if errors.Is(undoErr, errcode.OutcomeUnknown) {
-				err = errcode.OutcomeUnknown.Errorf("%w", err)
-			}
-		}
-	}
-	return Info{}, o.addLastingEffects(err)
+	m.addOpenWarnings(c)
+	m.openDuration.Store(int64(time.Since(c.StartTime)))
+	return m.describe(), nil
 }
 
 // addLastingEffects adds to err each effect of the failed opening that no undo removes. The result is an
@@ -143,6 +123,8 @@ func (o *opening) addLastingEffects(err error) error {
 		effect = "the workspace's earlier mount is fenced, but the new one has failed"
 	case o.origin == replayedWorkspace:
 		effect = "the workspace that an earlier try has forked stays, but its new mount has failed"
+	case o.origin == interruptedWorkspace:
+		effect = "the workspace stays for a repetition, but the call has ended before its mount"
 	default:
 		return err
 	}
@@ -155,68 +137,35 @@ func (o *opening) addLastingEffects(err error) error {
 	}
 }
 
-// finishRepeated lets a restarted worker confirm the lease first, so that the retry of a fork gets a writable mount.
-// A mount that was fenced after it had become ready is a result. One that was fenced during its replay is not.
-func (m *Mount) finishRepeated(ctx context.Context, c *call.Call) (Info, error) {
-	if err := m.activate(ctx, c); err != nil {
-		return Info{}, m.classifyOpenError(err)
-	}
-	if m.lease.GetState().Phase == lease.Unconfirmed {
-		_, _ = call.Control(ctx, c, m.lease.Confirm, "") // The state says how that went.
-	}
-	_ = m.enforce()
-	err := m.finishReplays(ctx, c)
-	if errors.Is(err, errcode.Fenced) {
-		err = errors.Join(err, m.removeUnchanged(ctx, c))
-	} else if err == nil {
-		err = m.finishControlSocket(ctx, c)
-	}
-	if err != nil {
-		return Info{}, m.classifyOpenError(err)
-	}
-	return m.describe(), nil
-}
-
-// classifyOpenError makes err an errcode.OutcomeUnknown if m remains. Any other class tells the caller that it has no
-// mount to remove.
-func (m *Mount) classifyOpenError(err error) error {
-	if !m.getLifecycle().IsListed() {
-		return err
-	}
-	return errcode.OutcomeUnknown.Errorf("the mount at %q exists, but is not ready: %w", m.record.Path, err)
-}
-
 func (g *Manager) newRecord(c *call.Call, options *tinev1.MountOptions) (*record.Mount, error) {
 	saved := &record.Mount{
 		RequestID: c.RequestID, Creator: c.Identity, Owner: caller.Identity{UID: c.Identity.UID, GID: c.Identity.GID},
 		MaxBytes: int64(options.GetMaxBytes()), Autosave: options.GetAutosave().AsDuration(),
-		NoStaging: options.GetNoStaging(), Runner: findRunner(c, options),
+		NoStaging: options.GetNoStaging(), CopyUpPatterns: options.GetCopyUp(), Runner: findRunner(c, options),
 	}
 	if owner := options.GetOwner(); owner != nil {
 		saved.Owner = caller.Identity{UID: owner.GetUid(), GID: owner.GetGid()}
 	}
 	var err error
 	saved.CreatorJobIDs, err = g.listEnclosingJobs(c.Peer)
-	err = cmp.Or(err, checkJobPath(options), profile.CheckPrefetchPaths(options.GetPrefetch()), g.CheckStore())
+	err = cmp.Or(err, checkCopyUpPatterns(saved.CopyUpPatterns))
+	err = cmp.Or(err, jobpath.CheckOptions(options), profile.CheckPrefetchPaths(options.GetPrefetch()), g.CheckStore())
 	if err != nil {
 		return nil, err
 	}
+	ownerErr := CheckOwner(c.Identity, saved.Owner.UID, saved.Owner.GID)
 	switch {
 	case g.IsDraining():
 		return nil, errcode.Unavailable.Errorf(
 			"host %s is draining and takes no new mounts: use another, or run `tine host resume`", g.HostName)
-	case !c.Identity.IsRoot() && (saved.Owner.UID != c.Identity.UID || !c.Identity.IsMember(saved.Owner.GID)):
-		return nil, errcode.PermissionDenied.Errorf(
-			"only root may mount for another user or group, but uid %d asked for %d:%d",
-			c.Identity.UID, saved.Owner.UID, saved.Owner.GID)
-	case saved.Owner.UID == math.MaxUint32 || saved.Owner.GID == math.MaxUint32:
-		return nil, errcode.InvalidArgument.Errorf("%d is not a valid uid or gid", uint32(math.MaxUint32))
+	case ownerErr != nil:
+		return nil, ownerErr
 	case options.GetMaxBytes() > uint64(g.MaxLayerBytes):
 		return nil, errcode.LimitExceeded.Errorf("max_bytes is %d; this host's limit is %d",
 			options.GetMaxBytes(), g.MaxLayerBytes)
-	case saved.Autosave != 0 && saved.Autosave < minAutosaveInterval:
-		return nil, errcode.InvalidArgument.Errorf("the autosave interval is %s; the minimum is %s",
-			saved.Autosave, minAutosaveInterval)
+	}
+	if err := checkAutosave(saved.Autosave); err != nil {
+		return nil, err
 	}
 	// This precedes the mount, so a socket inside it follows no symlink of the snapshot.
 	if path := options.GetControlSocket(); path != "" {
@@ -229,10 +178,17 @@ func (g *Manager) newRecord(c *call.Call, options *tinev1.MountOptions) (*record
 	return saved, nil
 }
 
-func (g *Manager) runOpening(ctx context.Context, c *call.Call, o *opening, request openRequest) (*Mount, error) {
+// run takes the lease and builds the mount. If o has a reconciler by then, run returns with its stepLock held.
+func (o *opening) run(callerCtx context.Context, c *call.Call, request openRequest) (*Mount, error) {
+	g := o.manager
+	// A host that cannot copy the staged packs must fail before it fences. Only newer packs follow the lease.
+	if err := g.Catalog.RecopyStagedPacks(callerCtx, c, request.contestedHead); err != nil {
+		return nil, err
+	}
 	// Only a flush of staged packs extends the timeout of these steps. The replays after them have their own.
-	callerCtx := ctx
-	if _, hasDeadline := ctx.Deadline(); !hasDeadline {
+	ctx := callerCtx
+	_, hasDeadline := ctx.Deadline()
+	if !hasDeadline {
 		var cancel context.CancelFunc
 		ctx, cancel = c.WithIdleTimeout(ctx)
 		defer cancel()
@@ -241,147 +197,119 @@ func (g *Manager) runOpening(ctx context.Context, c *call.Call, o *opening, requ
 		return nil, err
 	}
 	o.timer.endStep("path")
-	if err := c.Request.RecordIntent(); err != nil {
+	if err := o.recordRequest(ctx, c, request.name); err != nil {
 		return nil, err
 	}
 	o.timer.endStep("intent")
 	failpoint.Reach("mount-before-lease")
-	held, err := g.takeLeaseWhenStored(ctx, c, o, request)
-	for _, hasDeadline := callerCtx.Deadline(); !hasDeadline && callerCtx.Err() == nil; {
+	err := o.takeLease(ctx, c, request)
+	for !hasDeadline && callerCtx.Err() == nil {
 		deadline, isExtended := errcode.FindExtendedDeadline(err, c.IdleTimeout)
 		if !isExtended {
 			break
 		}
 		extendedCtx, cancel := context.WithDeadline(callerCtx, deadline)
-		held, err = g.takeLeaseWhenStored(extendedCtx, c, o, request)
+		err = o.takeLease(extendedCtx, c, request)
 		cancel()
 	}
 	if started, isStarted := errors.AsType[*lease.RunStartedError](err); isStarted {
 		return nil, cmp.Or(checkOwnableHead(o.record, started.Head), err)
-	}
-	if err != nil {
+	} else if err != nil {
 		return nil, err
 	}
+	o.hasLease = true
 	o.timer.endStep("lease")
 	failpoint.Reach("mount-after-lease")
-	// The lease is committed, so finishing is cheaper than undoing, whether or not the caller still waits.
-	ctx = context.WithoutCancel(ctx)
-	o.hasFenced = held.GetState().HasFenced
+	o.hasFenced = o.lease.GetState().HasFenced
 	if request.takeover != "" || o.hasFenced {
 		c.MayHaveCommitted = true // No undo gives the lease back to a holder that it has fenced.
 	}
-	state := held.GetState()
-	o.undo = append(o.undo, func() error { return g.undoLease(ctx, c, o, held) })
-	if state.Head == nil {
-		return nil, errcode.NotFound.Errorf("workspace %q has no checkpoint: import into it first", state.Name)
-	}
-	if err := checkOwnableHead(o.record, state.Head); err != nil {
-		return nil, err
-	}
-	o.record.ID = held.GetMountID()
-	o.record.Epoch = state.Epoch
-	o.record.Base.Checkpoint = state.Head
-	o.record.IsReadOnly = state.Phase == lease.Pinned
-	o.record.ExcludePatterns = state.Options.GetExcludePatterns()
-	if o.target == nil {
-		if err := g.claimGeneratedTarget(o, state.Name); err != nil {
-			return nil, err
+	if err := g.Catalog.CopyStagedPacks(callerCtx, c, o.lease.GetState().Head, o.lease.TakeNeededPacks()); err != nil {
+		if o.origin == newWorkspace && callerCtx.Err() != nil {
+			o.origin = interruptedWorkspace
 		}
-	}
-	if err := g.chooseJobPath(o.record, request.options); err != nil {
 		return nil, err
 	}
-	o.record.Restore, err = g.planReplays(ctx, c, state)
-	if err != nil {
-		return nil, err
-	}
-	return g.attachNewMount(ctx, c, o, held)
+	// The lease is committed, so finishing is cheaper than undoing, whether or not the caller still waits.
+	return o.build(context.WithoutCancel(ctx), c)
 }
 
-func (g *Manager) takeLeaseWhenStored(
-	ctx context.Context, c *call.Call, o *opening, request openRequest,
-) (held checkpoint.Lease, err error) {
-	err = g.Catalog.RetryUntilStored(ctx, c, request.ref, func() (err error) {
-		held, o.origin, err = request.takeLease(ctx)
+// recordRequest writes the record in the stage record.Requested, and makes it durable with the call's intent.
+func (o *opening) recordRequest(ctx context.Context, c *call.Call, workspaceName string) error {
+	g := o.manager
+	if err := g.Leases.WaitForSession(ctx); err != nil {
 		return err
-	})
-	return held, err
+	}
+	requested := *o.record
+	requested.RequestedName = workspaceName
+	var err error
+	requested.Options, err = proto.Marshal(o.options)
+	if err != nil {
+		return err
+	}
+	request, err := g.Records.CreateMount(&requested)
+	if err != nil {
+		return err
+	}
+	o.record.ID = requested.ID
+	o.lease = g.Leases.NewLease(requested.ID)
+	o.reconciler = g.addReconciler(requested.ID,
+		reconcilerState{stage: record.Requested, record: &requested, lease: o.lease})
+	flushNote, err := g.Notes.PutNote(requested.ID, request)
+	if err != nil { // It may be too large for the log.
+		return errors.Join(c.Request.RecordIntent(), g.Records.FlushMount(requested.ID))
+	}
+	return errors.Join(c.Request.RecordIntent(), flushNote()) // The first flush covers the second.
 }
 
-// undoLease returns errcode.OutcomeUnknown if a new workspace may remain. A repetition of the fork then mounts that.
-func (g *Manager) undoLease(ctx context.Context, c *call.Call, o *opening, held checkpoint.Lease) error {
-	if o.hasFailedActivation && o.origin == newWorkspace {
-		g.abandonFork(ctx, c, o.record.OwnerProcess, held)
-		return nil
+// flushRecord makes the record of a new mount durable, which ends the need for its note.
+func (g *Manager) flushRecord(mountID string) error {
+	if err := g.Records.FlushMount(mountID); err != nil {
+		return err
 	}
-	g.dropForkDeletion(o.record.OwnerProcess, held.GetMountID())
-	if o.origin != newWorkspace {
-		held.Release(ctx)
-		return nil
-	}
-	state := held.GetState()
-	response, err := call.Control(ctx, c, held.ReleaseDiscarded, &controlv1.ReleaseRequest{
-		DiscardedWorkspaceId: state.WorkspaceID, DeleteWorkspace: true,
-	})
-	if err != nil {
-		if owner := o.record.OwnerProcess; owner != nil {
-			g.addDeletion(held, newForkDeletion(held.GetMountID(), c.RequestID, owner))
-		}
-		g.releaseRemoved(ctx, held)
-		return errcode.OutcomeUnknown.Errorf("delete workspace %q: %w", state.Name, err)
-	} else if !response.GetIsWorkspaceDeleted() {
-		return errcode.OutcomeUnknown.Errorf("workspace %q stays: it is protected, or the lease was lost", state.Name)
-	}
+	_ = g.Notes.DeleteNote(mountID) // The next start deletes a note that stays.
 	return nil
 }
 
-func (g *Manager) attachNewMount(ctx context.Context, c *call.Call, o *opening, held checkpoint.Lease) (*Mount, error) {
-	m, err := g.newMount(o.record, held)
-	if err != nil {
-		return nil, err
-	}
-	m.isOpening.Store(true)
-	m.savedHead.Checkpoint = o.record.Base
-	o.undo = append(o.undo, m.abandon, m.undoLayerAndRecord)
-	g.ObserveMount(*m.base, o.origin == newWorkspace)
-	g.StartJob(profile.Job{
-		Root: *m.base, UID: o.record.Owner.UID, GID: o.record.Owner.GID, Tag: m.getReadTag(),
-		WorkspaceID: held.GetState().WorkspaceID, PrefetchPaths: o.prefetchPaths,
-	}, m.lifetime.Done())
-	finishCreation, err := m.beginCreation(ctx, o)
-	if err != nil {
-		return nil, err
-	}
-	if err := m.activateNewMount(ctx, c, o); err != nil {
-		return nil, err
-	}
-	if err := g.attachGate.enter(); err != nil {
-		return nil, err
-	}
-	defer g.attachGate.leave()
-	if err := m.attachNewMount(ctx, o.target, finishCreation); err != nil {
-		return nil, err
-	}
-	failpoint.Reach("mount-after-overlay")
-	if err := m.startServices(); err != nil {
-		return nil, err
-	}
-	g.dropForkDeletion(o.record.OwnerProcess, o.record.ID) // The mount's record has the owner, and is durable.
-	g.mounts.add(m, true)
-	m.attachGitToNewMount()
-	_ = m.enforce() // The grace window may have closed during the flush. The enforcer retries a failure.
-	o.timer.endStep("attach")
-	return m, nil
+func (o *opening) takeLease(ctx context.Context, c *call.Call, request openRequest) error {
+	return o.manager.Catalog.RetryUntilStored(ctx, c, request.ref, func() (err error) {
+		o.origin, err = request.takeLease(ctx, o.lease)
+		return err
+	})
 }
 
-// undoLayerAndRecord is remove for a mount that no caller has seen.
-func (m *Mount) undoLayerAndRecord() error {
-	err := m.commitStage(record.Removed, lifecycle.Remove)
-	var layerErr error
-	if m.layer != nil {
-		layerErr = m.layer.Destroy()
+// fail undoes a run that has failed with cause, and returns the call's error.
+func (o *opening) fail(ctx context.Context, c *call.Call, cause error) error {
+	r := o.reconciler
+	if r == nil {
+		_ = o.undoSteps(ctx) // There is no layer.
+		return cause
 	}
-	m.manager.removePlaceholder(m.placeholder)
-	m.manager.deleteRecord(m.record.ID, layerErr)
-	return err
+	stage := record.Removed
+	if o.origin == newWorkspace {
+		stage = record.Deleting
+	} else if o.origin == interruptedWorkspace || !o.hasLease && o.manager.Leases.GetClaim(r.id) == lease.Claimed {
+		stage = record.Abandoned
+	}
+	// The record must be whole in its last stage. If this fails, a restart finds the note, and abandons its request.
+	_ = o.manager.flushRecord(r.id)
+	o.lease.MarkFailed()
+	r.update(func(state *reconcilerState) { state.close = o.undoSteps })
+	r.commitUnusedEnd(stage)
+	r.unlock()
+	return r.finishFailure(ctx, c, cause)
+}
+
+// finishFailure reconciles a mount that has ended because of cause. It returns cause, as an errcode.OutcomeUnknown if a
+// workspace that was to be deleted may remain.
+func (r *reconciler) finishFailure(ctx context.Context, c *call.Call, cause error) error {
+	isDeleting := r.getState().stage == record.Deleting
+	switch err := r.reconcile(ctx, c, isDeleting); {
+	case !isDeleting || r.getState().isWorkspaceDeleted:
+		return cause
+	case err != nil:
+		return errcode.OutcomeUnknown.Errorf("%w; its workspace is deleted later: %s", cause, err.Error())
+	default:
+		return errcode.OutcomeUnknown.Errorf("%w; its workspace stays: it is protected, or the lease was lost", cause)
+	}
 }

@@ -3,13 +3,16 @@ package mount
 import (
 	"os"
 	"os/exec"
+	"slices"
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"github.com/nuvola-labs/tine/api/controlv1"
 	"github.com/nuvola-labs/tine/api/tinev1"
-	"github.com/nuvola-labs/tine/internal/errcode"
+	"github.com/nuvola-labs/tine/internal/base/errcode"
 )
 
 // runFork forks "main" with name as the request id and the workspace's name, while failingStep fails.
@@ -54,6 +57,22 @@ func TestFailedRepetitionDeletesTheWorkspaceOfALostReply(t *testing.T) {
 	f.CheckStore = func() error { return errcode.FailedPrecondition.Errorf("%w", errInjected) }
 	require.Equal(t, errcode.FailedPrecondition, f.runFork("before-lease", "", 0))
 	require.False(t, f.hasWorkspace("before-lease"))
+}
+
+func TestRepetitionOverATokensLimitDeletesTheWorkspaceOfALostReply(t *testing.T) {
+	t.Parallel()
+	f := startFixture(t)
+	f.faults.cause = errcode.NoSpace
+	require.Equal(t, errcode.OutcomeUnknown, f.runFork("job", "ForkReply#1", 0))
+	// Only after the limit of a host does the gateway repeat the fork on another.
+	for _, limitText := range []string{errcode.MountLimitText, "the token has its limit of"} {
+		f.CheckStore = func() error { return errcode.LimitExceeded.Errorf("%s 1 mounts", limitText) }
+		c := f.newCall("job")
+		c.Grant = &controlv1.Grant{WritePatterns: []string{"*"}}
+		_, err := f.Fork(t.Context(), c, &tinev1.ForkRequest{RequestId: "job", Ref: "main", Name: "job"}, nil)
+		require.ErrorIs(t, err, errcode.LimitExceeded)
+		require.Equal(t, limitText == errcode.MountLimitText, f.hasWorkspace("job"), limitText)
+	}
 }
 
 func TestFailedRepetitionKeepsAWorkspaceThatHasHadAMount(t *testing.T) {
@@ -114,47 +133,39 @@ func TestRepeatedForkThatCannotBeMountedGetsAFinalError(t *testing.T) {
 func TestFailedRepetitionAfterARestartDeletesTheWorkspaceOfALostReply(t *testing.T) {
 	t.Parallel()
 	f := startFixture(t)
-	f.faults.cause = errcode.FailedPrecondition
 	require.Equal(t, errcode.OutcomeUnknown, f.runFork("job", "ForkReply#1", 0))
-	f.abandonedForks.remove("job", f.abandonedForks.get("job")) // A restart loses this entry.
+	f.restartWorker()
+	f.faults.cause = errcode.FailedPrecondition
 	require.Equal(t, errcode.FailedPrecondition, f.runFork("job", "Mount#1", 0))
 	require.False(t, f.hasWorkspace("job"), "the failed fork left its workspace")
 
 	require.Equal(t, errcode.OutcomeUnknown, f.runFork("before-lease", "ForkReply#1", 0))
-	f.abandonedForks.remove("before-lease", f.abandonedForks.get("before-lease"))
+	f.restartWorker()
 	f.CheckStore = func() error { return errcode.FailedPrecondition.Errorf("%w", errInjected) }
 	require.Equal(t, errcode.FailedPrecondition, f.runFork("before-lease", "", 0))
 	require.False(t, f.hasWorkspace("before-lease"), "the failed fork left its workspace")
 }
 
-func TestForkSucceedsOnlyOnceItsMountIsActivated(t *testing.T) {
+func TestForkIsOneCommitAfterItsRequestIsDurable(t *testing.T) {
 	t.Parallel()
 	f := startFixture(t)
-	for _, step := range []string{"Activate#1", "ActivateReply#1"} {
-		require.Equal(t, errcode.OutcomeUnknown, f.runFork("job", step, 0))
-		f.checkNothingIsLeft("job")
-	}
-	require.Empty(t, f.runFork("job", "", 0))
-	require.Empty(t, f.runFork("job", "Activate#1", 0), "the repetition of a successful fork needs the catalog")
-
-	// A worker that dies before the activation leaves this file.
-	require.NoError(t, os.WriteFile(f.getProvisionalPath(f.mounts.list()[0].record.ID), nil, 0o600))
-	require.Equal(t, errcode.OutcomeUnknown, f.runFork("job", "Activate#1", 0))
-	require.Empty(t, f.runFork("job", "", 0))
+	f.faults.start("")
+	f.forkWithWork("job")
+	steps := f.faults.stop()
+	require.Equal(t, []string{"SaveMount#1", "FlushRequest#1", "Fork#1", "ForkReply#1"}, steps[:4])
+	require.Equal(t, []string{"ForkReply#1"},
+		slices.DeleteFunc(steps, func(step string) bool { return !strings.Contains(step, "Reply") }))
 }
 
-func TestOwnerExitDeletesTheWorkspaceOfAFailedActivation(t *testing.T) {
+func TestOwnerExitKeepsTheWorkspaceThatARepetitionHasTaken(t *testing.T) {
 	t.Parallel()
 	f := startFixture(t)
-	owner := exec.CommandContext(t.Context(), "sleep", "infinity")
-	require.NoError(t, owner.Start())
+	processID, kill := f.startOwner()
 	for _, name := range []string{"abandoned", "repeated"} {
-		require.Equal(t, errcode.OutcomeUnknown, f.runFork(name, "Activate#1", owner.Process.Pid))
+		require.Equal(t, errcode.OutcomeUnknown, f.runFork(name, "ForkReply#1", processID))
 	}
 	require.Empty(t, f.runFork("repeated", "", os.Getpid()))
-
-	assert.NoError(t, owner.Process.Kill())
-	assert.Error(t, owner.Wait())
+	kill()
 	f.waitForReaper()
 	require.False(t, f.hasWorkspace("abandoned"))
 	require.True(t, f.hasWorkspace("repeated"))

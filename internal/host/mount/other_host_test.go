@@ -5,9 +5,10 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/nuvola-labs/tine/internal/errcode"
-	"github.com/nuvola-labs/tine/internal/knownbug"
-	"github.com/nuvola-labs/tine/internal/requestlog"
+	"github.com/nuvola-labs/tine/api/tinev1"
+	"github.com/nuvola-labs/tine/internal/base/errcode"
+	"github.com/nuvola-labs/tine/internal/host/checkpoint"
+	"github.com/nuvola-labs/tine/internal/host/requestlog"
 )
 
 // unmountAndForget runs `unmount --checkpoint` of a new fork "job" with the request id "save", and then replaces the
@@ -48,10 +49,10 @@ func TestUnmountRepeatedOnItsOwnMountNeedsNoRequestLog(t *testing.T) {
 
 func TestUnmountRepeatedOnAHostWithoutTheMountGivesItsCheckpoint(t *testing.T) {
 	t.Parallel()
-	if knownbug.ExpectFailure(t, "other-host-denies-committed-call", "the repetition denies the checkpoint") {
-		return
-	}
 	f := startFixture(t)
 	f.unmountAndForget()
-	require.NoError(t, runUnmount(true)(f, f.newCall("save"), "job"), "the repetition denies the checkpoint")
+	request := &tinev1.UnmountRequest{RequestId: "save", Mount: "job", Checkpoint: true}
+	result, err := f.Unmount(t.Context(), f.newCall("save"), request)
+	require.NoError(t, err)
+	require.Equal(t, "job@1", checkpoint.FormatRef(result.Checkpoint))
 }

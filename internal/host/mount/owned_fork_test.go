@@ -8,9 +8,7 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
-	"github.com/nuvola-labs/tine/internal/caller"
-	"github.com/nuvola-labs/tine/internal/errcode"
-	"github.com/nuvola-labs/tine/internal/lease"
+	"github.com/nuvola-labs/tine/internal/base/errcode"
 )
 
 func (f *fixture) startOwner() (processID int, kill func()) {
@@ -29,12 +27,13 @@ func TestOwnedForkWithALostReplyNeedsOnlyItsRecord(t *testing.T) {
 	f := startFixture(t)
 	processID, kill := f.startOwner()
 	require.Equal(t, errcode.OutcomeUnknown, f.runFork("job", "ForkReply#1", processID))
-	f.abandonedForks.remove("job", f.abandonedForks.get("job")) // A restart loses this entry.
-	require.Len(t, f.Records.ListDeletions(), 1)
+	f.waitForCleanup()
+	f.restartWorker()
 	f.waitForReaper()
 	require.True(t, f.hasWorkspace("job"))
 	kill()
-	f.waitUntil("the deletion", func() bool { return !f.hasWorkspace("job") && len(f.Records.ListDeletions()) == 0 })
+	f.checkNothingIsLeft("job")
+	require.False(t, f.hasWorkspace("job"))
 }
 
 func TestRepeatedOwnedForkTakesTheLeaseOfALostReply(t *testing.T) {
@@ -47,26 +46,22 @@ func TestRepeatedOwnedForkTakesTheLeaseOfALostReply(t *testing.T) {
 	kill()
 	f.waitForReaper()
 	require.True(t, f.hasWorkspace("job"))
-	f.waitUntil("no pending deletion", func() bool { return len(f.Records.ListDeletions()) == 0 })
+	f.checkNothingIsLeft("job")
 }
 
 func TestInterruptedOwnedForkDeletesNoSavedWork(t *testing.T) {
 	t.Parallel()
 	f := startFixture(t)
-	f.forkWithWork("job")
+	require.Empty(t, f.runFork("job", "", 0))
+	f.writeWork(f.getPath("job"), "work")
 	require.NoError(t, runUnmount(true)(f, f.newCall("unmount"), "job"))
 	f.waitForCleanup()
-	// This is a repetition that has stopped between its lease and its check of the head.
-	held, err := f.takeOver("job", false)
-	require.NoError(t, err)
+	// This repetition stops between its lease and its check of the head.
 	processID, kill := f.startOwner()
-	owner, err := caller.FindProcess(processID, uint64(processID))
-	require.NoError(t, err)
+	require.Equal(t, errcode.OutcomeUnknown, f.runFork("job", "AcquireReply#1", processID))
 	kill()
-	require.Equal(t, lease.Held, held.GetState().Phase)
-	f.addDeletion(held, newForkDeletion(held.GetMountID(), "fork", &owner))
-	f.waitForReaper()
+	f.checkNothingIsLeft("job")
 	require.Equal(t, "work", f.readHead("job"))
-	_, err = f.takeOver("job", false)
+	_, err := f.takeOver("job", false)
 	require.NoError(t, err)
 }

@@ -5,20 +5,19 @@ import (
 	"os"
 	"time"
 
-	"github.com/nuvola-labs/tine/api/controlv1"
-	"github.com/nuvola-labs/tine/internal/gitrepo/gitmount"
-	"github.com/nuvola-labs/tine/internal/host/checkpoint"
+	"github.com/nuvola-labs/tine/internal/base/readstat"
+	"github.com/nuvola-labs/tine/internal/format/tree"
+	"github.com/nuvola-labs/tine/internal/git/gitmount"
+	"github.com/nuvola-labs/tine/internal/host/layer"
 	"github.com/nuvola-labs/tine/internal/host/record"
-	"github.com/nuvola-labs/tine/internal/layer"
-	"github.com/nuvola-labs/tine/internal/lease"
-	"github.com/nuvola-labs/tine/internal/readstat"
-	"github.com/nuvola-labs/tine/internal/restore/view"
-	"github.com/nuvola-labs/tine/internal/tree"
+	"github.com/nuvola-labs/tine/internal/host/restore"
+	"github.com/nuvola-labs/tine/internal/host/restore/view"
 )
 
 // Layer is the part of a layer.Layer that a mount uses.
 type Layer interface {
 	gitmount.ChangeLog
+	restore.Layer
 
 	Mount(ctx context.Context, lower layer.Lower, target *os.File, readOnly bool) error
 	IsMounted() bool
@@ -32,36 +31,32 @@ type Layer interface {
 	HasFailedOverlay() bool
 	OpenRoot() (*os.File, error)
 	OpenAttachedRoot() (*os.File, error)
+	UseRoot(use func(root int))
 
 	SetDeadline(sinceBoot time.Duration)
 	SetReadOnly(ctx context.Context) error
 	SetWritable(ctx context.Context) error
 	IsReadOnly() (bool, error)
-	EstimateReadOnlyDuration() time.Duration
+	EstimateReadOnlyDuration() (total, walk time.Duration)
+	HasUnflaggedFiles() bool
 
 	SetPolicy(policy layer.CapturePolicy)
 	Capture(ctx context.Context, options layer.CaptureOptions) (*layer.Capture, error)
 	Reset()
 	FindBaseFiles(ctx context.Context, basePaths []string) ([]string, error)
-	HasWriter(path string) (bool, error)
-	HasJobFlag(path string) (bool, error)
 	HasUpperEntry(path string) (bool, error)
-	ListUpper(path string) ([]string, error)
-	ProtectUpperEntries(path string, merged *os.File) (release func() error, err error)
-	ClearUpperProtection(path string, merged *os.File) error
-	SealAfterUnlink(path string, unlink func() error) error
-	SetResidueMarker(path string) error
-	HasResidueMarker(path string) (bool, error)
-	Sync(attempt uint64) error
+	ListChangedPaths(ctx context.Context, options layer.ChangedPathsOptions) (layer.ChangedPaths, error)
 	SyncCapture(captured *layer.Capture, attempt uint64) error
 	SyncedAttempt() uint64
+	EndVolatility() error
+	RecordStop()
 	SetLastCapture(parentSequence, nonce uint64) error
 	GetLastCapture() (parentSequence, nonce uint64)
 
 	CheckVolume() error
+	GetSuspectName() string
+	ClearSuspectName() error
 	IsLimitedByQuota() bool
-	WithExtraSpace(extraBytes, extraInodes int64, run func() error) error
-	GetFreeSpace() (byteCount, inodeCount int64, err error)
 	UsedBytes() (int64, error)
 	CountCopyUps(ctx context.Context) (layer.CopyUps, error)
 	Close()
@@ -73,7 +68,7 @@ type Layers interface {
 	Create(ctx context.Context, id string, options layer.CreateOptions) (Layer, error)
 	Open(ctx context.Context, id string) (Layer, error)
 	List() ([]string, error)
-	DetachOverlay(id, path string, beforeDetach func()) error
+	DetachOverlay(id, path string, beforeDetach func(overlayDevice uint64)) error
 	DeleteImage(id string) error
 	CommitDeletions() error
 
@@ -103,53 +98,28 @@ func (l managedLayers) Open(ctx context.Context, id string) (Layer, error) {
 	return l.Manager.Open(ctx, id)
 }
 
-// Leases is the part of a lease.Keeper that mounts use.
-type Leases interface {
-	Fork(ctx context.Context, request *controlv1.ForkRequest) (held checkpoint.Lease, isReplayed bool, err error)
-	Acquire(ctx context.Context, request *controlv1.AcquireRequest) (checkpoint.Lease, error)
-	Pin(ctx context.Context, ref string) (checkpoint.Lease, error)
-	Adopt(mountID string, state lease.State, syncedAttempt uint64) checkpoint.Lease
-	GetStatus() lease.Status
-}
-
-type keptLeases struct{ *lease.Keeper }
-
-// NewLeases adapts keeper to Leases.
-func NewLeases(keeper *lease.Keeper) Leases { return keptLeases{keeper} }
-
-func (k keptLeases) Fork(ctx context.Context, request *controlv1.ForkRequest) (checkpoint.Lease, bool, error) {
-	return k.Keeper.Fork(ctx, request)
-}
-
-func (k keptLeases) Acquire(ctx context.Context, request *controlv1.AcquireRequest) (checkpoint.Lease, error) {
-	return k.Keeper.Acquire(ctx, request)
-}
-
-func (k keptLeases) Pin(ctx context.Context, ref string) (checkpoint.Lease, error) {
-	return k.Keeper.Pin(ctx, ref)
-}
-
-func (k keptLeases) Adopt(mountID string, state lease.State, syncedAttempt uint64) checkpoint.Lease {
-	return k.Keeper.Adopt(mountID, state, syncedAttempt)
-}
-
 // Records is the part of a record.Store that mounts use.
 type Records interface {
 	ListMounts() (map[string]record.Stage, error)
 	LoadMount(id string) (*record.Mount, record.Head, error)
-	CreateMount(mount *record.Mount) (flush func() error, err error)
+	CreateMount(mount *record.Mount) (request []byte, err error)
+	OpenMount(mount *record.Mount) error
+	FlushMount(id string) error
+	RestoreRequest(id string, request []byte) error
 	SaveMount(mount *record.Mount) error
+	MarkMounted(id string) error
 	SaveHead(id string, head record.Head) error
 	SetStage(id string, stage record.Stage) error
 	DeleteMount(id string) error
 	GetViews() view.Store
 	GetWorktreeDirectory() string
-	SaveDeletion(deletion record.Deletion) error
-	ListDeletions() []record.Deletion
-	DropDeletion(mountID string) error
-	SaveTombstone(mountID string) error
-	ListTombstones() (mountIDs []string)
-	DropTombstone(mountID string) error
+}
+
+// Notes is the part of a requestlog.Log that has a copy of each request whose record is not flushed.
+type Notes interface {
+	PutNote(mountID string, request []byte) (flush func() error, err error)
+	DeleteNote(mountID string) error
+	ListNotes() (map[string][]byte, error)
 }
 
 // Lower is the part of a lowerfs.Filesystem that mounts use.

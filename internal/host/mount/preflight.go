@@ -1,6 +1,7 @@
 package mount
 
 import (
+	"cmp"
 	"context"
 	"crypto/rand"
 	"errors"
@@ -9,12 +10,12 @@ import (
 	"strings"
 
 	"github.com/nuvola-labs/tine/api/controlv1"
-	"github.com/nuvola-labs/tine/internal/catalog"
-	"github.com/nuvola-labs/tine/internal/errcode"
+	"github.com/nuvola-labs/tine/internal/base/errcode"
+	"github.com/nuvola-labs/tine/internal/format/tree"
 	"github.com/nuvola-labs/tine/internal/host/call"
+	"github.com/nuvola-labs/tine/internal/host/layer"
 	"github.com/nuvola-labs/tine/internal/host/record"
-	"github.com/nuvola-labs/tine/internal/layer"
-	"github.com/nuvola-labs/tine/internal/tree"
+	"github.com/nuvola-labs/tine/internal/protocol/limits"
 )
 
 // checkLocalSteps claims the mount's path, and tries what else can fail on this host, before any lease is taken.
@@ -22,10 +23,10 @@ func (g *Manager) checkLocalSteps(ctx context.Context, c *call.Call, o *opening,
 	var err error
 	if request.path != "" {
 		err = g.claimTarget(o, request.path)
-	} else if request.takeover != "" {
-		err = catalog.CheckName(request.takeover)
+	} else if name := cmp.Or(request.takeover, request.placedFork); name != "" {
+		err = limits.CheckName(name)
 		if err == nil {
-			err = g.claimGeneratedTarget(o, request.takeover)
+			err = g.claimGeneratedTarget(o, name)
 		}
 	}
 	if err != nil {
@@ -99,11 +100,13 @@ func (g *Manager) tryLayer(ctx context.Context, saved *record.Mount) error {
 	if err := g.Records.SetStage(id, record.Removed); err != nil {
 		return err
 	}
+	r := g.addReconciler(id, reconcilerState{stage: record.Removed})
+	defer r.start(0)
+	defer r.unlock()
 	created, err := g.Layers.Create(ctx, id, layer.CreateOptions{MaxBytes: saved.MaxBytes, RootMode: 0o700})
-	if err != nil {
-		g.deleteRecord(id, nil)
-		return err
+	if err == nil && created.Destroy() != nil {
+		created.Close()
+		r.update(func(state *reconcilerState) { state.hasLayer = true })
 	}
-	g.deleteRecord(id, created.Destroy())
-	return nil
+	return err
 }

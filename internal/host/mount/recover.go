@@ -6,28 +6,28 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"strings"
 
 	"golang.org/x/sync/errgroup"
 
-	"github.com/nuvola-labs/tine/internal/errcode"
+	"github.com/nuvola-labs/tine/internal/base/errcode"
+	"github.com/nuvola-labs/tine/internal/host/lease"
 	"github.com/nuvola-labs/tine/internal/host/mount/lifecycle"
 	"github.com/nuvola-labs/tine/internal/host/mount/placeholder"
 	"github.com/nuvola-labs/tine/internal/host/record"
-	"github.com/nuvola-labs/tine/internal/lease"
 )
 
-const maxConcurrentRecoveries = 16
+// maxConcurrentRecoveries is high because each mount with an open file needs a scan of all processes to turn read-only,
+// and only concurrent switches share one.
+const maxConcurrentRecoveries = 256
 
 var (
 	errNoRecord = errors.New("its layer has no record, so the data directory may be an older copy")
 	errNoLayer  = errors.New("its layer is missing")
 )
 
-// recovered is what an earlier worker left of one mount.
+// recovered is what an earlier worker left of one mount in the kernel.
 type recovered struct {
-	id string
-	// stage is empty for a layer with no record.
-	stage        record.Stage
 	placeholders placeholder.Candidates
 	// isOverlayDead is true if the overlay's lower filesystem belonged to an earlier supervisor.
 	isOverlayDead bool
@@ -36,11 +36,14 @@ type recovered struct {
 // Recover rebuilds the mounts of earlier workers from their records. It needs no control service.
 // It then enforces the grace deadline until the manager's lifetime ends.
 func (g *Manager) Recover(ctx context.Context) error {
+	if err := g.restoreRequests(); err != nil { // A host must start on a disk that takes no write.
+		g.Logger.Error("cannot restore the record of a requested mount, whose pins may stay", "error", err)
+	}
 	stages, err := g.Records.ListMounts()
 	if err != nil {
 		return err
 	}
-	g.Layers.Prune(func(id string) bool { return stages[id] != "" })
+	g.Layers.Prune(func(id string) bool { return stages[id] != "" && stages[id] != record.Requested })
 	layerIDs, layerErr := g.Layers.List()
 	placeholders, placeholderErr := placeholder.List()
 	if err := errors.Join(layerErr, placeholderErr, g.recoverStopMarkers()); err != nil {
@@ -49,29 +52,30 @@ func (g *Manager) Recover(ctx context.Context) error {
 	for _, id := range layerIDs {
 		if _, hasRecord := stages[id]; !hasRecord {
 			stages[id] = ""
+		} else if stages[id] == record.Requested {
+			stages[id] = record.Opening // The record has lost its base, so the layer is kept.
 		}
 	}
+	g.recoverLegacyMarkers(stages)
 	_, sealedErr := os.Stat(g.SealedPath)
 	var group errgroup.Group
 	group.SetLimit(maxConcurrentRecoveries)
 	for id, stage := range stages {
 		group.Go(func() error {
-			found := recovered{id: id, stage: stage, placeholders: placeholders[id], isOverlayDead: sealedErr != nil}
-			if err := g.recoverMount(ctx, found); err != nil {
-				g.keepUnrecovered(ctx, found, err)
-			}
+			r := g.addReconciler(id, reconcilerState{stage: stage})
+			defer r.unlock()
+			r.recover(ctx, recovered{placeholders: placeholders[id], isOverlayDead: sealedErr != nil})
 			return nil
 		})
 	}
-	_ = group.Wait() // The goroutines report their own errors.
-	g.recoverDeletions()
-	g.recoverTombstones()
+	_ = group.Wait()                                             // The goroutines report their own errors.
 	mountDirectory, _ := filepath.EvalSymlinks(g.MountDirectory) // No parent is empty.
-	g.removeOrphans(func(path string) bool { return filepath.Dir(path) == mountDirectory })
+	g.removeOrphans(func(path string) bool { return strings.HasPrefix(path, mountDirectory+"/") })
+	g.removeReleasedDirectories()
 	if err := os.WriteFile(g.SealedPath, nil, 0o600); err != nil {
 		return err
 	}
-	g.removeAnchors(func(id string) bool { return stages[id] == record.Mounted && g.mounts.findByID(id) != nil })
+	g.mounts.jobPaths.RemoveAnchors(func(id string) bool { return stages[id].HasPath() })
 	// A worker that dies soon after every start never runs the enforcer.
 	g.updateSwitchEstimate()
 	g.updateGraceWindow()
@@ -86,9 +90,46 @@ func (g *Manager) Recover(ctx context.Context) error {
 	g.background.Go(func() { g.runEnforcer(g.lifetime) })
 	g.background.Go(func() { g.runSwitchEstimator(g.lifetime) })
 	g.background.Go(func() { g.runHeadSaver(g.lifetime) })
-	g.background.Go(func() { g.runRecoveryRetries(g.lifetime) })
-	g.background.Go(func() { g.runReaper(g.lifetime) })
+	g.background.Go(func() { g.runSweeps(g.lifetime) })
 	return nil
+}
+
+// restoreRequests gives each note its record.
+func (g *Manager) restoreRequests() error {
+	notes, err := g.Notes.ListNotes()
+	for id, request := range notes {
+		restoreErr := g.Records.RestoreRequest(id, request)
+		if restoreErr == nil {
+			restoreErr = g.Notes.DeleteNote(id)
+		}
+		err = errors.Join(err, restoreErr)
+	}
+	return err
+}
+
+// recoverLegacyMarkers applies the files with which release 0.3.0 marked a mount that no call had returned.
+func (g *Manager) recoverLegacyMarkers(stages map[string]record.Stage) {
+	for id, stage := range stages {
+		for _, prefix := range []string{"provisional-", "pending-socket-"} {
+			if os.Remove(filepath.Join(filepath.Dir(g.SealedPath), prefix+id)) == nil && stage == record.Mounted {
+				stages[id] = record.Opening
+			}
+		}
+	}
+}
+
+// removeReleasedDirectories removes the generated paths that a crash has left after the commit of an unmount or a
+// removal. A caller's path stays, since it may have been released and created again.
+func (g *Manager) removeReleasedDirectories() {
+	for _, value := range g.reconcilers.Range {
+		state := value.(*reconciler).getState()
+		if state.stage.HasPath() || !state.record.HasBase() || !state.record.IsPathGenerated {
+			continue
+		}
+		if g.mounts.reserve(state.record.Path, g.MaxMountCount) == nil {
+			_ = g.releaseTarget(&record.Mount{Path: state.record.Path, IsPathGenerated: true}) // It is usually gone.
+		}
+	}
 }
 
 // resume follows recoverMount, and releases the operationLock with which that has kept calls away.
@@ -100,34 +141,83 @@ func (m *Mount) resume() {
 	}
 	_ = m.enforce() // The enforcer retries, and status shows the cause.
 	if m.getLifecycle().Phase == lifecycle.Unmounted {
-		m.manager.background.Go(func() { m.runCleanup(func() {}) })
 		return
 	}
-	m.attachGit()
+	m.manager.background.Go(m.attachGit)
+	m.recopy.start(m.lifetime, m.enforce)
 	if err := m.startServices(); err != nil {
 		m.manager.Logger.Error("cannot restart a mount's control socket", "workspace", m.getName(), "error", err)
 	}
 }
 
-func (g *Manager) recoverMount(ctx context.Context, found recovered) error {
-	switch found.stage {
-	case "":
-		return errNoRecord
-	case record.Removed:
-		g.Catalog.Keeper.AdoptEnded(found.id)
-		g.deleteClosedLayer(ctx, found.id)
-		g.removePlaceholder(g.choosePlaceholder(found))
-		return nil
+// recover gives the reconciler of a record or a layer its state and its claim. With no record the stage is empty.
+func (r *reconciler) recover(ctx context.Context, found recovered) {
+	g := r.manager
+	stage := r.getState().stage
+	saved, head, _ := g.Records.LoadMount(r.id) // Only a layer that is opened needs its record.
+	r.update(func(state *reconcilerState) { state.record = saved })
+	switch {
+	case stage == record.Requested:
+		r.adoptLease(lease.State{}, 0)
+		r.reserveRequest(saved)
+	case stage.IsEnded():
+		if stage == record.Removed {
+			g.Leases.AdoptEnded(r.id)
+		} else {
+			r.adoptLease(lease.State{}, head.SyncedAttempt)
+		}
+		// An overlay may still be attached, and nothing would enforce its grace window.
+		r.update(func(state *reconcilerState) { state.hasLayer = true })
+		_ = r.deleteLayer(ctx) // The reconciler repeats it.
+		g.removePlaceholder(found.choosePlaceholder(saved))
+	default:
+		if err := r.recoverMount(ctx, found); err != nil {
+			r.keepUnrecovered(ctx, found, err)
+		}
 	}
-	saved, head, err := g.Records.LoadMount(found.id)
+}
+
+func (r *reconciler) adoptLease(saved lease.State, syncedAttempt uint64) *lease.Lease {
+	adopted := r.manager.Leases.Adopt(r.id, saved, syncedAttempt)
+	r.update(func(state *reconcilerState) { state.lease = adopted })
+	return adopted
+}
+
+// reserveRequest makes a recovered request count as a mount that is being made, for a drain and at its path.
+func (r *reconciler) reserveRequest(saved *record.Mount) {
+	g := r.manager
+	g.openingCount.Add(1)
+	hasPath := saved != nil && saved.Path != "" && g.mounts.reserve(saved.Path, g.MaxMountCount) == nil
+	r.update(func(state *reconcilerState) {
+		state.isUnbuilt = true
+		state.close = func(context.Context) error {
+			g.openingCount.Add(-1)
+			if hasPath {
+				_ = g.releaseTarget(saved) // At worst an empty directory stays.
+			}
+			return nil
+		}
+	})
+}
+
+func (r *reconciler) recoverMount(ctx context.Context, found recovered) error {
+	g := r.manager
+	stage := r.getState().stage
+	if stage == "" {
+		return errNoRecord
+	}
+	saved, head, err := g.Records.LoadMount(r.id)
 	if err != nil {
 		return err
+	} else if !saved.HasBase() {
+		return errcode.Corrupt.Errorf("the record of mount %s has no base", r.id)
 	}
-	m, err := g.newMount(saved, nil)
+	m, err := g.newMount(r, saved)
 	if err != nil {
 		return err
 	}
 	m.savedHead = head
+	m.recopy = newStagedRecopy(g, saved)
 	m.placeholder = found.placeholders.Choose(saved.Path)
 	opened, err := m.reopenLayer(ctx, found)
 	if err != nil {
@@ -140,8 +230,12 @@ func (g *Manager) recoverMount(ctx context.Context, found recovered) error {
 	m.state = lifecycle.State{IsAttached: opened.IsMounted(), IsWritable: err == nil && !isReadOnly, IsUncertain: true}
 	state := getSavedState(saved, head)
 	state.LastCapture.ParentSequence, state.LastCapture.Nonce = opened.GetLastCapture()
-	m.lease = g.Leases.Adopt(found.id, state, opened.SyncedAttempt())
-	if found.stage == record.Unmounted {
+	m.lease = r.adoptLease(state, opened.SyncedAttempt())
+	r.update(func(state *reconcilerState) {
+		state.record = saved
+		state.close = m.close
+	})
+	if stage == record.Unmounted {
 		m.state.Phase = lifecycle.Unmounted
 		m.hasPath = false
 		g.removePlaceholder(m.placeholder)
@@ -152,10 +246,10 @@ func (g *Manager) recoverMount(ctx context.Context, found recovered) error {
 	return nil
 }
 
-// choosePlaceholder is for a mount whose record may be missing or unreadable.
-func (g *Manager) choosePlaceholder(found recovered) placeholder.Placeholder {
+// choosePlaceholder is for a mount whose record may be nil.
+func (found recovered) choosePlaceholder(saved *record.Mount) placeholder.Placeholder {
 	var path string
-	if saved, _, err := g.Records.LoadMount(found.id); err == nil {
+	if saved != nil {
 		path = saved.Path
 	}
 	return found.placeholders.Choose(path)
@@ -165,28 +259,28 @@ func (g *Manager) choosePlaceholder(found recovered) placeholder.Placeholder {
 func (m *Mount) reopenLayer(ctx context.Context, found recovered) (Layer, error) {
 	g := m.manager
 	intent := m.record.LayerIntent
-	opened, err := g.Layers.Open(ctx, found.id)
+	opened, err := g.Layers.Open(ctx, m.record.ID)
 	isMissing := errors.Is(err, errcode.NotFound)
 	if isMissing {
-		if intent == nil || m.savedHead.IsLayerDurable || !g.Layers.IsUnused(found.id, *intent) {
+		if intent == nil || m.savedHead.IsLayerDurable || !g.Layers.IsUnused(m.record.ID, *intent) {
 			return nil, errNoLayer
 		}
 		g.Logger.Warn("a crash came before the layer of a new mount was durable", "workspace", m.getName())
 		opened, err = m.createLayer(ctx)
 		if err == nil { // After a failure of the volume the old overlay is still attached, and only Open adopts it.
 			opened.Close()
-			opened, err = g.Layers.Open(ctx, found.id)
+			opened, err = g.Layers.Open(ctx, m.record.ID)
 		}
 	}
 	if err != nil {
 		return nil, err
 	}
 	if intent != nil {
-		err = g.Layers.Finish(found.id, *intent)
+		err = g.Layers.Finish(m.record.ID, *intent)
 	}
 	isRolledBack := opened.HasFailedOverlay()
 	if err == nil && isRolledBack {
-		err = g.recordRollback(found.id)
+		err = g.recordRollback(m.record.ID)
 	}
 	isDead := isMissing || found.isOverlayDead || isRolledBack
 	if err == nil && isDead {
@@ -216,4 +310,9 @@ func getSavedState(saved *record.Mount, head record.Head) lease.State {
 		state.Phase = lease.Lost
 	}
 	return state
+}
+
+// removeOrphans frees the selected paths of mounts that this host no longer knows, as after the loss of its records.
+func (g *Manager) removeOrphans(isSelected func(path string) bool) (removedCount int) {
+	return placeholder.RemoveOrphans(func(id, path string) bool { return isSelected(path) && !g.hasMount(id) })
 }

@@ -9,9 +9,8 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/nuvola-labs/tine/api/tinev1"
-	"github.com/nuvola-labs/tine/internal/errcode"
+	"github.com/nuvola-labs/tine/internal/base/errcode"
 	"github.com/nuvola-labs/tine/internal/host/checkpoint"
-	"github.com/nuvola-labs/tine/internal/knownbug"
 )
 
 // failReplay mounts the restored workspace "job" under the request id "mount", and fails its replay.
@@ -67,9 +66,6 @@ func TestRepeatedMountRunsAReplayThatWasRolledBack(t *testing.T) {
 
 func TestRepeatedMountReportsAReplayThatFailedInTheBackground(t *testing.T) {
 	t.Parallel()
-	if knownbug.ExpectFailure(t, "slow-mount-hides-failed-replay", "the restored file has its old mtime") {
-		return
-	}
 	f := startWithRestoredWorkspace(t)
 	ctx, cancel := context.WithCancel(t.Context())
 	defer cancel()

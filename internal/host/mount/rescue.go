@@ -10,13 +10,13 @@ import (
 
 	"github.com/nuvola-labs/tine/api/controlv1"
 	"github.com/nuvola-labs/tine/api/tinev1"
-	"github.com/nuvola-labs/tine/internal/errcode"
-	"github.com/nuvola-labs/tine/internal/failpoint"
-	"github.com/nuvola-labs/tine/internal/gitrepo/gitmount"
+	"github.com/nuvola-labs/tine/internal/base/errcode"
+	"github.com/nuvola-labs/tine/internal/base/failpoint"
+	"github.com/nuvola-labs/tine/internal/git/gitmount"
 	"github.com/nuvola-labs/tine/internal/host/call"
 	"github.com/nuvola-labs/tine/internal/host/checkpoint"
-	"github.com/nuvola-labs/tine/internal/layer"
-	"github.com/nuvola-labs/tine/internal/lease"
+	"github.com/nuvola-labs/tine/internal/host/layer"
+	"github.com/nuvola-labs/tine/internal/host/lease"
 	"github.com/nuvola-labs/tine/internal/snapshot"
 )
 
@@ -44,7 +44,13 @@ func (m *Mount) prepareRescue(ctx context.Context, c *call.Call) error {
 			return err
 		}
 	}
+	if name := m.layer.GetSuspectName(); name != "" {
+		c.AddWarnings(fmt.Sprintf("the host stopped uncleanly, so rescued files such as %q may have zeros "+
+			"in place of unsynced writes", name))
+	}
 	switch volumeErr := m.layer.CheckVolume(); {
+	case errors.Is(volumeErr, layer.ErrTorn):
+		return volumeErr
 	case errors.Is(volumeErr, errcode.Corrupt):
 		c.AddWarnings("some rescued files may have wrong contents: " + volumeErr.Error())
 	case m.getState() == stateFenced:
@@ -70,8 +76,8 @@ func (m *Mount) rescue(
 		return checkpoint.Outcome{}, err
 	}
 	// A restart forgets a loss that an unmount has found. After a loss, the head's digest must select the rescue.
-	if !m.storeState.needsRepair && m.layer.CheckVolume() == nil {
-		_ = m.checkNoPackLost(ctx, c, m.lease.GetState().Head, nil) // It sets needsRepair.
+	if !m.lastCopy.NeedsRepair() && m.layer.CheckVolume() == nil {
+		_, _ = m.lastCopy.CheckPacks(ctx, c, m.lease.GetState().Head, nil, nil) // NeedsRepair has the result.
 	}
 	held, err := acquire(&controlv1.AcquireRequest{
 		MustCreate: true, Options: &controlv1.WorkspaceOptions{ExcludePatterns: m.record.ExcludePatterns},
@@ -94,7 +100,7 @@ func (m *Mount) rescue(
 			Message: cmp.Or(request.GetMessage(), "rescued from "+m.getName()),
 			Base:    base, References: references, GetMountPath: m.record.GetJobPath,
 			// A discard usually follows, so no file of the layer may depend on a pack that the store could have lost.
-			StoresAllChanges: true, HasNoKnownLoss: !m.storeState.needsRepair,
+			StoresAllChanges: true, HasNoKnownLoss: !m.lastCopy.NeedsRepair(),
 		}, flattener, layer.CaptureOptions{CopyAll: errors.Is(earlierErrors, snapshot.ErrChanged)})
 		if checkpoint.IsSourceRejected(err) {
 			if references == nil {
@@ -123,7 +129,7 @@ func (m *Mount) rescue(
 func (m *Mount) publishRescue(
 	ctx context.Context, p *checkpoint.Publication, flattener *snapshot.Flattener, options layer.CaptureOptions,
 ) (checkpoint.Outcome, error) {
-	conflicts, err := m.findRestoreConflicts(ctx, p.Call)
+	conflicts, err := m.getRestorer().FindConflicts(ctx, p.Call)
 	if err != nil {
 		return checkpoint.Outcome{}, err
 	}
@@ -146,7 +152,6 @@ func (m *Mount) publishRescue(
 		p.ContentBytes = capture.ContentBytes
 		p.Git = m.git
 	}
-	defer m.git.ShareWorktrees(p.Attempt.WorkspaceID) // The build may record further ones.
 	return m.manager.Publisher.Publish(ctx, p)
 }
 

@@ -1,25 +1,20 @@
 package mount
 
 import (
-	"cmp"
 	"context"
-	"errors"
-	"fmt"
-	"slices"
-	"time"
-
-	"golang.org/x/sys/unix"
-	"google.golang.org/protobuf/types/known/timestamppb"
+	"math"
 
 	"github.com/nuvola-labs/tine/api/controlv1"
 	"github.com/nuvola-labs/tine/api/tinev1"
-	"github.com/nuvola-labs/tine/internal/errcode"
-	"github.com/nuvola-labs/tine/internal/failpoint"
-	"github.com/nuvola-labs/tine/internal/fd"
+	"github.com/nuvola-labs/tine/internal/base/errcode"
+	"github.com/nuvola-labs/tine/internal/format/tree"
 	"github.com/nuvola-labs/tine/internal/host/call"
 	"github.com/nuvola-labs/tine/internal/host/checkpoint"
-	"github.com/nuvola-labs/tine/internal/host/record"
-	"github.com/nuvola-labs/tine/internal/restore"
+	"github.com/nuvola-labs/tine/internal/host/importer"
+	"github.com/nuvola-labs/tine/internal/host/layer"
+	"github.com/nuvola-labs/tine/internal/host/mount/restorer"
+	"github.com/nuvola-labs/tine/internal/protocol/naming"
+	"github.com/nuvola-labs/tine/internal/snapshot"
 )
 
 // Restore sets a mount to another checkpoint, and publishes that as its head.
@@ -30,184 +25,144 @@ func (g *Manager) Restore(
 	if m == nil {
 		return result, err
 	}
-	return m.runRestoreCall(ctx, c, func(ctx context.Context) (*record.Restore, error) {
-		// The ref is resolved before the save, so restoring a workspace's own name undoes its unsaved changes.
-		ref := m.expandOwnName(request.GetRef())
-		target, err := resolveRefOnce(c, ref, func(ref string) (*controlv1.Checkpoint, error) {
-			return m.pinRestoreTarget(ctx, c, ref)
-		})
-		if err == nil && request.GetRef() == m.getName() {
-			err = m.saveOwnNameTarget(checkpoint.FormatRef(target))
-		}
-		if err != nil {
-			return nil, err
-		}
-		message := restoreMessagePrefix + checkpoint.FormatRef(target)
-		before, err := m.saveMount(ctx, c, saveOptions{message: saveMessagePrefix + message})
-		return &record.Restore{
-			Message: cmp.Or(request.GetMessage(), message),
-			From:    record.Checkpoint{Checkpoint: before.Checkpoint}, To: record.Checkpoint{Checkpoint: target},
-			HasOldTimes: true,
-		}, err
-	})
-}
-
-// planRestoreFunc saves the mount, pins a target, and returns an intent with those checkpoints and a message.
-// It returns nil if the head needs no restore. It is not called if the request id has begun a restore before.
-type planRestoreFunc func(ctx context.Context) (*record.Restore, error)
-
-func (m *Mount) runRestoreCall(
-	ctx context.Context, c *call.Call, plan planRestoreFunc,
-) (result checkpoint.Outcome, err error) {
-	err = m.runLocked(ctx, c, func(ctx context.Context) (err error) {
-		isPending := func() bool { return m.record.Restore != nil && m.record.Restore.RequestID == c.RequestID }
-		hasResumer := isPending() // The earlier try, or the recovery, has started one.
-		result, err = m.restore(ctx, c, plan)
-		if err != nil && isPending() && m.getLifecycle().IsListed() {
-			if !hasResumer {
-				m.manager.background.Go(func() { m.resumeRestore(m.lifetime) })
-			}
-			return errcode.OutcomeUnknown.Errorf(
-				"the restore has begun, and the daemon finishes it when it can: %w", err)
-		}
+	err = m.runRestoreCall(ctx, c, func(ctx context.Context) (err error) {
+		result, err = m.getRestorer().Restore(ctx, c, request)
 		return err
 	})
 	return result, err
 }
 
-func (m *Mount) restore(ctx context.Context, c *call.Call, plan planRestoreFunc) (checkpoint.Outcome, error) {
-	// This comes first, because it also drops the intent of a mount that has been fenced meanwhile.
-	if intent := m.record.Restore; intent != nil && intent.RequestID == c.RequestID {
-		return m.finishRestore(ctx, c)
-	}
-	startTime := time.Now()
-	result, err := checkpoint.ConfirmHead(ctx, c, m.lease, c.RequestID)
-	if err != nil || result.IsReplayed {
+// Advance moves a mount's tracked files to another commit.
+func (g *Manager) Advance(
+	ctx context.Context, c *call.Call, request *tinev1.AdvanceRequest,
+) (checkpoint.Outcome, error) {
+	m, result, err := g.findMountToSave(ctx, c, request.GetMount())
+	if m == nil {
 		return result, err
 	}
-	c.MayHaveCommitted = false
-	if err := m.checkRollback(c, clientAudience); err != nil {
-		return checkpoint.Outcome{}, err
+	resolve := func(ref string) (*controlv1.Checkpoint, error) {
+		return g.resolveTarget(ctx, c, ref, request.GetWait())
 	}
-	intent, err := plan(ctx)
-	if err != nil {
-		return checkpoint.Outcome{}, err
-	}
-	if intent == nil {
-		return checkpoint.ConfirmHead(ctx, c, m.lease, c.RequestID)
-	}
-	// The new intent replaces the checkpoints that tell a job's write in a leftover from an old file.
-	if err := m.checkNoRestoreConflict(ctx, c); err != nil {
-		return checkpoint.Outcome{}, err
-	}
-	if err := m.checkNoPackLost(ctx, c, intent.From.Checkpoint, intent.To.Checkpoint); err != nil {
-		return checkpoint.Outcome{}, err
-	}
-	// Otherwise keep_last could trim what the restore overwrites as soon as the restore publishes.
-	retention := &controlv1.RetainHeadRequest{Sequence: intent.From.GetSequence(), MayRollBack: true}
-	if intent.HasOldTimes {
-		retention.RestoreTime = timestamppb.New(startTime)
-	}
-	if _, err := call.Control(ctx, c, m.lease.RetainHead, retention); err != nil {
-		return checkpoint.Outcome{}, err
-	}
-	if err := c.Request.RecordIntent(); err != nil {
-		return checkpoint.Outcome{}, err
-	}
-	intent.RequestID = c.RequestID
-	intent.StartTime = startTime
-	if err := m.saveRestoreIntent(intent); err != nil {
-		return checkpoint.Outcome{}, err
-	}
-	failpoint.Reach("restore-after-intent")
-	return m.finishRestore(ctx, c)
-}
-
-func (m *Mount) saveRestoreIntent(intent *record.Restore) error {
-	updated := *m.record
-	updated.Restore = intent
-	updated.EndedRestore = nil
-	if intent == nil {
-		updated.EndedRestore = m.record.Restore
-	}
-	if err := m.manager.Records.SaveMount(&updated); err != nil {
-		return err
-	}
-	m.record.Restore = intent
-	m.record.EndedRestore = updated.EndedRestore
-	m.isRetentionReleased = false
-	return nil
-}
-
-// finishRestore carries out the mount's intent. After a failure the intent stays, and blocks every checkpoint, if the
-// mount may be half restored, is restored but not published, or may have changed while time may remove the cause.
-// A fenced mount has no later checkpoint, and keeps the intent of a replay as the proof that it never was ready.
-// A replay also outlasts a transient failure that was rolled back, since no repetition of its call would plan it again.
-func (m *Mount) finishRestore(ctx context.Context, c *call.Call) (checkpoint.Outcome, error) {
-	result, isRolledBack, err := m.runRestore(ctx, c)
-	code := errcode.Classify(err)
-	isTransient := code == errcode.Unavailable || code == errcode.OutcomeUnknown || isHostError(err) ||
-		code == errcode.NoSpace && !m.layer.IsLimitedByQuota()
-	mayBeMixed := err != nil && code != errcode.Fenced && !m.record.Restore.IsApplied &&
-		!errors.Is(err, restore.ErrLeftover)
-	isUnpublished := errors.Is(err, errUnpublished) && code != errcode.Fenced
-	if (isTransient || mayBeMixed || isUnpublished) && !isRolledBack ||
-		(isTransient || code == errcode.Fenced) && m.record.Restore.HasReplays() {
-		return checkpoint.Outcome{}, err
-	}
-	saveErr := m.saveRestoreIntent(nil)
-	if isRolledBack {
-		failpoint.Pause("restore-after-rollback")
-		m.releaseRetainedHead(m.lifetime, c)
-	}
-	return result, errors.Join(err, saveErr)
-}
-
-// jobErrors are what a job can cause for good, by changing its files or filling its layer.
-var jobErrors = []unix.Errno{
-	unix.EBUSY, unix.EDQUOT, unix.EEXIST, unix.EISDIR, unix.EMLINK, unix.ENOSPC, unix.ENOTEMPTY, unix.EXDEV,
-}
-
-// isHostError reports whether a system call failed for any reason other than what a job has done.
-func isHostError(err error) bool {
-	errno, isErrno := errors.AsType[unix.Errno](err)
-	return isErrno && !fd.IsReplaced(errno) && !slices.Contains(jobErrors, errno)
-}
-
-// errUnpublished marks a failure that follows the commit of a restore's files.
-var errUnpublished = errors.New("the files are restored, but have no checkpoint yet")
-
-// runRestore reports isRolledBack if it failed and the mount's files are known to be as they were.
-func (m *Mount) runRestore(
-	ctx context.Context, c *call.Call,
-) (result checkpoint.Outcome, isRolledBack bool, err error) {
-	intent := m.record.Restore
-	// A head that has moved is the restore's own checkpoint: nothing else is published while the intent exists.
-	head, err := checkpoint.ConfirmHead(ctx, c, m.lease, intent.RequestID)
-	if err != nil || !checkpoint.IsSame(head.Checkpoint, intent.From.Checkpoint) {
-		return head, false, err
-	}
-	defer m.attachGitAfterRestore()
-	if err := m.restoreFiles(ctx, c); err != nil && m.record.Restore.IsApplied {
-		return checkpoint.Outcome{}, false, fmt.Errorf("%w: %w", errUnpublished, err)
-	} else if err != nil {
-		return checkpoint.Outcome{}, !errors.Is(err, restore.ErrInterrupted), err
-	}
-	m.watchDatabases(intent.To.Checkpoint)
-	if intent.HasReplays() {
-		return head, false, nil
-	}
-	failpoint.Reach("restore-before-checkpoint")
-	options := saveOptions{requestID: intent.RequestID, message: intent.Message, reference: intent.To.Checkpoint}
-	result, err = m.saveLayer(ctx, c, options)
-	if err != nil {
-		return result, false, fmt.Errorf("%w: %w", errUnpublished, err)
-	}
-	if checkpoint.IsSame(result.Checkpoint, intent.From.Checkpoint) {
-		err = m.releaseRestoreTarget(ctx, c, intent.To.Checkpoint)
-		if err == nil {
-			err = m.clearOwnNameTarget()
+	// A commit means the same to every try, whichever workspace holds it. resolve reports a malformed ref.
+	parsed, _ := naming.ParseRef(request.GetRef())
+	for count := 1; ; count++ {
+		// A wait or an import must not hold the mount's lock. targetErr counts only for an unfinished call.
+		var target *controlv1.Checkpoint
+		var targetErr error
+		if count == 1 && parsed.GitCommit == "" {
+			target, targetErr = restorer.ResolveRefOnce(c, request.GetRef(), resolve)
+		} else {
+			target, targetErr = resolve(request.GetRef())
+		}
+		isTargetGone := false
+		getTarget := func() (*controlv1.Checkpoint, error) { return target, targetErr }
+		err = m.runRestoreCall(ctx, c, func(ctx context.Context) (err error) {
+			result, isTargetGone, err = m.getRestorer().Advance(ctx, c, request, getTarget)
+			return err
+		})
+		if !isTargetGone || count == maxForkAttemptCount {
+			return result, err
 		}
 	}
-	return result, false, err
 }
+
+// resolveTarget returns the import that an advance to ref moves to.
+func (g *Manager) resolveTarget(
+	ctx context.Context, c *call.Call, ref string, waits bool,
+) (*controlv1.Checkpoint, error) {
+	target, err := g.resolveRef(ctx, c, ref, waits)
+	if err != nil {
+		return nil, err
+	}
+	return target, importer.CheckTarget(ref, target)
+}
+
+// runRestoreCall calls run under operationLock. If the intent of c outlasts a failure, the daemon takes it over.
+func (m *Mount) runRestoreCall(ctx context.Context, c *call.Call, run func(ctx context.Context) error) error {
+	return m.runLocked(ctx, c, func(ctx context.Context) error {
+		hasResumer := m.getRestorer().IsPending(c) // The earlier try, or the recovery, has started one.
+		err := run(ctx)
+		if err == nil || !m.getRestorer().IsPending(c) || !m.getLifecycle().IsListed() {
+			return err
+		}
+		if !hasResumer {
+			restoredMount{m}.ResumeLater()
+		}
+		return errcode.OutcomeUnknown.Errorf("the restore has begun, and the daemon finishes it when it can: %w", err)
+	})
+}
+
+func (m *Mount) newRestorer() *restorer.Restorer {
+	g := m.manager
+	return restorer.New(restorer.Config{
+		Mount: restoredMount{m}, Lifetime: m.lifetime, Record: m.record, SaveRecord: g.Records.SaveMount,
+		Lease: m.lease, Layer: m.layer, Git: m.git, Views: m.views, Base: m.base, Excluded: m.excluded,
+		Catalog: g.Catalog, Importer: g.Importer, Reader: g.Reader, Logger: g.Logger,
+	})
+}
+
+// restoredMount implements restorer.Mount.
+type restoredMount struct{ *Mount }
+
+func (m restoredMount) Save(
+	ctx context.Context, c *call.Call, options restorer.SaveOptions,
+) (checkpoint.Outcome, error) {
+	return m.saveLayer(ctx, c, saveOptions{
+		requestID: options.RequestID, message: options.Message, reference: options.Reference,
+		isFullScan: options.StoresTouchedFiles, storesTouchedFiles: options.StoresTouchedFiles,
+	})
+}
+
+func (m restoredMount) CheckPacks(
+	ctx context.Context, c *call.Call, check restorer.PackCheck,
+) (isComplete bool, err error) {
+	if check.IsAdvisory {
+		return m.lastCopy.ProbePacks(ctx, c, check.Head, check.Target, check.Selects)
+	}
+	return m.lastCopy.CheckPacks(ctx, c, check.Head, check.Target, check.Selects)
+}
+
+func (m restoredMount) ListUnsaved(
+	ctx context.Context, c *call.Call, editCapture func(snapshot.Change) snapshot.Change,
+) ([]snapshot.PathChange, error) {
+	page := StatusPage{Changes: snapshot.ChangePage{Limit: math.MaxInt}, editCapture: editCapture}
+	unsaved, err := m.compareWithHead(ctx, c, page, hintedScan)
+	return unsaved.changes, err
+}
+
+func (m restoredMount) ListExcluded(
+	ctx context.Context, head tree.Entry, includesDeleted bool,
+) (paths []string, err error) {
+	if m.excluded == nil {
+		return nil, nil
+	}
+	captured, err := m.layer.Capture(ctx, layer.CaptureOptions{NeverFreeze: true})
+	if err != nil {
+		return nil, err
+	}
+	defer captured.Close()
+	changes, _, err := captured.ListExcludedChanges(ctx, m.manager.Reader, head, snapshot.ChangePage{})
+	for _, change := range changes {
+		if includesDeleted || change.Kind != snapshot.Deleted {
+			paths = append(paths, change.Path)
+		}
+	}
+	return paths, err
+}
+
+func (m restoredMount) GetAccess() (isWritable bool, reason string) {
+	if m.mayWrite() {
+		return true, ""
+	}
+	return false, m.explainState()
+}
+
+func (m restoredMount) EnforceAccess() error { return m.enforce() }
+
+func (m restoredMount) ReportDataLoss(c *call.Call) error { return m.checkRollback(c, clientAudience) }
+
+func (m restoredMount) AttachGit() { m.attachGit() }
+
+func (m restoredMount) WatchDatabases(restored *controlv1.Checkpoint) { m.watchDatabases(restored) }
+
+func (m restoredMount) ResumeLater() { m.manager.background.Go(func() { m.resumeRestore(m.lifetime) }) }

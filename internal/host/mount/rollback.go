@@ -8,7 +8,7 @@ import (
 	"os"
 	"path/filepath"
 
-	"github.com/nuvola-labs/tine/internal/errcode"
+	"github.com/nuvola-labs/tine/internal/base/errcode"
 	"github.com/nuvola-labs/tine/internal/host/call"
 )
 
@@ -48,12 +48,24 @@ func (g *Manager) forgetRollback(mountID string) {
 }
 
 // checkRollback rejects the first call of audience after a rollback, and every repeat of its request id, whose reply
-// may have been lost. It needs operationLock.
+// may have been lost. A layer with a suspect file counts as rolled back. It needs operationLock.
 func (m *Mount) checkRollback(c *call.Call, audience rollbackAudience) error {
 	// The daemon's own calls acknowledge nothing to a job, and a mount that cannot save has a more useful error.
 	if c.Request == nil || m.record.IsReadOnly || m.layer.CheckVolume() != nil ||
 		m.lease.GetState().CheckHeld() != nil {
 		return nil
+	}
+	cause := "the host's disk failed, or the host stopped uncleanly"
+	suspectName := m.layer.GetSuspectName()
+	if suspectName != "" {
+		cause = fmt.Sprintf("the host stopped uncleanly, and file %q has blocks that were never written, "+
+			"which read as zeros", suspectName)
+		if err := m.manager.recordRollback(m.record.ID); err != nil {
+			return err
+		}
+		if err := m.layer.ClearSuspectName(); err != nil {
+			return err
+		}
 	}
 	path := m.manager.getRollbackPath(m.record.ID, audience)
 	rejected, err := os.ReadFile(path)
@@ -66,9 +78,9 @@ func (m *Mount) checkRollback(c *call.Call, audience rollbackAudience) error {
 		return os.Remove(path)
 	}
 	return errors.Join(errcode.Corrupt.Errorf(
-		"the host's disk failed, or its daemon was killed during a stop; "+
-			"assume that workspace %q has lost any change that was neither checkpointed nor synced: "+
-			"check its files, and repeat the command with a new request id to keep them as they are", m.getName(),
+		"%s; assume that workspace %q has lost any change that was neither checkpointed nor synced: "+
+			"check its files, and repeat the command with a new request id to keep them as they are",
+		cause, m.getName(),
 	), os.WriteFile(path, []byte(c.RequestID+"\n"), 0o600))
 }
 
@@ -85,7 +97,8 @@ func (m *Mount) checkRollbackForUnmount(c *call.Call) error {
 // has been told.
 func (m *Mount) checkRollbackForDrain(c *call.Call) error {
 	rejected, err := os.ReadFile(m.manager.getRollbackPath(m.record.ID, clientAudience))
-	if errors.Is(err, fs.ErrNotExist) || len(rejected) > 0 {
+	isClientTold := errors.Is(err, fs.ErrNotExist) || len(rejected) > 0
+	if isClientTold && m.layer.GetSuspectName() == "" {
 		return nil
 	}
 	return m.checkRollback(c, drainAudience)

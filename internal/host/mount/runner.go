@@ -4,9 +4,9 @@ import (
 	"context"
 
 	"github.com/nuvola-labs/tine/api/tinev1"
-	"github.com/nuvola-labs/tine/internal/caller"
-	"github.com/nuvola-labs/tine/internal/errcode"
+	"github.com/nuvola-labs/tine/internal/base/errcode"
 	"github.com/nuvola-labs/tine/internal/host/call"
+	"github.com/nuvola-labs/tine/internal/linux/caller"
 )
 
 // findRunner returns the process that runs the job of a new mount, or nil. Only such a process holds a job path.
@@ -49,4 +49,16 @@ func (m *Mount) replaceRunner(ctx context.Context, c *call.Call, options *tinev1
 		m.stateMutex.Unlock()
 		return m.manager.Records.SaveMount(m.record)
 	})
+}
+
+// FindJobFork returns the path of the mount mountID, if runner runs its job. Nobody but the daemon can redirect it.
+func (g *Manager) FindJobFork(mountID string, runner caller.Process) (path string, err error) {
+	m := g.mounts.findByID(mountID)
+	if m == nil || g.mounts.findByPath(m.record.Path) != m {
+		return "", errcode.NotFound.Errorf("another call has removed the mount %s", mountID)
+	}
+	if actual := m.getRunner(); actual == nil || *actual != runner || !m.record.IsPathGenerated {
+		return "", errcode.PermissionDenied.Errorf("process %d does not run the job of mount %s", runner.ID, mountID)
+	}
+	return m.record.Path, nil
 }

@@ -6,10 +6,10 @@ import (
 	"slices"
 	"strings"
 
-	"github.com/nuvola-labs/tine/internal/errcode"
+	"github.com/nuvola-labs/tine/internal/base/errcode"
 	"github.com/nuvola-labs/tine/internal/host/call"
-	"github.com/nuvola-labs/tine/internal/lease"
-	"github.com/nuvola-labs/tine/internal/requestlog"
+	"github.com/nuvola-labs/tine/internal/host/lease"
+	"github.com/nuvola-labs/tine/internal/host/requestlog"
 )
 
 // anyPhase makes findMount reject a name that several mounts have.
@@ -31,6 +31,15 @@ func (g *Manager) findMount(c *call.Call, selector string, preferredPhase lease.
 	return m, err
 }
 
+// Describe returns the mount that selector selects, as for any other call on a mount.
+func (g *Manager) Describe(c *call.Call, selector string) (Info, error) {
+	m, err := g.findMount(c, selector, lease.Held)
+	if err != nil {
+		return Info{}, err
+	}
+	return m.describe(), nil
+}
+
 func newRemovedMountError(c *call.Call) error {
 	return errcode.NotFound.Errorf(
 		"another call has removed the mount that request %q chose: a later mount needs a new request id", c.RequestID)
@@ -40,13 +49,25 @@ func (m *Mount) getTarget() requestlog.Target {
 	return requestlog.Target{MountID: m.record.ID, Workspace: m.getName(), Path: m.record.Path}
 }
 
+// isBeingMade reports whether selector is the path or the id of a mount that is not in the table yet.
+func (g *Manager) isBeingMade(selector string) bool {
+	for _, value := range g.reconcilers.Range {
+		info, isUnbuilt := value.(*reconciler).describeUnbuilt()
+		if isUnbuilt && (selector == info.Name || filepath.Clean(selector) == info.Path) {
+			return true
+		}
+	}
+	return g.mounts.isReserved(selector)
+}
+
 // selectMount returns the mount that a workspace name, a mount id or a translated path selects, if the caller may use
 // it. Of several mounts of one workspace it returns the one in preferredPhase.
 func (g *Manager) selectMount(c *call.Call, selector string, preferredPhase lease.Phase) (*Mount, error) {
 	selector = g.resolveSelector(c.Identity, selector)
 	matches := g.listMatches(selector, preferredPhase)
+	matches = slices.DeleteFunc(matches, func(m *Mount) bool { return !c.CanSeeMount(m.getName()) })
 	switch {
-	case len(matches) == 0 && g.mounts.isReserved(selector):
+	case len(matches) == 0 && g.isBeingMade(selector):
 		// A fork whose caller has timed out still finishes, so "not found" would make that caller leave its mount
 		// behind.
 		return nil, errcode.Unavailable.Errorf("a mount is being made at %q: retry when that has ended", selector)
@@ -66,9 +87,8 @@ func (g *Manager) selectMount(c *call.Call, selector string, preferredPhase leas
 			selector, strings.Join(paths, ", "))
 	}
 	m := matches[0]
-	if !c.Identity.IsRoot() && c.Identity.UID != m.record.Owner.UID {
-		return nil, errcode.PermissionDenied.Errorf(
-			"the mount of %q belongs to uid %d: only that user and root may use it", m.getName(), m.record.Owner.UID)
+	if err := c.CheckMountAccess(m.getName(), m.record.Owner.UID, m.record.IsReadOnly, m.record.RequestID); err != nil {
+		return nil, err
 	}
 	return m, nil
 }

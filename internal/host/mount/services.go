@@ -4,15 +4,17 @@ import (
 	"context"
 	"errors"
 	"math/rand/v2"
-	"os"
 	"strings"
 	"syscall"
 	"time"
 
-	"github.com/nuvola-labs/tine/internal/caller"
-	"github.com/nuvola-labs/tine/internal/errcode"
-	"github.com/nuvola-labs/tine/internal/fd"
+	"github.com/nuvola-labs/tine/internal/base/errcode"
+	"github.com/nuvola-labs/tine/internal/base/tick"
 	"github.com/nuvola-labs/tine/internal/host/call"
+	"github.com/nuvola-labs/tine/internal/host/mount/restorer"
+	"github.com/nuvola-labs/tine/internal/linux/caller"
+	"github.com/nuvola-labs/tine/internal/linux/fd"
+	"github.com/nuvola-labs/tine/internal/protocol/contract"
 )
 
 // resumeDelay is the pause between tries of work that needs a writable mount, such as an interrupted restore.
@@ -57,7 +59,6 @@ func (m *Mount) startControlSocket(ctx context.Context) error {
 	closeSocket, err := m.serveControlSocket(ctx)
 	if stopOthers := m.stopServices; err == nil {
 		m.isSocketServed = true
-		_ = os.Remove(m.manager.getPendingSocketPath(m.record.ID)) // It exists only until the first success.
 		m.stopServices = func() {
 			stopOthers()
 			closeSocket()
@@ -71,7 +72,7 @@ func (m *Mount) startControlSocket(ctx context.Context) error {
 // inside its mount, that this is not writable.
 func (m *Mount) resumeControlSocket(ctx context.Context, err error) {
 	for delay := resumeDelay; ; delay = min(2*delay, maxRecoveryDelay) {
-		mayRetry := isResourceShortage(err) && call.Sleep(ctx, delay)
+		mayRetry := isResourceShortage(err) && tick.Sleep(ctx, delay)
 		if !mayRetry && !m.waitUntilWritable(ctx) {
 			return
 		}
@@ -103,7 +104,7 @@ func (m *Mount) endServices() {
 
 // waitUntilWritable sleeps for at least resumeDelay, and reports false if m is fenced or ctx ends first.
 func (m *Mount) waitUntilWritable(ctx context.Context) bool {
-	for m.getState() != stateFenced && call.Sleep(ctx, resumeDelay) {
+	for m.getState() != stateFenced && tick.Sleep(ctx, resumeDelay) {
 		if m.getState() == stateWritable {
 			return true
 		}
@@ -120,9 +121,9 @@ func runOwnOperation(ctx context.Context, m *Mount, operation func(context.Conte
 // runAutosave spreads its checkpoints by 20%, so mounts that started together do not save together.
 func (m *Mount) runAutosave(ctx context.Context) {
 	interval := m.record.Autosave
-	for call.Sleep(ctx, interval-rand.N(interval/5)) {
+	for tick.Sleep(ctx, interval-rand.N(interval/5)) {
 		err := runOwnOperation(ctx, m, func(ctx context.Context, c *call.Call) error {
-			_, err := m.saveMount(ctx, c, saveOptions{message: "autosave"})
+			_, err := m.saveMount(ctx, c, saveOptions{message: contract.AutosaveMessage})
 			return err
 		})
 		if errors.Is(err, errcode.Fenced) {
@@ -142,7 +143,7 @@ func (m *Mount) resumeRestore(ctx context.Context) {
 		}
 		err := runOwnOperation(ctx, m, func(ctx context.Context, c *call.Call) (err error) {
 			if m.record.Restore != nil {
-				_, err = m.finishRestore(ctx, c)
+				_, err = m.getRestorer().Finish(ctx, c)
 			}
 			isPending = m.record.Restore != nil
 			return err
@@ -150,8 +151,8 @@ func (m *Mount) resumeRestore(ctx context.Context) {
 		if err != nil && ctx.Err() == nil {
 			m.manager.Logger.Warn("cannot finish a restore", "workspace", m.getName(), "error", err)
 		}
-		if isPending && errors.Is(err, errUnpublished) && errcode.Classify(err) != errcode.Unavailable {
-			call.Sleep(ctx, rejectionDelay)
+		if isPending && errors.Is(err, restorer.ErrUnpublished) && errcode.Classify(err) != errcode.Unavailable {
+			tick.Sleep(ctx, rejectionDelay)
 			rejectionDelay = min(2*rejectionDelay, maxRejectionDelay)
 		}
 	}

@@ -6,6 +6,8 @@ import (
 
 	"github.com/nuvola-labs/tine/api/controlv1"
 	"github.com/nuvola-labs/tine/internal/host/checkpoint"
+	"github.com/nuvola-labs/tine/internal/host/record"
+	"github.com/nuvola-labs/tine/internal/protocol/access"
 )
 
 // Workspaces on one host often install the same dependencies.
@@ -23,8 +25,18 @@ type recentUploads struct {
 }
 
 type recentUpload struct {
-	ownerUID   uint32
+	owner      uploadOwner
 	checkpoint *controlv1.Checkpoint
+}
+
+// uploadOwner is who may learn, from uploaded_bytes, what an upload holds. Tokens of different teams can share a uid.
+type uploadOwner struct {
+	uid     uint32
+	tokenID string
+}
+
+func getUploadOwner(saved *record.Mount) uploadOwner {
+	return uploadOwner{saved.Owner.UID, access.ParseTokenID(saved.RequestID)}
 }
 
 func (r *recentUploads) add(m *Mount, result checkpoint.Outcome) {
@@ -34,7 +46,7 @@ func (r *recentUploads) add(m *Mount, result checkpoint.Outcome) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	r.uploads = slices.Insert(r.uploads[:min(len(r.uploads), recentUploadCount-1)], 0,
-		recentUpload{m.record.Owner.UID, result.Checkpoint})
+		recentUpload{getUploadOwner(m.record), result.Checkpoint})
 }
 
 func (r *recentUploads) clear() {
@@ -53,7 +65,7 @@ func (r *recentUploads) listReferences(m *Mount, contentBytes int64) []*controlv
 	defer r.mutex.Unlock()
 	var references []*controlv1.Checkpoint
 	for _, upload := range r.uploads {
-		if upload.ownerUID == m.record.Owner.UID &&
+		if upload.owner == getUploadOwner(m.record) &&
 			upload.checkpoint.GetWorkspaceId() != m.record.Base.GetWorkspaceId() &&
 			len(references) < maxSharedSourceCount {
 			references = append(references, upload.checkpoint)

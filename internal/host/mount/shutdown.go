@@ -8,8 +8,8 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"github.com/nuvola-labs/tine/internal/errcode"
-	"github.com/nuvola-labs/tine/internal/failpoint"
+	"github.com/nuvola-labs/tine/internal/base/errcode"
+	"github.com/nuvola-labs/tine/internal/base/failpoint"
 	"github.com/nuvola-labs/tine/internal/host/mount/lifecycle"
 )
 
@@ -39,7 +39,7 @@ func (g *Manager) DetachAll(ctx context.Context) error {
 	g.attachGate.attaching.Lock()
 	defer g.attachGate.attaching.Unlock()
 	err = errors.Join(err, g.detachListed(ctx))
-	g.removeAnchors(func(string) bool { return false })
+	g.mounts.jobPaths.RemoveAnchors(func(string) bool { return false })
 	// This comes last, because a sync waits for the data of every layer, and must delay no seal.
 	failpoint.Pause("stop-before-sync")
 	var syncs errgroup.Group
@@ -47,7 +47,13 @@ func (g *Manager) DetachAll(ctx context.Context) error {
 	for _, m := range g.mounts.listVisible() {
 		syncs.Go(m.syncStoppedLayer)
 	}
-	return errors.Join(err, syncs.Wait())
+	err = errors.Join(err, syncs.Wait())
+	var records sync.WaitGroup
+	for _, m := range g.mounts.list() {
+		records.Go(m.layer.RecordStop)
+	}
+	records.Wait()
+	return err
 }
 
 func (g *Manager) detachListed(ctx context.Context) error {

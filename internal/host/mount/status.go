@@ -7,14 +7,17 @@ import (
 	"fmt"
 	"time"
 
-	"github.com/nuvola-labs/tine/internal/errcode"
-	"github.com/nuvola-labs/tine/internal/gitrepo/gitmount"
+	"github.com/nuvola-labs/tine/api/tinev1"
+	"github.com/nuvola-labs/tine/internal/base/errcode"
+	"github.com/nuvola-labs/tine/internal/base/readstat"
+	"github.com/nuvola-labs/tine/internal/git/gitmount"
 	"github.com/nuvola-labs/tine/internal/host/call"
 	"github.com/nuvola-labs/tine/internal/host/checkpoint"
+	"github.com/nuvola-labs/tine/internal/host/layer"
+	"github.com/nuvola-labs/tine/internal/host/lease"
 	"github.com/nuvola-labs/tine/internal/host/mount/lifecycle"
-	"github.com/nuvola-labs/tine/internal/layer"
-	"github.com/nuvola-labs/tine/internal/lease"
-	"github.com/nuvola-labs/tine/internal/readstat"
+	"github.com/nuvola-labs/tine/internal/host/mount/restorer"
+	"github.com/nuvola-labs/tine/internal/host/record"
 	"github.com/nuvola-labs/tine/internal/snapshot"
 )
 
@@ -26,10 +29,15 @@ type StatusPage struct {
 	Changes, Excluded snapshot.ChangePage
 	// omitsRelinking lists no change if the mount differs from its head only as a partial replay does.
 	omitsRelinking bool
+	// editCapture, if set, returns the changes to compare.
+	editCapture func(snapshot.Change) snapshot.Change
 }
 
-// firstChangePage is enough to tell whether anything is unsaved.
-var firstChangePage = StatusPage{Changes: snapshot.ChangePage{Limit: 1}, Excluded: snapshot.ChangePage{Limit: 1}}
+// newRemovalPage is enough to tell whether the removal of the layer of saved would lose a job's change.
+func newRemovalPage(saved *record.Mount) StatusPage {
+	first := snapshot.ChangePage{Limit: 1}
+	return StatusPage{Changes: first, Excluded: first, omitsRelinking: saved.Restore.HasReplays()}
+}
 
 // Status is a mount's state, and how it differs from its head.
 type Status struct {
@@ -67,17 +75,16 @@ func (g *Manager) GetStatus(
 }
 
 func (m *Mount) buildStatus(ctx context.Context, c *call.Call, page StatusPage) (*Status, error) {
-	unsaved, err := m.findUnsaved(ctx, c, page, false)
-	isIncomplete := (errors.Is(err, errcode.Unavailable) || errors.Is(err, snapshot.ErrChanged)) && ctx.Err() == nil
-	if errcode.Classify(err) == errcode.Corrupt {
-		// The state and its reason matter most for a mount that may hold the last copy of its head.
+	unsaved, err := m.findUnsaved(ctx, c, page, hintedScan)
+	isTransient := errors.Is(err, errcode.Unavailable) || errors.Is(err, snapshot.ErrChanged)
+	// The state and its reason matter most for a mount that may hold the last copy of its head.
+	isIncomplete := (isTransient && ctx.Err() == nil) || errcode.Classify(err) == errcode.Corrupt
+	switch {
+	case isIncomplete:
 		c.AddWarnings("the unsaved changes cannot be listed: " + err.Error())
-		isIncomplete = true
-	}
-	if err != nil && !isIncomplete {
+	case err != nil:
 		return nil, err
-	}
-	if !isIncomplete {
+	default:
 		m.addDatabaseWarning(ctx, c)
 	}
 	layerBytes, err := m.layer.UsedBytes()
@@ -99,7 +106,11 @@ func (m *Mount) buildStatus(ctx context.Context, c *call.Call, page StatusPage) 
 		IsExcludedIncomplete: unsaved.isExcludedIncomplete,
 	}
 	if response.State != stateWritable {
-		response.Reason = m.explainState() + cmp.Or(m.describeLostHead(ctx, c), m.describeKeptCause())
+		var lostHead string
+		if m.manager.Leases.GetStatus().Err == nil {
+			lostHead = m.lastCopy.DescribeLostHead(ctx, c)
+		}
+		response.Reason = m.explainState() + cmp.Or(lostHead, m.describeKeptCause())
 	} else if isDisplaced(m.record, m.layer) {
 		response.Reason = displacedReason + ": " + displacedRemediation
 	}
@@ -133,6 +144,18 @@ func (m *Mount) explainState() string {
 	}
 }
 
+// scanDepth is how much of a layer a comparison with its head examines.
+type scanDepth int
+
+const (
+	// hintedScan examines the names that change notification has reported.
+	hintedScan scanDepth = iota
+	// metadataScan examines every name, and reads the files that have changed since the last checkpoint.
+	metadataScan
+	// contentScan reads every file, and relies on no hint and no earlier capture.
+	contentScan
+)
+
 // unsavedChanges is how a mount differs from its head.
 type unsavedChanges struct {
 	changes              []snapshot.PathChange
@@ -142,17 +165,16 @@ type unsavedChanges struct {
 	isExcludedIncomplete bool
 }
 
-// findUnsaved lists one page of changes. It neither pauses writers nor uploads. If isFullScan, it reads every file of
-// the layer, and relies on no hint and no earlier capture.
+// findUnsaved lists one page of changes. It neither pauses writers nor uploads.
 //
 // The mount pins only its base and its latest checkpoint. A head that moves during the comparison, by a concurrent
 // checkpoint or one whose reply was lost, may be collected at once. Its missing objects are then no corruption.
 func (m *Mount) findUnsaved(
-	ctx context.Context, c *call.Call, page StatusPage, isFullScan bool,
+	ctx context.Context, c *call.Call, page StatusPage, depth scanDepth,
 ) (unsavedChanges, error) {
 	for attemptCount := 1; ; attemptCount++ {
 		head := m.lease.GetState().Head
-		unsaved, err := m.compareWithHead(ctx, c, page, isFullScan)
+		unsaved, err := m.compareWithHead(ctx, c, page, depth)
 		if !errors.Is(err, errcode.Corrupt) {
 			return unsaved, err
 		}
@@ -168,15 +190,18 @@ func (m *Mount) findUnsaved(
 }
 
 func (m *Mount) compareWithHead(
-	ctx context.Context, c *call.Call, page StatusPage, isFullScan bool,
+	ctx context.Context, c *call.Call, page StatusPage, depth scanDepth,
 ) (unsavedChanges, error) {
 	m.rebase(m.lease.GetState().Head) // No pin protects a baseline other than the head.
 	m.baselineMutex.RLock()
 	headCheckpoint := m.lease.GetState().Head
 	baselineCheckpoint := m.baseline
+	endCapture := c.Steps.Start("capture")
 	capture, err := m.layer.Capture(ctx, layer.CaptureOptions{
-		NeverFreeze: true, IsIndependent: isFullScan, ListsAttributes: true, ReportProgress: c.ReportActivity,
+		NeverFreeze: true, FullScan: depth == metadataScan, IsIndependent: depth == contentScan,
+		ListsAttributes: true, ReportProgress: c.ReportActivity,
 	})
+	endCapture()
 	m.baselineMutex.RUnlock()
 	if err != nil {
 		return unsavedChanges{}, err
@@ -199,7 +224,7 @@ func (m *Mount) compareWithHead(
 	} else if err != nil {
 		return unsaved, err
 	}
-	if isFullScan { // It reads directories of the head that no earlier comparison has needed.
+	if depth == contentScan { // It reads directories of the head that no earlier comparison has needed.
 		reader = m.manager.Reader.WithRetryTimeout(c.IdleTimeout)
 	}
 	if capture.Change != nil {
@@ -207,6 +232,9 @@ func (m *Mount) compareWithHead(
 		preview := func() (err error) {
 			changes := m.git.IsolateLinkedWorktrees(ctx, *capture.Change)
 			changes = gitmount.PrepareComparison(ctx, reader, changes, config)
+			if page.editCapture != nil {
+				changes = page.editCapture(changes)
+			}
 			*current, reader, err = snapshot.Preview(ctx, reader, changes, config)
 			return err
 		}
@@ -216,7 +244,8 @@ func (m *Mount) compareWithHead(
 		}
 	}
 	if page.omitsRelinking {
-		if err := reader.Diff(ctx, *head, *current, checkRelinking); !errors.Is(err, errNotRelinking) {
+		err := reader.Diff(ctx, *head, *current, restorer.CheckRelinking)
+		if !errors.Is(err, restorer.ErrNotRelinking) {
 			return unsaved, err
 		}
 	}
@@ -225,4 +254,14 @@ func (m *Mount) compareWithHead(
 		unsaved.excluded = nil // The list has gaps, which the next page would skip.
 	}
 	return unsaved, err
+}
+
+// ListFenced returns the mounts that have lost their lease. It does no I/O.
+func (g *Manager) ListFenced() (fenced []*tinev1.FencedMount) {
+	for _, m := range g.mounts.listVisible() {
+		if m.lease.GetState().Phase == lease.Lost {
+			fenced = append(fenced, &tinev1.FencedMount{Workspace: m.getName(), MountId: m.record.ID})
+		}
+	}
+	return fenced
 }

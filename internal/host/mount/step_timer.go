@@ -5,6 +5,8 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
+
+	"github.com/nuvola-labs/tine/internal/host/call"
 )
 
 func newStepHistogram(factory promauto.Factory) *prometheus.HistogramVec {
@@ -20,11 +22,16 @@ func newStepHistogram(factory promauto.Factory) *prometheus.HistogramVec {
 type stepTimer struct {
 	histogram *prometheus.HistogramVec
 	startTime time.Time
+	// steps is nil unless a client's call makes the mount.
+	steps *call.Steps
 }
 
 // endStep attributes the time since the previous step's end to step.
 func (t *stepTimer) endStep(step string) {
 	now := time.Now()
 	t.histogram.WithLabelValues(step).Observe(now.Sub(t.startTime).Seconds())
+	if t.steps != nil {
+		t.steps.Add(step, now.Sub(t.startTime))
+	}
 	t.startTime = now
 }

@@ -7,7 +7,8 @@ import (
 	"strings"
 	"sync"
 
-	"github.com/nuvola-labs/tine/internal/errcode"
+	"github.com/nuvola-labs/tine/internal/base/errcode"
+	"github.com/nuvola-labs/tine/internal/host/job/jobpath"
 )
 
 // mountTable holds a host's mounts. Its mutex is the last in the lock order.
@@ -18,7 +19,7 @@ type mountTable struct {
 	// byPath has a nil value for a path that a running call has reserved.
 	byPath map[string]*Mount
 
-	jobDirectories jobDirectories
+	jobPaths *jobpath.Registry
 }
 
 // findEnclosing returns the entry at or above the absolute path. It needs the mutex.
@@ -39,12 +40,12 @@ func (t *mountTable) findByPath(path string) *Mount {
 	return m
 }
 
-// isInsideMount reports whether path lies below the path of a mount, which may still be being made.
-func (t *mountTable) isInsideMount(path string) bool {
+// findMountPath returns the path at or above path of a mount, which may still be being made, or "".
+func (t *mountTable) findMountPath(path string) string {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	mountPath, _ := t.findEnclosing(filepath.Dir(path))
-	return mountPath != ""
+	mountPath, _ := t.findEnclosing(path)
+	return mountPath
 }
 
 // findByID returns the mount with that id, or nil.
@@ -62,8 +63,8 @@ func (t *mountTable) reserve(path string, maxCount int) error {
 		return errcode.AlreadyExists.Errorf("%q is at or inside the mount %q: choose another path", path, used)
 	}
 	if len(t.byPath) >= maxCount {
-		return errcode.LimitExceeded.Errorf("this host has its limit of %d mounts: unmount one, or use another host",
-			maxCount)
+		return errcode.LimitExceeded.Errorf("%s %d mounts: unmount one, or use another host",
+			errcode.MountLimitText, maxCount)
 	}
 	t.byPath[path] = nil
 	return nil
@@ -78,8 +79,8 @@ func (t *mountTable) isReserved(selector string) bool {
 }
 
 func (t *mountTable) add(m *Mount, hasPath bool) {
-	if hasPath && m.record.IsJobPathHeld {
-		t.jobDirectories.addHolder(m.record) // A recovered mount's job still runs.
+	if hasPath {
+		t.jobPaths.Add(m.record) // A recovered mount's job still runs.
 	}
 	t.mutex.Lock()
 	defer t.mutex.Unlock()

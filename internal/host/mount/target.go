@@ -10,13 +10,14 @@ import (
 	"strings"
 	"unicode/utf8"
 
-	"github.com/nuvola-labs/tine/internal/caller"
-	"github.com/nuvola-labs/tine/internal/errcode"
-	"github.com/nuvola-labs/tine/internal/host/call"
+	"github.com/nuvola-labs/tine/internal/base/errcode"
+	"github.com/nuvola-labs/tine/internal/base/tick"
+	"github.com/nuvola-labs/tine/internal/host/job/mountdir"
 	"github.com/nuvola-labs/tine/internal/host/mount/placeholder"
 	"github.com/nuvola-labs/tine/internal/host/record"
-	"github.com/nuvola-labs/tine/internal/localdir"
-	"github.com/nuvola-labs/tine/internal/mounttable"
+	"github.com/nuvola-labs/tine/internal/linux/caller"
+	"github.com/nuvola-labs/tine/internal/linux/mounttable"
+	"github.com/nuvola-labs/tine/internal/snapshot/localdir"
 )
 
 // claimTarget opens the directory on which a new mount goes. It reserves the path before it creates the directory,
@@ -78,6 +79,9 @@ func (g *Manager) claimGeneratedTarget(o *opening, name string) error {
 		return err
 	}
 	o.record.IsPathGenerated = true
+	if len(o.record.CreatorJobIDs) > 0 && o.record.Runner == nil { // A runner gets its fork as a descriptor.
+		parent = filepath.Join(parent, mountdir.NestedName)
+	}
 	path := filepath.Join(parent, strings.ReplaceAll(name, "/", "_"))
 	if jobPath := g.findCoveringJobPath(o.record, parent); jobPath != "" && o.record.Runner == nil {
 		return errcode.FailedPrecondition.Errorf(
@@ -85,9 +89,9 @@ func (g *Manager) claimGeneratedTarget(o *opening, name string) error {
 	}
 	// A directory that a job holds was not removed with its last mount, so the calling job can have a cover on it.
 	isCovered := g.findCoveringJobPath(o.record, path) != "" ||
-		(len(o.record.CreatorJobIDs) > 0 && g.mounts.jobDirectories.isHeld(path))
+		(len(o.record.CreatorJobIDs) > 0 && g.mounts.jobPaths.IsHeld(path))
 	// A control socket inside the mount leaves no choice of its path.
-	if (!g.isAbandoned(path) && !isCovered) || strings.HasPrefix(o.record.ControlSocket, path+"/") {
+	if (!g.mounts.jobPaths.IsAbandoned(path) && !isCovered) || strings.HasPrefix(o.record.ControlSocket, path+"/") {
 		if err := g.claimTarget(o, path); !errors.Is(err, errcode.AlreadyExists) || o.target != nil {
 			return err
 		}
@@ -114,21 +118,14 @@ func getPathCreator(saved *record.Mount) caller.Identity {
 }
 
 func (g *Manager) releaseTarget(saved *record.Mount) error {
-	directories := &g.mounts.jobDirectories
+	jobPaths := g.mounts.jobPaths
 	var err error
 	if saved.IsPathCreated || saved.IsPathGenerated {
 		// The path is still reserved, so no new mount has opened the directory.
-		isHeld := directories.isHeld(saved.Path)
-		if !isHeld {
-			err = localdir.RemoveDirectory(saved.Path, getPathCreator(saved))
-		}
-		if isHeld || (err != nil && directories.isHeld(saved.Path)) {
-			err = nil
-			directories.created.Store(saved.Path, getPathCreator(saved))
-		}
+		err = jobPaths.RemoveMountPoint(saved.Path, getPathCreator(saved))
 	}
 	g.mounts.releasePath(saved.Path)
-	return errors.Join(err, g.removeUnusedDirectories(saved.Path), g.releaseJobPath(saved))
+	return errors.Join(err, jobPaths.RemoveUnusedDirectories(saved.Path), jobPaths.Release(saved))
 }
 
 // openTarget returns what the overlay is attached on. It needs accessMutex.
@@ -138,7 +135,7 @@ func (m *Mount) openTarget() (*os.File, error) {
 		if !errors.Is(err, placeholder.ErrNotAtPath) {
 			return root, err
 		}
-		if err := m.placeholder.Remove(); err != nil && !errors.Is(err, placeholder.ErrNotAtPath) {
+		if err := m.placeholder.Remove(m.record.Path); err != nil && !errors.Is(err, placeholder.ErrNotAtPath) {
 			return nil, err
 		}
 		m.placeholder = 0
@@ -196,9 +193,9 @@ func (g *Manager) installPlaceholder(saved *record.Mount) placeholder.Placeholde
 }
 
 // installPlaceholderBeneath returns 0 if it fails. The directory then shows for a moment after the overlay has left.
-func installPlaceholderBeneath(saved *record.Mount) (installed placeholder.Placeholder) {
+func installPlaceholderBeneath(saved *record.Mount, overlayDevice uint64) (installed placeholder.Placeholder) {
 	if root, err := placeholder.OpenPath(saved.Path); err == nil {
-		installed, _ = placeholder.InstallBeneath(saved.ID, root)
+		installed, _ = placeholder.InstallBeneath(saved.ID, root, overlayDevice)
 		_ = root.Close() // It was opened with O_PATH.
 	}
 	return installed
@@ -213,7 +210,7 @@ func (g *Manager) replaceWithPlaceholder(
 		return existing, nil
 	}
 	if existing == 0 && !isDisplaced(saved, sealed) {
-		existing = installPlaceholderBeneath(saved)
+		existing = installPlaceholderBeneath(saved, sealed.GetOverlayDevice())
 	}
 	err := sealed.Detach()
 	if err == nil && existing == 0 {
@@ -232,7 +229,7 @@ func (m *Mount) releasePath() {
 	m.recordReleasedPath()
 	m.manager.forgetRollback(m.record.ID)
 	m.accessMutex.Lock()
-	err := m.placeholder.Remove()
+	err := m.placeholder.Remove(m.record.Path)
 	m.placeholder = 0
 	m.accessMutex.Unlock()
 	if err != nil && !errors.Is(err, placeholder.ErrNotAtPath) {
@@ -242,7 +239,7 @@ func (m *Mount) releasePath() {
 		err = errors.Join(err, removeControlSocket(m.record))
 	}
 	if !m.hasJobEnded.Load() {
-		m.manager.recordAbandonedPaths(m.record)
+		m.manager.mounts.jobPaths.MarkAbandoned(m.record)
 	}
 	if err := errors.Join(err, m.manager.releaseTarget(m.record)); err != nil {
 		m.manager.Logger.Warn("a removed mount left something behind", "path", m.record.Path, "error", err)
@@ -252,10 +249,10 @@ func (m *Mount) releasePath() {
 // retryPlaceholderRemoval frees the path of a removed mount once the cause of a failure has passed, such as a shortage
 // of descriptors. It selects by the mount's id, because the kernel reuses that of a placeholder.
 func (g *Manager) retryPlaceholderRemoval(saved *record.Mount) {
-	for call.Sleep(g.lifetime, enforceRetryDelay) {
+	for tick.Sleep(g.lifetime, enforceRetryDelay) {
 		placeholders, err := placeholder.List()
 		if err == nil {
-			err = placeholders[saved.ID].Choose(saved.Path).Remove()
+			err = placeholders[saved.ID].Choose(saved.Path).Remove(saved.Path)
 		}
 		if err == nil || errors.Is(err, placeholder.ErrNotAtPath) {
 			return

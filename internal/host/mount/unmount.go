@@ -5,19 +5,29 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"sync"
+	"time"
 
 	"google.golang.org/protobuf/proto"
 
 	"github.com/nuvola-labs/tine/api/controlv1"
 	"github.com/nuvola-labs/tine/api/tinev1"
-	"github.com/nuvola-labs/tine/internal/errcode"
-	"github.com/nuvola-labs/tine/internal/failpoint"
+	"github.com/nuvola-labs/tine/internal/base/errcode"
+	"github.com/nuvola-labs/tine/internal/base/failpoint"
 	"github.com/nuvola-labs/tine/internal/host/call"
 	"github.com/nuvola-labs/tine/internal/host/checkpoint"
+	"github.com/nuvola-labs/tine/internal/host/lease"
 	"github.com/nuvola-labs/tine/internal/host/mount/lifecycle"
 	"github.com/nuvola-labs/tine/internal/host/record"
-	"github.com/nuvola-labs/tine/internal/lease"
 	"github.com/nuvola-labs/tine/internal/snapshot"
+)
+
+const (
+	// repeatedReleaseTimeout bounds waitForRepeatedRelease in an outage that no renewal has detected yet.
+	repeatedReleaseTimeout = 5 * time.Second
+	// overlayEndTimeout bounds the wait of releasePins.
+	overlayEndTimeout      = 2 * time.Second
+	overlayEndPollInterval = 20 * time.Millisecond
 )
 
 // Unmount removes a mount that has nothing unsaved.
@@ -26,13 +36,18 @@ func (g *Manager) Unmount(
 ) (checkpoint.Outcome, error) {
 	m, removal, err := g.findMountToRemove(c, request.GetMount(), lease.Held)
 	switch {
+	case errors.Is(err, errcode.NotFound):
+		return g.findUnmountElsewhere(ctx, c, request.GetMount(), err)
 	case err != nil:
 		return checkpoint.Outcome{}, err
 	case !removal.IsGone:
 		c.Request.RecordTarget()
+		c.Usage = measureUsage(ctx, m)
 		result, err := m.unmount(ctx, c, request)
 		if err == nil && m.record.OwnerProcess != nil {
 			err = g.waitForRelease(ctx, c)
+		} else if err == nil {
+			g.waitForRepeatedRelease(ctx, c)
 		}
 		return result, err
 	case len(removal.Result) > 0:
@@ -63,52 +78,84 @@ func (g *Manager) waitForRelease(ctx context.Context, c *call.Call) error {
 	return nil
 }
 
+// waitForRepeatedRelease waits for the reconciliation that follows a release which a busy service has rejected, so that
+// the caller can delete the workspace or mount it elsewhere. It waits for no outage.
+func (g *Manager) waitForRepeatedRelease(ctx context.Context, c *call.Call) {
+	status := g.Leases.GetStatus()
+	if status.Err != nil && status.IsReachable {
+		ctx, cancel := context.WithTimeout(ctx, repeatedReleaseTimeout)
+		defer cancel()
+		status.Err = g.Catalog.WaitForSession(ctx, c)
+	}
+	if status.Err != nil {
+		c.AddWarnings("the mount is removed, but its lease may last until the control service responds")
+	}
+}
+
 // confirmForUnmount confirms the lease. It rejects a request id under which another mount has saved, as on another
-// host, since m is not the mount that the call meant.
-func (m *Mount) confirmForUnmount(ctx context.Context, c *call.Call, request *tinev1.UnmountRequest) error {
+// host, since m is not the mount that the call meant. isHeadDamaged is true if the catalog knows of lost data.
+func (m *Mount) confirmForUnmount(
+	ctx context.Context, c *call.Call, request *tinev1.UnmountRequest,
+) (isHeadDamaged bool, err error) {
 	var requestID string
 	if request.GetCheckpoint() {
 		requestID = request.GetRequestId()
 	}
 	response, err := call.Control(ctx, c, m.lease.Confirm, requestID)
-	if !response.GetReplayed() {
-		return err
+	if response.GetReplayed() {
+		if err := m.checkSavedByThisMount(ctx, c, requestID, response.GetCheckpoint()); err != nil {
+			return false, err
+		}
+		response, err = call.Control(ctx, c, m.lease.Confirm, "") // A replay says nothing of the lease.
 	}
+	return response.GetNeedsRepair() || response.GetCheckpoint().GetCorrupt(), err
+}
+
+func (m *Mount) checkSavedByThisMount(
+	ctx context.Context, c *call.Call, requestID string, saved *controlv1.Checkpoint,
+) error {
 	lookup := &controlv1.LookupRequestRequest{RequestId: requestID}
 	earlier, err := call.Control(ctx, c, m.manager.Catalog.Control.LookupRequest, lookup)
-	if err != nil {
-		return err
-	} else if earlier.GetMountId() != m.record.ID {
+	if err == nil && earlier.GetMountId() != m.record.ID {
 		return errcode.InvalidArgument.Errorf(
 			"request id %q has saved %s from another mount: to unmount this one, choose a new id",
-			requestID, checkpoint.FormatRef(response.GetCheckpoint()))
+			requestID, checkpoint.FormatRef(saved))
 	}
-	_, err = call.Control(ctx, c, m.lease.Confirm, "") // A replay says nothing of the lease.
 	return err
 }
 
 // unmount saves while the job can still write, and seals only a mount that has proved unused. So a rejected unmount
 // fails no write. Every step before the commit is undone by attaching the same overlay again.
+//
+// The layer stays until verifyUnmounted has read it and its packs, so the call reads neither. It does if the host is
+// draining, and so may not run that step, or if a loss is known, which only the lease's holder can repair.
 func (m *Mount) unmount(ctx context.Context, c *call.Call, request *tinev1.UnmountRequest) (checkpoint.Outcome, error) {
 	var result checkpoint.Outcome
+	var release sync.WaitGroup
+	var hadLease bool
 	err := m.runLocked(ctx, c, func(ctx context.Context) (err error) {
 		if err := m.checkJobEnded(c); err != nil {
 			return err
 		}
 		// The head is known for certain only after the service has responded.
+		var isHeadDamaged bool
 		if m.lease.GetState().CheckHeld() == nil {
-			if err := m.confirmForUnmount(ctx, c, request); err != nil && !errors.Is(err, errcode.Fenced) {
+			isHeadDamaged, err = m.confirmForUnmount(ctx, c, request)
+			if err != nil && !errors.Is(err, errcode.Fenced) {
 				return err
 			}
+		}
+		depth := metadataScan
+		if isHeadDamaged || m.lastCopy.NeedsRepair() || m.manager.IsDraining() {
+			depth = contentScan
 		}
 		if err := m.checkRollbackForUnmount(c); err != nil {
 			return err
 		}
-		options := saveOptions{requestID: request.GetRequestId(), message: request.GetMessage()}
-		m.removeRestoreLeftovers(ctx, c)
-		result.UploadedBytes, err = m.saveForUnmount(ctx, c, request, options)
+		m.getRestorer().RemoveLeftovers(ctx, c)
+		result.UploadedBytes, err = m.saveAttached(ctx, c, request)
 		if err == nil {
-			err = m.checkNoRestoreConflict(ctx, c)
+			err = m.getRestorer().CheckNoConflict(ctx, c)
 		}
 		if err != nil {
 			return err
@@ -119,59 +166,89 @@ func (m *Mount) unmount(ctx context.Context, c *call.Call, request *tinev1.Unmou
 					"keep them with `tine rescue` before `tine discard` removes it%s",
 				m.getName(), m.describeKeptCause())
 		}
-		err = m.detachAndCommit(ctx, c, request, &result)
+		err = m.detachAndCommit(ctx, c, request, depth, &result)
 		if err != nil {
 			return errors.Join(err, m.abortUnmount())
 		}
 		failpoint.Reach("unmount-after-commit")
+		hadLease = m.lease.GetState().CheckHeld() == nil
+		release.Go(func() { m.lease.ReleaseKeepingPins(context.WithoutCancel(ctx)) })
 		m.releasePath()
 		return nil
 	})
-	if err == nil {
-		m.releaseUnmounted(context.WithoutCancel(ctx))
+	if err != nil {
+		return result, err
 	}
-	return result, err
+	defer c.Steps.Start("release")()
+	release.Wait()
+	if hadLease {
+		m.reconciler.start(0)
+	} else {
+		m.releasePins(ctx, c)
+	}
+	return result, nil
 }
 
-// saveForUnmount publishes the mount's contents if request asks for that, and otherwise checks that they are saved.
-func (m *Mount) saveForUnmount(
-	ctx context.Context, c *call.Call, request *tinev1.UnmountRequest, options saveOptions,
+// releasePins ends an unmounted mount that has no lease. The catalog takes it for mounted until then. The overlay's
+// superblock can outlive the unmount briefly, as while a new process has a copy of a descriptor, so that is waited for.
+// The reconciler repeats a step that still fails.
+func (m *Mount) releasePins(ctx context.Context, c *call.Call) {
+	deadline := time.Now().Add(overlayEndTimeout)
+	for errors.Is(m.reconciler.reconcile(ctx, c, false), errPending) && time.Now().Before(deadline) {
+		select {
+		case <-time.After(overlayEndPollInterval):
+		case <-ctx.Done():
+			return
+		}
+	}
+}
+
+// saveAttached publishes the mount's contents if request asks for that, and otherwise checks that they are saved.
+func (m *Mount) saveAttached(
+	ctx context.Context, c *call.Call, request *tinev1.UnmountRequest,
 ) (uploadedBytes uint64, err error) {
-	if request.GetCheckpoint() && !m.record.IsReadOnly {
-		result, err := m.saveMount(ctx, c, options)
-		if err != nil {
-			return 0, err
-		}
-		uploadedBytes = result.UploadedBytes
-		if m.getLifecycle().IsAttached {
-			return uploadedBytes, nil // The job may have written again, which the save after the seal takes.
-		}
-		err = m.checkSaved(ctx, c, request, options.isFullScan)
-		if !errors.Is(err, errcode.UnsavedChanges) || !options.isFullScan {
-			return uploadedBytes, err
-		}
-		// If the captures have missed a change, checkSaved has reset the layer, so this one has it.
-		result, err = m.saveMount(ctx, c, options)
-		if err != nil {
-			return 0, err
+	if !request.GetCheckpoint() || m.record.IsReadOnly {
+		return 0, m.checkSaved(ctx, c, request, hintedScan)
+	}
+	// The job may write again, which saveSealed takes.
+	result, err := m.saveMount(ctx, c, saveOptions{requestID: request.GetRequestId(), message: request.GetMessage()})
+	return result.UploadedBytes, err
+}
+
+// saveSealed checks that the mount's contents are saved, and publishes them if they are not and request asks for that.
+func (m *Mount) saveSealed(
+	ctx context.Context, c *call.Call, request *tinev1.UnmountRequest, depth scanDepth,
+) (uploadedBytes uint64, err error) {
+	err = m.checkSaved(ctx, c, request, depth)
+	if !request.GetCheckpoint() || m.record.IsReadOnly {
+		return 0, err
+	}
+	// A save can store late writes on a head in which the next check finds a loss.
+	const maxSaveCount = 2
+	for saveCount := 0; saveCount < maxSaveCount && errors.Is(err, errcode.UnsavedChanges); saveCount++ {
+		// This save has no request id, since a repeated one would save nothing.
+		result, saveErr := m.saveMount(ctx, c, saveOptions{message: request.GetMessage()})
+		if saveErr != nil {
+			return 0, saveErr
 		}
 		uploadedBytes += result.UploadedBytes
+		err = m.checkSaved(ctx, c, request, depth)
 	}
-	return uploadedBytes, m.checkSaved(ctx, c, request, options.isFullScan)
+	return uploadedBytes, err
 }
 
 func (m *Mount) detachAndCommit(
-	ctx context.Context, c *call.Call, request *tinev1.UnmountRequest, result *checkpoint.Outcome,
+	ctx context.Context, c *call.Call, request *tinev1.UnmountRequest, depth scanDepth, result *checkpoint.Outcome,
 ) error {
 	failpoint.Reach("unmount-before-detach")
-	if err := m.detachAndSeal(ctx); err != nil {
+	endDetach := c.Steps.Start("detach")
+	err := m.detachAndSeal(ctx)
+	endDetach()
+	if err != nil {
 		return err
 	}
 	failpoint.Reach("unmount-after-detach")
-	// This save has no request id, since a repeated one would save nothing.
-	uploadedBytes, err := m.saveForUnmount(ctx, c, request, saveOptions{
-		message: request.GetMessage(), isFullScan: true,
-	})
+	uploadedBytes, err := m.saveSealed(ctx, c, request, depth)
 	if err != nil {
 		return err
 	}
@@ -187,8 +264,13 @@ func (m *Mount) detachAndCommit(
 		return err
 	}
 	failpoint.Reach("unmount-before-removal")
-	m.storeState.isUnmountVerified.Store(true)
+	m.lastCopy.RecordUnmount(c)
+	// The commit lets the reconciler send the release.
+	if c.Request != nil {
+		m.lease.SetUnmountCall(&controlv1.UnmountCall{RequestId: c.RequestID, Fingerprint: c.Request.GetFingerprint()})
+	}
 	if err := m.commitStage(record.Unmounted, lifecycle.CommitUnmount); err != nil {
+		m.lease.SetUnmountCall(nil)
 		return errors.Join(err, c.Request.CancelRemoval())
 	}
 	return nil
@@ -208,7 +290,7 @@ func (m *Mount) detachAndSeal(ctx context.Context) error {
 	defer m.accessMutex.Unlock()
 	// Until the commit the overlay may return, so the path must take no write and report no file as missing.
 	if isAtPath && m.placeholder == 0 {
-		m.placeholder = installPlaceholderBeneath(m.record)
+		m.placeholder = installPlaceholderBeneath(m.record, m.layer.GetOverlayDevice())
 	}
 	err := m.layer.TryDetach(ctx)
 	if err == nil && isAtPath {
@@ -240,29 +322,28 @@ func (m *Mount) abortUnmount() error {
 		return nil // A discard has removed the mount.
 	}
 	_ = m.enforce() // The enforcer retries, and status shows the cause.
-	m.attachGit()
+	m.manager.background.Go(m.attachGit)
 	return m.startServices()
 }
 
 // checkSaved returns errcode.UnsavedChanges if removing the layer would lose anything that request does not give up.
-func (m *Mount) checkSaved(ctx context.Context, c *call.Call, request *tinev1.UnmountRequest, isFullScan bool) error {
+func (m *Mount) checkSaved(ctx context.Context, c *call.Call, request *tinev1.UnmountRequest, depth scanDepth) error {
 	// A mount that never was ready has published nothing, so its layer is no copy of a checkpoint.
 	if !m.record.Restore.HasReplays() {
-		if err := m.confirmHeadIntact(ctx, c); err != nil {
+		checksPacks := depth == contentScan && m.getLifecycle().Phase == lifecycle.Unmounting
+		if err := m.lastCopy.ConfirmHead(ctx, c, checksPacks); err != nil {
 			return err
 		}
 	}
-	page := firstChangePage
-	page.omitsRelinking = m.record.Restore.HasReplays()
-	unsaved, err := m.findUnsaved(ctx, c, page, isFullScan)
-	if isFullScan && len(unsaved.changes) > 0 {
+	unsaved, err := m.findUnsaved(ctx, c, newRemovalPage(m.record), depth)
+	if depth == contentScan && len(unsaved.changes) > 0 {
 		m.resetLayer() // The next checkpoint must save them, even if the tracker takes them for saved.
 	}
 	remediation := "save them with `tine unmount --checkpoint`"
 	if m.getState() == stateFenced {
 		remediation = "keep them with `tine rescue`"
 		if err == nil {
-			err = m.checkNoRestoreConflict(ctx, c)
+			err = m.getRestorer().CheckNoConflict(ctx, c)
 		}
 	}
 	switch {

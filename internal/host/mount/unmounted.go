@@ -1,97 +1,114 @@
 package mount
 
 import (
+	"cmp"
 	"context"
 	"errors"
-	"sync"
-	"time"
+	"fmt"
 
-	"github.com/nuvola-labs/tine/internal/caller"
-	"github.com/nuvola-labs/tine/internal/errcode"
-	"github.com/nuvola-labs/tine/internal/failpoint"
+	"golang.org/x/sync/errgroup"
+
+	"github.com/nuvola-labs/tine/internal/base/errcode"
+	"github.com/nuvola-labs/tine/internal/base/failpoint"
 	"github.com/nuvola-labs/tine/internal/host/call"
 	"github.com/nuvola-labs/tine/internal/host/checkpoint"
+	"github.com/nuvola-labs/tine/internal/host/lease"
 	"github.com/nuvola-labs/tine/internal/host/mount/lifecycle"
+	"github.com/nuvola-labs/tine/internal/host/record"
+	"github.com/nuvola-labs/tine/internal/linux/caller"
 )
 
-const (
-	// cleanupWait is how long an unmount waits for its layer's deletion. In that time the layer's space is usually free
-	// again, and one commit releases the lease together with the pins.
-	cleanupWait = 100 * time.Millisecond
-	// The intervals at which an unmounted layer is examined double from the first to the last.
-	firstCleanupInterval = 100 * time.Millisecond
-	lastCleanupInterval  = 10 * time.Second
-)
+// maxConcurrentVerificationCount bounds the goroutines of waitForVerifications.
+const maxConcurrentVerificationCount = 64
 
-// releaseUnmounted starts the cleanup of an unmounted layer, and returns once its lease is released.
-func (m *Mount) releaseUnmounted(ctx context.Context) {
-	hasTried := make(chan struct{})
-	m.manager.background.Go(func() { m.runCleanup(sync.OnceFunc(func() { close(hasTried) })) })
-	select {
-	case <-hasTried:
-		if m.getLifecycle().Phase == lifecycle.Removed {
-			return
-		}
-	case <-time.After(cleanupWait):
-	}
-	m.lease.ReleaseKeepingPins(ctx)
-}
-
-// runCleanup deletes the layer once nothing can write to it, unless something has. It calls reportTry after each try.
-func (m *Mount) runCleanup(reportTry func()) {
-	for interval := firstCleanupInterval; ; interval = min(2*interval, lastCleanupInterval) {
-		err := m.tryCleanup()
-		reportTry()
-		if err != nil && m.lifetime.Err() == nil {
-			m.manager.Logger.Warn("cannot delete an unmounted layer yet", "workspace", m.getName(), "error", err)
-		}
-		if m.getLifecycle().Phase != lifecycle.Unmounted || !call.Sleep(m.lifetime, interval) {
-			return
+// waitForVerifications runs the first try of lifecycle.Verify for each unmounted layer, or waits for it.
+func (g *Manager) waitForVerifications(ctx context.Context) {
+	var group errgroup.Group
+	group.SetLimit(maxConcurrentVerificationCount)
+	for _, m := range g.mounts.list() {
+		if m.getLifecycle().Phase == lifecycle.Unmounted && m.lastCopy.IsPresumedSaved() {
+			group.Go(func() error {
+				err := m.reconciler.reconcile(ctx, call.New(caller.Identity{}), false)
+				if err != nil && ctx.Err() != nil {
+					m.lastCopy.RecordFailedScan() // It is still running.
+				}
+				return err
+			})
 		}
 	}
+	_ = group.Wait() // CountRemaining includes a layer whose check has failed.
 }
 
-func (m *Mount) tryCleanup() error {
+// countUnmountedLayers leaves out the layers that are kept, and includes the deleted ones that still have pins.
+func (g *Manager) countUnmountedLayers() (count int) {
+	for _, value := range g.reconcilers.Range {
+		r := value.(*reconciler)
+		if m := g.mounts.findByID(r.id); m != nil && m.getLifecycle().Phase == lifecycle.Unmounted {
+			count++
+		} else if r.getState().isVerified && g.Leases.GetClaim(r.id) != lease.Released {
+			count++
+		}
+	}
+	return count
+}
+
+// verifyUnmounted is the step lifecycle.Verify.
+func (m *Mount) verifyUnmounted() error {
 	isSaved, err := m.scanUnmounted()
-	if !isSaved {
-		return err
+	switch {
+	case isSaved:
+		m.reconciler.update(func(state *reconcilerState) { state.isVerified = true })
+		return m.commitStage(record.Removed, lifecycle.Remove)
+	case m.getLifecycle().Phase == lifecycle.Removed:
+		return nil // A discard has cancelled the scan.
+	default:
+		return cmp.Or(err, errPending)
 	}
-	return m.remove(m.lifetime)
 }
 
-// scanUnmounted waits for the superblock, because a shared mapping in another mount namespace can write until it is
-// gone.
+// scanUnmounted checks the head's packs, and then reads the layer. For that it waits for the superblock, because a
+// shared mapping in another mount namespace can write until that is gone.
 func (m *Mount) scanUnmounted() (isSaved bool, err error) {
 	m.layerUsers.RLock()
 	defer m.layerUsers.RUnlock()
 	if m.getLifecycle().Phase != lifecycle.Unmounted {
 		return false, nil
 	}
-	if isAlive, err := m.layer.IsOverlayAlive(); isAlive || err != nil {
-		return false, err
-	}
-	failpoint.Pause("unmounted-before-scan")
 	// After a crash the recorded head may be stale, until the leases are reconciled.
 	isHeadCertain := m.manager.Leases.GetStatus().Err == nil
-	// The unmount has checked the excluded files, or was told to give them up.
 	c := call.New(caller.Identity{})
 	head := m.lease.GetState().Head
+	isAlive, aliveErr := m.layer.IsOverlayAlive()
+	if isAlive || aliveErr != nil {
+		if m.lastCopy.IsPresumedSaved() {
+			_ = m.lastCopy.FinishCheck(m.lifetime, c, head) // A failure ends the presumption.
+		}
+		return false, cmp.Or(aliveErr, fmt.Errorf("%w: another mount namespace has the unmounted overlay", errPending))
+	}
+	failpoint.Pause("unmounted-before-scan")
+	// The unmount has checked the excluded files, or was told to give them up.
 	var unsaved unsavedChanges
-	err = m.finishPackCheck(c, head)
+	err = m.lastCopy.FinishCheck(m.lifetime, c, head)
 	if err == nil {
-		unsaved, err = m.findUnsaved(m.lifetime, c, firstChangePage, true)
+		unsaved, err = m.findUnsaved(m.lifetime, c, newRemovalPage(m.record), contentScan)
 	}
 	if err == nil && len(unsaved.changes) > 0 {
 		err = errcode.UnsavedChanges.Errorf("%q differs from the head", unsaved.changes[0].Path)
 	} else if err == nil {
-		err = m.confirmHeadIntact(m.lifetime, c)
+		err = m.lastCopy.ConfirmHead(m.lifetime, c, false)
 	}
+	if err == nil {
+		return checkpoint.IsSame(head, m.lease.GetState().Head), nil
+	}
+	m.lastCopy.RecordFailedScan()
 	if !errors.Is(err, errcode.UnsavedChanges) {
-		return err == nil && checkpoint.IsSame(head, m.lease.GetState().Head), err
+		return false, err
 	}
-	m.storeState.isUnmountVerified.Store(false)
 	if !isHeadCertain {
-		return false, nil
+		return false, fmt.Errorf("%w: the head of the unmounted layer is not confirmed", errPending)
+	}
+	if err := m.layer.EndVolatility(); err != nil {
+		m.manager.Logger.Warn("a power loss would prevent the rescue of a layer", "mount_id", m.record.ID, "error", err)
 	}
 	m.lease.ReleaseKeepingPins(m.lifetime)
 	m.keptCause.Store(new(err.Error()))

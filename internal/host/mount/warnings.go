@@ -11,9 +11,6 @@ import (
 // maxReleasedPathCount bounds Manager.releasedPaths.
 const maxReleasedPathCount = 4096
 
-const missedReplayWarning = "the checkpoint before one of the workspace's restores is lost, so the restored files " +
-	"have their stored mtimes: delete any build outputs outside the mount that are older than that restore"
-
 // recordReleasedPath remembers which files builds have last seen at the path that the caller of m chose.
 func (m *Mount) recordReleasedPath() {
 	if m.record.IsPathGenerated {
@@ -41,13 +38,16 @@ func (m *Mount) addOpenWarnings(c *call.Call) {
 // reportDatabaseGap records why an open of a database may have preceded its copy-up. It keeps the first cause.
 func (m *Mount) reportDatabaseGap(cause string) { m.databaseGap.CompareAndSwap(nil, &cause) }
 
-// addDatabaseWarning tells c of the cause that reportDatabaseGap has recorded, if the base has a database.
+// addDatabaseWarning tells c of the cause that reportDatabaseGap has recorded, if any file needs a copy-up.
 func (m *Mount) addDatabaseWarning(ctx context.Context, c *call.Call) {
 	cause := m.databaseGap.Load()
 	if cause == nil || m.record.IsReadOnly {
 		return
 	}
-	if hasDatabase, _ := m.manager.Reader.HasDatabase(ctx, *m.base); hasDatabase { // A later status tries again.
+	if len(m.record.CopyUpPatterns) > 0 {
+		c.AddWarnings(fmt.Sprintf("a read-only mapping of a database, or of a file that --copy-up selects, can miss "+
+			"later writes, because %s: open the file again, for writing", *cause))
+	} else if hasDatabase, _ := m.manager.Reader.HasDatabase(ctx, *m.base); hasDatabase { // A later status tries again.
 		c.AddWarnings(fmt.Sprintf("a read-only mapping of a database of the snapshot can miss later commits, "+
 			"because %s: open the database again, for writing", *cause))
 	}

@@ -3,7 +3,7 @@ package record
 import (
 	"path/filepath"
 
-	"github.com/nuvola-labs/tine/internal/control"
+	"github.com/nuvola-labs/tine/internal/protocol/control"
 )
 
 func (s Store) getControlStatePath() string { return filepath.Join(s.directory, "control.json") }

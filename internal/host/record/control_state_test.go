@@ -5,7 +5,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/nuvola-labs/tine/internal/control"
+	"github.com/nuvola-labs/tine/internal/protocol/control"
 )
 
 func TestControlStateOfAnotherClusterIsIgnored(t *testing.T) {

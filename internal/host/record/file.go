@@ -6,15 +6,15 @@ import (
 	"errors"
 	"os"
 
-	"github.com/nuvola-labs/tine/internal/errcode"
-	"github.com/nuvola-labs/tine/internal/fd"
+	"github.com/nuvola-labs/tine/internal/base/errcode"
+	"github.com/nuvola-labs/tine/internal/linux/fd"
 )
 
 const (
 	// formatVersion is the version of every file that this package writes, except host.json.
 	formatVersion = 1
 	// hostFormatVersion stands for the whole data directory. It keeps out the releases that would misread some of it.
-	hostFormatVersion = 2
+	hostFormatVersion = 3
 )
 
 type envelope struct {
@@ -39,8 +39,13 @@ func readFile(path string, value any) error {
 	if err != nil {
 		return err
 	}
+	return decode(path, data, value)
+}
+
+// decode undoes encode for the content of the file at path.
+func decode(path string, data []byte, value any) error {
 	var outer envelope
-	err = json.Unmarshal(data, &outer)
+	err := json.Unmarshal(data, &outer)
 	if err == nil {
 		maxVersion := formatVersion
 		if host, isHost := value.(*Host); isHost {
@@ -75,6 +80,10 @@ func writeHint(path string, value any) error {
 	if err != nil {
 		return err
 	}
+	return overwriteFile(path, data)
+}
+
+func overwriteFile(path string, data []byte) error {
 	file, err := os.OpenFile(path, os.O_WRONLY|os.O_CREATE, 0o600)
 	if err != nil {
 		return err

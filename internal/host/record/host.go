@@ -9,8 +9,8 @@ import (
 	"strings"
 	"time"
 
-	"github.com/nuvola-labs/tine/internal/errcode"
-	"github.com/nuvola-labs/tine/internal/fd"
+	"github.com/nuvola-labs/tine/internal/base/errcode"
+	"github.com/nuvola-labs/tine/internal/linux/fd"
 )
 
 // Host is a host's identity. An empty data directory is a new host.
@@ -25,11 +25,22 @@ type Host struct {
 }
 
 // Store is the records in one data directory.
-type Store struct{ directory string }
+type Store struct {
+	directory string
+	mounts    Directory
+	ids       *mountIDs
+}
+
+// WithMountDirectory returns a Store that keeps the records of its mounts in mounts.
+func (s Store) WithMountDirectory(mounts Directory) Store {
+	s.mounts = mounts
+	return s
+}
 
 // Open prepares the data directory, and returns the host's identity, which it creates on first use.
 func Open(dataDirectory, clusterID string) (Store, Host, error) {
-	s := Store{directory: dataDirectory}
+	s := Store{directory: dataDirectory, ids: loadMountIDs(filepath.Join(dataDirectory, "last-mounts"))}
+	s.mounts = localDirectory{s}
 	if err := os.MkdirAll(s.getMountDirectory(), 0o700); err != nil {
 		return s, Host{}, err
 	}

@@ -4,7 +4,7 @@ import (
 	"slices"
 	"sync"
 
-	"github.com/nuvola-labs/tine/internal/errcode"
+	"github.com/nuvola-labs/tine/internal/base/errcode"
 )
 
 // HostState is a host's record in memory. It is safe for concurrent use.

@@ -10,7 +10,7 @@ import (
 	"github.com/nuvola-labs/tine/internal/host/record"
 )
 
-// Releases 0.1.0 and 0.2.0 reject a host.json of any version but 1.
+// Releases 0.1.0 and 0.2.0 reject a host.json of any version but 1, and 0.3.0 one above 2.
 func TestEarlierReleasesAreKeptOutOnlyAfterTheUpgrade(t *testing.T) {
 	t.Parallel()
 	directory := t.TempDir()
@@ -27,11 +27,11 @@ func TestEarlierReleasesAreKeptOutOnlyAfterTheUpgrade(t *testing.T) {
 	require.NoError(t, state.SetDraining(true))
 	requireVersion("1")
 	require.NoError(t, state.RaiseFormatVersion())
-	requireVersion("2")
+	requireVersion("3")
 
 	store, host, err = record.Open(directory, "c")
 	require.NoError(t, err)
 	require.Equal(t, "a", host.ID)
 	require.NoError(t, record.NewHostState(store, host).SetDraining(false))
-	requireVersion("2")
+	requireVersion("3")
 }

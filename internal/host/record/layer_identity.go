@@ -10,7 +10,7 @@ import (
 	"slices"
 	"strings"
 
-	"github.com/nuvola-labs/tine/internal/errcode"
+	"github.com/nuvola-labs/tine/internal/base/errcode"
 )
 
 // layerIdentity is stored twice: in the layer directory, and beside the records of the mounts whose layers are there.
@@ -38,7 +38,7 @@ func (s Store) CheckLayerDirectory(directory string) (hasMounts bool, err error)
 	if err := errors.Join(expectedErr, actualErr, mountErr); err != nil {
 		return false, err
 	}
-	maps.DeleteFunc(mounts, func(_ string, stage Stage) bool { return stage == Removed })
+	maps.DeleteFunc(mounts, func(_ string, stage Stage) bool { return stage == Requested || stage.IsEnded() })
 	hasMounts = len(mounts) > 0
 	switch {
 	case expected.ID != "" && expected == actual:

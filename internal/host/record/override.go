@@ -7,8 +7,8 @@ import (
 )
 
 // overrideMode on a record stands for a change that a full disk has rejected, with no marker or reserve to help: a
-// change of mode needs neither a block nor an inode. On the host's record it negates IsDraining, and on a Mounted
-// record it means Unmounted. A replacement of the file removes it.
+// change of mode needs neither a block nor an inode. On the host's record it negates IsDraining, and on that of a
+// mount it means Unmounted. A replacement of the file removes it.
 const overrideMode = fs.ModeSticky
 
 func hasOverride(path string) bool {

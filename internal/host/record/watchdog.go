@@ -1,6 +1,6 @@
 package record
 
-import "github.com/nuvola-labs/tine/internal/lowerfs/fusedev"
+import "github.com/nuvola-labs/tine/internal/host/read/lowerfs/fusedev"
 
 // Watchdog tells the next supervisor which process holds the FUSE connection after a crash.
 type Watchdog struct {

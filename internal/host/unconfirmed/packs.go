@@ -19,12 +19,13 @@ import (
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
 	"github.com/nuvola-labs/tine/api/controlv1"
-	"github.com/nuvola-labs/tine/internal/catalog"
-	"github.com/nuvola-labs/tine/internal/errcode"
+	"github.com/nuvola-labs/tine/internal/base/errcode"
+	"github.com/nuvola-labs/tine/internal/base/tick"
+	"github.com/nuvola-labs/tine/internal/format/pack"
 	"github.com/nuvola-labs/tine/internal/host/call"
-	"github.com/nuvola-labs/tine/internal/pack"
+	"github.com/nuvola-labs/tine/internal/protocol/contract"
 	"github.com/nuvola-labs/tine/internal/store/limit"
-	"github.com/nuvola-labs/tine/internal/storeid"
+	"github.com/nuvola-labs/tine/internal/store/storeid"
 )
 
 const confirmationRetryDelay = 500 * time.Millisecond
@@ -108,7 +109,7 @@ func (p *Packs) Upload(ctx context.Context, c *call.Call, id pack.ID, put func()
 func (p *Packs) waitForConfirmation(ctx context.Context, c *call.Call, id pack.ID) error {
 	ctx, cancel := c.WithSharedProgress(ctx, p.config.Limiter.GetProgressCount)
 	defer cancel()
-	request := &controlv1.ConfirmPackRequest{Id: catalog.EncodePackID(id), IsReadBack: true}
+	request := &controlv1.ConfirmPackRequest{Id: contract.EncodePackID(id), IsReadBack: true}
 	for remainingTime := c.IdleTimeout; ; remainingTime -= confirmationRetryDelay {
 		var state controlv1.PackState
 		err := p.config.Limiter.Run(ctx, func(ctx context.Context) (err error) {
@@ -126,7 +127,7 @@ func (p *Packs) waitForConfirmation(ctx context.Context, c *call.Call, id pack.I
 			return nil // The pack is stored, or is an orphan, whose publication the catalog rejects.
 		case errcode.Classify(err) != errcode.Unavailable:
 			return fmt.Errorf("nothing was saved, because the leader cannot confirm pack %s: %w", id, err)
-		case remainingTime <= confirmationRetryDelay || !call.Sleep(ctx, confirmationRetryDelay):
+		case remainingTime <= confirmationRetryDelay || !tick.Sleep(ctx, confirmationRetryDelay):
 			return errcode.Unavailable.Errorf("nothing was saved, because %w: %s", ErrNoConfirmation, err.Error())
 		}
 	}
@@ -136,7 +137,7 @@ func (p *Packs) waitForConfirmation(ctx context.Context, c *call.Call, id pack.I
 func (p *Packs) explainMissingPack(ctx context.Context, id pack.ID, putErr error) error {
 	ctx, cancel := context.WithTimeout(ctx, storeid.ConfirmationTimeout)
 	defer cancel()
-	state, err := p.askLeader(ctx, &controlv1.ConfirmPackRequest{Id: catalog.EncodePackID(id)})
+	state, err := p.askLeader(ctx, &controlv1.ConfirmPackRequest{Id: contract.EncodePackID(id)})
 	if state == controlv1.PackState_PACK_STATE_ORPHANED {
 		return nil // The collector may have deleted the pack, and the catalog rejects its publication.
 	}

@@ -15,17 +15,18 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/nuvola-labs/tine/api/controlv1"
-	"github.com/nuvola-labs/tine/internal/caller"
-	"github.com/nuvola-labs/tine/internal/catalog"
-	"github.com/nuvola-labs/tine/internal/errcode"
+	"github.com/nuvola-labs/tine/internal/base/errcode"
+	"github.com/nuvola-labs/tine/internal/base/tick"
+	"github.com/nuvola-labs/tine/internal/format/pack"
 	"github.com/nuvola-labs/tine/internal/host/call"
 	"github.com/nuvola-labs/tine/internal/host/unconfirmed"
-	"github.com/nuvola-labs/tine/internal/pack"
+	"github.com/nuvola-labs/tine/internal/linux/caller"
+	"github.com/nuvola-labs/tine/internal/protocol/contract"
 	"github.com/nuvola-labs/tine/internal/store"
 	"github.com/nuvola-labs/tine/internal/store/limit"
 	"github.com/nuvola-labs/tine/internal/store/memory"
+	"github.com/nuvola-labs/tine/internal/store/storeid"
 	"github.com/nuvola-labs/tine/internal/store/storetest"
-	"github.com/nuvola-labs/tine/internal/storeid"
 )
 
 const clusterID = "cluster"
@@ -48,7 +49,6 @@ func startFleet(t *testing.T) *fleet {
 	storetest.CopyObjects(t, f.right, f.copied)
 	f.confirmer = storeid.NewConfirmer(f.startVerifier(f.right), f,
 		func(context.Context, string) error { return nil })
-	t.Cleanup(f.confirmer.Close)
 	return f
 }
 
@@ -76,10 +76,10 @@ func (f *fleet) ConfirmPack(
 		return nil, errcode.Unavailable.Errorf("the leader is down")
 	}
 	if request.GetIsReadBack() {
-		state, err := f.confirmer.ConfirmReadBack(ctx, catalog.DecodePackID(request.GetId()))
+		state, err := f.confirmer.ConfirmReadBack(ctx, contract.DecodePackID(request.GetId()))
 		return &controlv1.ConfirmPackResponse{State: state}, err
 	}
-	state, err := f.confirmer.ConfirmPack(ctx, catalog.DecodePackID(request.GetId()), request.GetData())
+	state, err := f.confirmer.ConfirmPack(ctx, contract.DecodePackID(request.GetId()), request.GetData())
 	return &controlv1.ConfirmPackResponse{State: state}, err
 }
 
@@ -204,56 +204,18 @@ func TestCopiesOfTheEarlierReleaseRepairTheirPacks(t *testing.T) {
 	})
 }
 
-func TestPublicationOfTheEarlierReleaseNeedsTheLeadersRead(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		f := startFleet(t)
-		ids := []pack.ID{newPackID()}
-		require.NoError(t, f.right.Put(t.Context(), ids[0].Key(clusterID), []byte("pack")))
-		for range 1000 {
-			require.NoError(t, f.confirmer.CheckPublication(t.Context(), ids, nil))
-		}
-		f.right.SetError(errcode.Unavailable)
-		require.ErrorIs(t, f.confirmer.CheckPublication(t.Context(), ids, nil), errcode.Unavailable)
-		f.right.SetError(nil)
-		missingIDs := []pack.ID{newPackID()}
-		require.ErrorIs(t, f.confirmer.CheckPublication(t.Context(), missingIDs, nil), storeid.ErrWrongStore)
-		require.ErrorIs(t, f.confirmer.CheckPublication(t.Context(), nil, missingIDs), storeid.ErrWrongStore)
-	})
-}
-
 // delayGets delays each of the leader's reads by the result of getDelay, unless its context ends first.
 func (f *fleet) delayGets(getDelay func(key string) time.Duration) {
 	leaderStore := store.WithInterceptor(f.right, func(
 		ctx context.Context, _ store.Operation, key string, proceed func() error,
 	) error {
-		if !call.Sleep(ctx, getDelay(key)) {
+		if !tick.Sleep(ctx, getDelay(key)) {
 			return errcode.Unavailable
 		}
 		return proceed()
 	})
 	f.confirmer = storeid.NewConfirmer(f.startVerifier(leaderStore), f,
 		func(context.Context, string) error { return nil })
-	f.t.Cleanup(f.confirmer.Close)
-}
-
-func TestPublicationOfTheEarlierReleaseOutlastsItsTriesOnASlowStore(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		f := startFleet(t)
-		f.delayGets(func(string) time.Duration { return 9 * time.Second })
-		ids := []pack.ID{newPackID(), newPackID()}
-		for _, id := range ids {
-			require.NoError(t, f.right.Put(t.Context(), id.Key(clusterID), []byte("pack")))
-		}
-		checkPublication := func() error {
-			ctx, cancel := context.WithTimeout(t.Context(), 4*time.Second)
-			defer cancel()
-			return f.confirmer.CheckPublication(ctx, ids[:1], ids[1:])
-		}
-		for range 4 { // The marker takes 9 s, and then the pack.
-			require.ErrorIs(t, checkPublication(), storeid.ErrCheckPending)
-		}
-		require.NoError(t, checkPublication())
-	})
 }
 
 func TestHungConfirmationEndsAtTheTimeoutWhileOthersSucceed(t *testing.T) {

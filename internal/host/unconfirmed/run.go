@@ -11,9 +11,9 @@ import (
 	"time"
 
 	"github.com/nuvola-labs/tine/api/controlv1"
-	"github.com/nuvola-labs/tine/internal/catalog"
-	"github.com/nuvola-labs/tine/internal/errcode"
-	"github.com/nuvola-labs/tine/internal/pack"
+	"github.com/nuvola-labs/tine/internal/base/errcode"
+	"github.com/nuvola-labs/tine/internal/format/pack"
+	"github.com/nuvola-labs/tine/internal/protocol/contract"
 )
 
 const passInterval = time.Second
@@ -48,7 +48,7 @@ func (p *Packs) reportMissingPack(ctx context.Context) {
 	select {
 	case id := <-p.config.MissingPacks:
 		// After an error, the next failed read reports the pack again.
-		request := &controlv1.ConfirmPackRequest{Id: catalog.EncodePackID(id), IsReadMiss: true}
+		request := &controlv1.ConfirmPackRequest{Id: contract.EncodePackID(id), IsReadMiss: true}
 		_, _ = p.config.Leader.ConfirmPack(ctx, request)
 	default:
 	}
@@ -89,7 +89,7 @@ func (p *Packs) runPass(ctx context.Context) (failure error) {
 // confirmCopy removes the copy of the pack id, or else has the leader repair the pack. A repaired pack keeps its copy
 // until a later pass confirms it.
 func (p *Packs) confirmCopy(ctx context.Context, id pack.ID) error {
-	state, err := p.askLeader(ctx, &controlv1.ConfirmPackRequest{Id: catalog.EncodePackID(id)})
+	state, err := p.askLeader(ctx, &controlv1.ConfirmPackRequest{Id: contract.EncodePackID(id)})
 	if err != nil {
 		return err
 	}
@@ -108,6 +108,6 @@ func (p *Packs) confirmCopy(ctx context.Context, id pack.ID) error {
 		return err
 	}
 	p.config.Logger.Warn("a pack went to another store, so the leader uploads its copy", "pack", id.String())
-	_, err = p.askLeader(ctx, &controlv1.ConfirmPackRequest{Id: catalog.EncodePackID(id), Data: data})
+	_, err = p.askLeader(ctx, &controlv1.ConfirmPackRequest{Id: contract.EncodePackID(id), Data: data})
 	return err
 }

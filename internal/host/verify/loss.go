@@ -12,13 +12,13 @@ import (
 	"golang.org/x/sync/errgroup"
 	"golang.org/x/sync/semaphore"
 
-	"github.com/nuvola-labs/tine/internal/cache"
-	"github.com/nuvola-labs/tine/internal/errcode"
+	"github.com/nuvola-labs/tine/internal/base/errcode"
+	"github.com/nuvola-labs/tine/internal/format/pack"
+	"github.com/nuvola-labs/tine/internal/format/tree"
 	"github.com/nuvola-labs/tine/internal/host/call"
-	"github.com/nuvola-labs/tine/internal/pack"
 	"github.com/nuvola-labs/tine/internal/snapshot"
 	"github.com/nuvola-labs/tine/internal/store"
-	"github.com/nuvola-labs/tine/internal/tree"
+	"github.com/nuvola-labs/tine/internal/store/cache"
 )
 
 const (
@@ -108,6 +108,9 @@ func (l *LossChecker) CheckSelected(
 		return descends, nil
 	}
 	skipNode := func(_ snapshot.Object, err error) error {
+		if _, hasLostBase := errors.AsType[*snapshot.DeltaBaseError](err); hasLostBase {
+			reads.Go(func() error { return err }) // The frame of the node itself would pass its check.
+		}
 		if !errors.Is(err, errcode.Corrupt) { // A corrupt node is in pending if it was selected.
 			hasSkipped.Store(true)
 		}
@@ -176,7 +179,7 @@ func (l *LossChecker) checkRange(ctx context.Context, checked *objectRange, isSh
 		snapshot.ReaderConfig{NodeCacheBytes: 1, FrameCacheBytes: maxRangeBytes})
 	for _, object := range checked.objects {
 		if object.Ref.IsNode(object.Type) {
-			_, err = reader.ReadNode(ctx, object.Ref, object.Type)
+			err = reader.CheckNode(ctx, object.Ref, object.Type)
 		} else {
 			_, err = reader.ReadBlob(ctx, object.Ref)
 		}

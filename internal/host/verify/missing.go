@@ -4,9 +4,9 @@ import (
 	"context"
 	"sync"
 
-	"github.com/nuvola-labs/tine/internal/cache"
-	"github.com/nuvola-labs/tine/internal/errcode"
-	"github.com/nuvola-labs/tine/internal/pack"
+	"github.com/nuvola-labs/tine/internal/base/errcode"
+	"github.com/nuvola-labs/tine/internal/format/pack"
+	"github.com/nuvola-labs/tine/internal/store/cache"
 )
 
 // missCache is a cache.Upstream that remembers the missing packs of one verification, since the search for a pack

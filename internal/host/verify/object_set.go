@@ -4,7 +4,7 @@ import (
 	"hash/maphash"
 	"sync"
 
-	"github.com/nuvola-labs/tine/internal/tree"
+	"github.com/nuvola-labs/tine/internal/format/tree"
 )
 
 // objectSet remembers objects by a hash of 128 bits with a random seed. It forgets all of them when it is full.

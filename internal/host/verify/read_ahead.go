@@ -5,8 +5,8 @@ import (
 	"sync"
 	"sync/atomic"
 
-	"github.com/nuvola-labs/tine/internal/cache"
-	"github.com/nuvola-labs/tine/internal/pack"
+	"github.com/nuvola-labs/tine/internal/format/pack"
+	"github.com/nuvola-labs/tine/internal/store/cache"
 )
 
 // minLargeTraceNodeCount is the number of new nodes from which a trace is large.

@@ -8,14 +8,16 @@ import (
 	"golang.org/x/sync/errgroup"
 	"golang.org/x/sync/semaphore"
 
-	"github.com/nuvola-labs/tine/internal/cache"
-	"github.com/nuvola-labs/tine/internal/caller"
-	"github.com/nuvola-labs/tine/internal/errcode"
+	"github.com/nuvola-labs/tine/api/controlv1"
+	"github.com/nuvola-labs/tine/internal/base/errcode"
+	"github.com/nuvola-labs/tine/internal/format/pack"
+	"github.com/nuvola-labs/tine/internal/format/tree"
 	"github.com/nuvola-labs/tine/internal/host/call"
-	"github.com/nuvola-labs/tine/internal/host/datapath"
-	"github.com/nuvola-labs/tine/internal/pack"
+	"github.com/nuvola-labs/tine/internal/host/read/datapath"
+	"github.com/nuvola-labs/tine/internal/linux/caller"
 	"github.com/nuvola-labs/tine/internal/snapshot"
-	"github.com/nuvola-labs/tine/internal/tree"
+	"github.com/nuvola-labs/tine/internal/store"
+	"github.com/nuvola-labs/tine/internal/store/cache"
 )
 
 const (
@@ -29,6 +31,7 @@ const (
 // Its checks fail with errcode.Corrupt otherwise. It is safe for concurrent use.
 type ReuseChecker struct {
 	data             *datapath.Path
+	findSuspects     FindSuspectsFunc
 	logger           *slog.Logger
 	packLister       *snapshot.PackLister
 	objectCheckSlots *semaphore.Weighted
@@ -36,10 +39,15 @@ type ReuseChecker struct {
 	localProgressCount atomic.Uint64
 }
 
+// FindSuspectsFunc is control.Client.FindSuspectPacks.
+type FindSuspectsFunc func(
+	context.Context, *controlv1.FindSuspectPacksRequest,
+) (*controlv1.FindSuspectPacksResponse, error)
+
 // NewReuseChecker returns the ReuseChecker of the host that has data.
-func NewReuseChecker(data *datapath.Path, logger *slog.Logger) *ReuseChecker {
+func NewReuseChecker(data *datapath.Path, findSuspects FindSuspectsFunc, logger *slog.Logger) *ReuseChecker {
 	return &ReuseChecker{
-		data: data, logger: logger, packLister: snapshot.NewPackLister(data.Reader),
+		data: data, findSuspects: findSuspects, logger: logger, packLister: snapshot.NewPackLister(data.Reader),
 		objectCheckSlots: semaphore.NewWeighted(maxObjectCheckCount),
 	}
 }
@@ -75,10 +83,16 @@ func (r *ReuseChecker) CheckPacks(ctx context.Context, result *snapshot.BuildRes
 }
 
 func (r *ReuseChecker) checkPackEnd(ctx context.Context, extent pack.Extent) error {
-	data, err := r.data.StoreUpstream.Fetch(ctx, pack.Extent{Pack: extent.Pack, Offset: extent.End() - 1, Length: 1})
-	if errcode.Classify(err) == errcode.NotFound || (err == nil && len(data) == 0) {
-		return errcode.Corrupt.Errorf("pack %s is missing from the store, or has fewer than %d bytes", extent.Pack,
-			extent.End())
+	lastByte := pack.Extent{Pack: extent.Pack, Offset: extent.End() - 1, Length: 1}
+	err := store.FindGoodCopy(ctx, func(ctx context.Context) error {
+		data, err := r.data.StoreUpstream.Fetch(ctx, lastByte)
+		if err == nil && len(data) == 0 {
+			return errcode.Corrupt.Errorf("pack %s has fewer than %d bytes", extent.Pack, extent.End())
+		}
+		return err
+	})
+	if errcode.Classify(err) == errcode.NotFound {
+		return errcode.Corrupt.Errorf("pack %s is missing from the store", extent.Pack)
 	}
 	return err
 }
@@ -92,6 +106,14 @@ func (r *ReuseChecker) CheckObjects(ctx context.Context, result *snapshot.BuildR
 func (r *ReuseChecker) checkObjectsOutside(
 	ctx context.Context, result *snapshot.BuildResult, origins []tree.Entry,
 ) error {
+	isNew := listNewPacks(result)
+	return r.checkObjectsIn(ctx, result.Root, func(id pack.ID) bool { return !isNew[id] }, origins)
+}
+
+// checkObjectsIn is checkObjectsOutside for the packs that isChecked selects.
+func (r *ReuseChecker) checkObjectsIn(
+	ctx context.Context, root tree.Entry, isChecked func(pack.ID) bool, origins []tree.Entry,
+) error {
 	if err := r.objectCheckSlots.Acquire(ctx, 1); err != nil {
 		return errcode.Unavailable.Errorf("wait for the checks of other builds: %w", err)
 	}
@@ -103,11 +125,10 @@ func (r *ReuseChecker) checkObjectsOutside(
 	defer disk.Close()
 	stored := cache.New(cache.Config{Disk: disk, Upstream: &missCache{base: r.data.StoreUpstream}})
 	defer stored.Close()
-	isNew := listNewPacks(result)
-	v := newVerifier(call.New(caller.Identity{}), splitSource{stored, r.data.Blocks, isNew}, false)
+	v := newVerifier(call.New(caller.Identity{}), splitSource{stored, r.data.Blocks, isChecked}, false)
 	v.isSkipped = func(ctx context.Context, object snapshot.Object) bool {
 		r.localProgressCount.Add(1)
-		if isNew[object.Ref.Locator.Pack] {
+		if !isChecked(object.Ref.Locator.Pack) {
 			return !object.Ref.IsNode(object.Type)
 		}
 		for _, origin := range origins {
@@ -118,20 +139,20 @@ func (r *ReuseChecker) checkObjectsOutside(
 		}
 		return false
 	}
-	return v.traceRoot(ctx, result.Root.Ref, func(_ snapshot.Object, err error) error { return err })
+	return v.traceRoot(ctx, root.Ref, func(_ snapshot.Object, err error) error { return err })
 }
 
-// splitSource reads a build's new packs, which may be only staged, from cached, and all others from stored.
+// splitSource reads the checked packs from stored, and all others, which may be only staged, from cached.
 type splitSource struct {
 	stored, cached pack.Source
-	isNew          map[pack.ID]bool
+	isChecked      func(pack.ID) bool
 }
 
 func (s splitSource) selectSource(extent pack.Extent) pack.Source {
-	if s.isNew[extent.Pack] {
-		return s.cached
+	if s.isChecked(extent.Pack) {
+		return s.stored
 	}
-	return s.stored
+	return s.cached
 }
 
 func (s splitSource) Read(ctx context.Context, extent pack.Extent) ([]byte, error) {

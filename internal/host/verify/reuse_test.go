@@ -7,8 +7,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/nuvola-labs/tine/internal/host/datapath"
-	"github.com/nuvola-labs/tine/internal/pack"
+	"github.com/nuvola-labs/tine/internal/format/pack"
+	"github.com/nuvola-labs/tine/internal/host/read/datapath"
 	"github.com/nuvola-labs/tine/internal/snapshot"
 	"github.com/nuvola-labs/tine/internal/snapshot/snapshottest"
 	"github.com/nuvola-labs/tine/internal/store/limit"
@@ -35,7 +35,7 @@ func TestListingOfPacksProgressesOnlyByItsReads(t *testing.T) {
 	checker := NewReuseChecker(&datapath.Path{
 		Reader:  snapshot.NewReader(source, snapshot.ReaderConfig{}),
 		Limiter: limit.New(limit.Config{}), ConfirmationLimiter: limit.New(limit.Config{}),
-	}, slog.New(slog.DiscardHandler))
+	}, nil, slog.New(slog.DiscardHandler))
 	var readCount int
 	var growthDuringReads uint64
 	source.onRead = func() {

@@ -9,11 +9,11 @@ import (
 	"golang.org/x/sync/semaphore"
 
 	"github.com/nuvola-labs/tine/api/controlv1"
-	"github.com/nuvola-labs/tine/internal/errcode"
+	"github.com/nuvola-labs/tine/internal/base/errcode"
+	"github.com/nuvola-labs/tine/internal/format/tree"
 	"github.com/nuvola-labs/tine/internal/host/call"
 	"github.com/nuvola-labs/tine/internal/host/checkpoint"
 	"github.com/nuvola-labs/tine/internal/snapshot"
-	"github.com/nuvola-labs/tine/internal/tree"
 )
 
 // maxSearchDepth bounds the recursion into an untrusted tree.
@@ -72,9 +72,7 @@ func (s *failureSearch) reportCheckpoint(ctx context.Context, retained *controlv
 	if isReported {
 		return nil
 	}
-	if retained.GetIncomplete() {
-		s.staged.workspaceIDs.Store(retained.GetWorkspaceId(), nil)
-	}
+	s.staged.addCheckpoint(retained)
 	root, err := checkpoint.DecodeRoot(retained)
 	if err != nil {
 		return err
@@ -127,6 +125,9 @@ func (s *failureSearch) searchChildren(ctx context.Context, parent snapshot.Obje
 	}
 	s.call.ReportProgress(1, int64(parent.Ref.Size))
 	var children []snapshot.Object
+	if node.Delta != nil {
+		children = append(children, snapshot.Object{Type: tree.File, Ref: node.Delta.Base})
+	}
 	for index := range node.Children {
 		children = append(children, snapshot.Object{Type: parent.Type, Ref: node.Children[index].Ref})
 	}

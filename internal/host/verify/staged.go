@@ -5,8 +5,9 @@ import (
 	"sync"
 	"sync/atomic"
 
-	"github.com/nuvola-labs/tine/internal/pack"
-	"github.com/nuvola-labs/tine/internal/staging"
+	"github.com/nuvola-labs/tine/api/controlv1"
+	"github.com/nuvola-labs/tine/internal/format/pack"
+	"github.com/nuvola-labs/tine/internal/protocol/staging"
 )
 
 // stagedPacks reads and counts the packs that a verification finds on the servers.
@@ -17,17 +18,27 @@ type stagedPacks struct {
 	packCount             atomic.Uint64
 }
 
+// addCheckpoint makes the reads of the staged packs of checkpoint go to the servers.
+func (s *stagedPacks) addCheckpoint(checkpoint *controlv1.Checkpoint) {
+	if checkpoint.GetIncomplete() {
+		s.workspaceIDs.Store(checkpoint.GetWorkspaceId(), nil)
+	}
+	for _, id := range checkpoint.GetStagedSourceIds() {
+		s.workspaceIDs.Store(id, nil)
+	}
+}
+
 func (s *stagedPacks) mayBeStaged(id pack.ID) bool {
 	_, isIncomplete := s.workspaceIDs.Load(id.Workspace)
 	return isIncomplete
 }
 
-func (s *stagedPacks) getPack(ctx context.Context, id pack.ID) ([]byte, error) {
-	data, err := s.client.Get(ctx, id)
+func (s *stagedPacks) getExtent(ctx context.Context, extent pack.Extent) ([]byte, error) {
+	data, err := s.client.GetStaged(ctx, extent)
 	if err != nil {
 		return nil, err
 	}
-	_, isCounted := s.packIDs.LoadOrStore(id, nil)
+	_, isCounted := s.packIDs.LoadOrStore(extent.Pack, nil)
 	if !isCounted {
 		s.packCount.Add(1)
 	}

@@ -15,16 +15,16 @@ import (
 
 	"github.com/nuvola-labs/tine/api/controlv1"
 	"github.com/nuvola-labs/tine/api/tinev1"
-	"github.com/nuvola-labs/tine/internal/cache"
-	"github.com/nuvola-labs/tine/internal/control"
-	"github.com/nuvola-labs/tine/internal/errcode"
+	"github.com/nuvola-labs/tine/internal/base/errcode"
+	"github.com/nuvola-labs/tine/internal/format/pack"
+	"github.com/nuvola-labs/tine/internal/format/tree"
 	"github.com/nuvola-labs/tine/internal/host/call"
 	"github.com/nuvola-labs/tine/internal/host/checkpoint"
-	"github.com/nuvola-labs/tine/internal/host/datapath"
-	"github.com/nuvola-labs/tine/internal/pack"
+	"github.com/nuvola-labs/tine/internal/host/read/datapath"
+	"github.com/nuvola-labs/tine/internal/protocol/control"
+	"github.com/nuvola-labs/tine/internal/protocol/staging"
 	"github.com/nuvola-labs/tine/internal/snapshot"
-	"github.com/nuvola-labs/tine/internal/staging"
-	"github.com/nuvola-labs/tine/internal/tree"
+	"github.com/nuvola-labs/tine/internal/store/cache"
 )
 
 const (
@@ -66,7 +66,7 @@ func Run(
 	}
 	defer disk.Close()
 	staged := &stagedPacks{client: config.Staging}
-	upstream := staging.Upstream{Base: config.Store, MayBeStaged: staged.mayBeStaged, GetStaged: staged.getPack}
+	upstream := staging.Upstream{Base: config.Store, MayBeStaged: staged.mayBeStaged, GetStaged: staged.getExtent}
 	source := cache.New(cache.Config{Disk: disk, Upstream: &missCache{base: upstream}})
 	defer source.Close()
 	v := newVerifier(c, source, request.GetAll())
@@ -83,6 +83,9 @@ func Run(
 			return err
 		}
 		err = config.Catalog.ReadPinned(ctx, c, request.GetRef(), verifyPinned)
+	}
+	if reportErr := v.reportSuspects(ctx); reportErr != nil {
+		config.Logger.Warn("cannot report corrupt packs; only an import with --force repairs them", "error", reportErr)
 	}
 	if count := staged.packCount.Load(); count > 0 {
 		v.response.StagedPackCount = &count
@@ -187,6 +190,8 @@ type verifier struct {
 	failures map[objectKey]*failure
 	// reportedIDs is the set of the checkpoints that have an error in response.
 	reportedIDs map[checkpointID]bool
+	// suspectPacks has the packs of the objects in failures.
+	suspectPacks map[pack.ID]bool
 }
 
 func newVerifier(c *call.Call, source pack.Source, verifiesAll bool) *verifier {
@@ -196,7 +201,7 @@ func newVerifier(c *call.Call, source pack.Source, verifiesAll bool) *verifier {
 	}
 	config := snapshot.ReaderConfig{RetryTimeout: datapath.APIRetryTimeout, FrameCacheBytes: verifyCacheBytes / 2}
 	return &verifier{
-		call: c, response: &tinev1.VerifyResponse{},
+		call: c, response: &tinev1.VerifyResponse{}, suspectPacks: map[pack.ID]bool{},
 		failures: map[objectKey]*failure{}, reportedIDs: map[checkpointID]bool{},
 		reader:          snapshot.NewReader(source, config),
 		readAheadReader: snapshot.NewReader(readAheadSource{source}, config),
@@ -223,13 +228,12 @@ func (v *verifier) verifyCheckpoint(
 		hasErrors = true
 		if len(v.failures) < maxFailureCount {
 			v.failures[v.intactBlobs.computeKey(object.Ref)] = &failure{err: err}
+			v.suspectPacks[getCorruptPack(object, err)] = true
 		}
 		v.addError(retained, object.Path, err)
 		return nil
 	}
-	if retained.GetIncomplete() {
-		v.staged.workspaceIDs.Store(retained.GetWorkspaceId(), nil)
-	}
+	v.staged.addCheckpoint(retained)
 	root, err := checkpoint.DecodeRoot(retained)
 	if err != nil {
 		err = recordFailure(snapshot.Object{}, err)

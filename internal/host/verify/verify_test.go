@@ -10,13 +10,13 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/nuvola-labs/tine/api/controlv1"
-	"github.com/nuvola-labs/tine/internal/caller"
-	"github.com/nuvola-labs/tine/internal/errcode"
+	"github.com/nuvola-labs/tine/internal/base/errcode"
+	"github.com/nuvola-labs/tine/internal/format/pack"
+	"github.com/nuvola-labs/tine/internal/format/tree"
 	"github.com/nuvola-labs/tine/internal/host/call"
-	"github.com/nuvola-labs/tine/internal/pack"
+	"github.com/nuvola-labs/tine/internal/linux/caller"
 	"github.com/nuvola-labs/tine/internal/snapshot"
 	"github.com/nuvola-labs/tine/internal/snapshot/snapshottest"
-	"github.com/nuvola-labs/tine/internal/tree"
 )
 
 // testSource counts prefetches, and lacks the frame missingExtent.
@@ -129,4 +129,42 @@ func TestErrorsOfOneCheckpointDoNotHideAnother(t *testing.T) {
 	require.Len(t, v.response.GetErrors(), maxReportedErrorCount)
 	require.Contains(t, v.response.GetErrors()[0], "job@0")
 	require.Contains(t, v.response.GetErrors()[1], "job@1")
+}
+
+// Fetch and Refetch make a testSource a cache.Upstream.
+func (s *testSource) Fetch(ctx context.Context, extent pack.Extent) ([]byte, error) {
+	return s.Read(ctx, extent)
+}
+
+func (s *testSource) Refetch(ctx context.Context, extent pack.Extent) ([]byte, error) {
+	return s.Read(ctx, extent)
+}
+
+func TestChecksFindTheLostBaseOfADelta(t *testing.T) {
+	source := &testSource{}
+	saved, _ := source.buildCheckpoint(t, 20)
+	head, err := tree.DecodeRoot(saved.GetRoot())
+	require.NoError(t, err)
+	warmReader := snapshot.NewReader(source, snapshot.ReaderConfig{})
+	edits := snapshottest.Files{"new": snapshottest.NewFile("new")}.GetEdits()
+	result, err := snapshot.Build(t.Context(), warmReader, edits,
+		snapshot.BuildConfig{Head: &head, Packs: source.GetWriterConfig(), AllowsDeltas: true})
+	require.NoError(t, err)
+	checkRoot := func(reader *snapshot.Reader) error {
+		selects := func(_ context.Context, object snapshot.Object) (bool, bool) { return object.Path == "", true }
+		checker := NewLossChecker(reader, source, func() uint64 { return 0 })
+		_, err := checker.CheckSelected(t.Context(), call.New(caller.Identity{}), 1, result.Root.Ref, selects)
+		return err
+	}
+	require.NoError(t, checkRoot(warmReader))
+	source.missingExtent = head.Ref.Locator.Extent
+	require.ErrorIs(t, checkRoot(warmReader), errcode.Corrupt)
+	require.ErrorIs(t, checkRoot(snapshot.NewReader(source, snapshot.ReaderConfig{})), errcode.Corrupt)
+
+	v := newVerifier(call.New(caller.Identity{}), source, false)
+	digest := tree.HashRoot(result.Root)
+	edited := &controlv1.Checkpoint{Root: tree.EncodeRoot(result.Root), Digest: digest[:]}
+	_, err = v.verifyCheckpoint(t.Context(), edited, nil)
+	require.NoError(t, err)
+	require.Equal(t, map[pack.ID]bool{head.Ref.Locator.Pack: true}, v.suspectPacks)
 }

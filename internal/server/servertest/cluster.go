@@ -13,11 +13,11 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/nuvola-labs/tine/api/controlv1"
-	"github.com/nuvola-labs/tine/internal/consensus"
-	"github.com/nuvola-labs/tine/internal/control"
-	"github.com/nuvola-labs/tine/internal/pki"
-	"github.com/nuvola-labs/tine/internal/pki/pkitest"
+	"github.com/nuvola-labs/tine/internal/protocol/control"
+	"github.com/nuvola-labs/tine/internal/protocol/pki"
+	"github.com/nuvola-labs/tine/internal/protocol/pki/pkitest"
 	"github.com/nuvola-labs/tine/internal/server"
+	"github.com/nuvola-labs/tine/internal/server/consensus"
 	"github.com/nuvola-labs/tine/internal/store"
 	"github.com/nuvola-labs/tine/internal/store/memory"
 )
@@ -104,7 +104,11 @@ func (c *Cluster) BuildConfig(index int) server.Config {
 	config := server.Config{
 		Directory: c.Directories[index], Credentials: c.PKI.NewCredentials(pki.RoleServer, c.Members[index].Name),
 		Store: c.Store, Grace: c.options.Grace, CollectionInterval: -1, BackupInterval: -1,
-		Dial: func(ctx context.Context, address string) (net.Conn, error) { return c.ports[index].dial(ctx, address) },
+		// The port of a stopped server stays open, so it does not refuse connections.
+		AssumesStopped: true,
+		Dial: func(ctx context.Context, address string) (net.Conn, error) {
+			return c.ports[index].dial(ctx, address)
+		},
 	}
 	if c.options.Configure != nil {
 		c.options.Configure(index, &config)

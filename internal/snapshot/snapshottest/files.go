@@ -4,8 +4,8 @@ import (
 	"context"
 	"strings"
 
+	"github.com/nuvola-labs/tine/internal/format/tree"
 	"github.com/nuvola-labs/tine/internal/snapshot"
-	"github.com/nuvola-labs/tine/internal/tree"
 )
 
 // File is a file, symlink or directory.

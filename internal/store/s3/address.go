@@ -7,8 +7,8 @@ import (
 	"os"
 	"strings"
 
-	"github.com/nuvola-labs/tine/internal/errcode"
-	"github.com/nuvola-labs/tine/internal/lazyregexp"
+	"github.com/nuvola-labs/tine/internal/base/errcode"
+	"github.com/nuvola-labs/tine/internal/base/lazyregexp"
 )
 
 const (

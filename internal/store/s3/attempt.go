@@ -9,7 +9,7 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/nuvola-labs/tine/internal/hedge"
+	"github.com/nuvola-labs/tine/internal/base/hedge"
 	"github.com/nuvola-labs/tine/internal/store"
 )
 
@@ -97,9 +97,9 @@ func (a *attempt[Result]) getUnresponsiveTime() time.Duration {
 }
 
 func (c *call[Result]) startAttempt(ctx context.Context) {
-	index := c.store.pickEndpoint(c.attemptCounts)
+	index := c.store.pickEndpoint(c.endpoints, c.attemptCounts)
 	c.attemptCounts[index]++
-	e := c.store.endpoints[index]
+	e := c.endpoints[index]
 	ctx, cancel := context.WithCancel(ctx)
 	a := &attempt[Result]{endpoint: e, startedAt: time.Now(), cancel: cancel}
 	a.activeAt.advance(a.startedAt)
@@ -155,11 +155,15 @@ func (a *attempt[Result]) abandon(cause error) {
 func (c *call[Result]) diagnoseAttempt(a *attempt[Result]) error {
 	s := c.store
 	if c.isStuck(a) {
+		if c.size > 0 && c.latency == nil {
+			// The store may only be slow to write, and would then lose every repetition after the same time.
+			s.responseDelay.record(max(s.responseDelay.get(), busyStuckTimeout/stuckLatencyFactor))
+		}
 		s.markUnhealthy(a.endpoint, errStuck)
 		return errStuck
 	}
 	unresponsiveTime := a.getUnresponsiveTime()
-	if len(s.endpoints) == 1 || unresponsiveTime < idleResponseTimeout/2 {
+	if len(c.endpoints) == 1 || unresponsiveTime < idleResponseTimeout/2 {
 		return nil
 	}
 	timeout := s.getResponseTimeout() + responseTimeoutPerMebibyte*time.Duration(c.size>>20)

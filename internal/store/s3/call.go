@@ -8,8 +8,8 @@ import (
 	"slices"
 	"time"
 
-	"github.com/nuvola-labs/tine/internal/errcode"
-	"github.com/nuvola-labs/tine/internal/hedge"
+	"github.com/nuvola-labs/tine/internal/base/errcode"
+	"github.com/nuvola-labs/tine/internal/base/hedge"
 	"github.com/nuvola-labs/tine/internal/store"
 )
 
@@ -31,7 +31,11 @@ type request[Result any] struct {
 	latency *hedge.Estimator
 	// isExclusive forbids overlapping attempts, and any attempt after one that fails with errcode.ErrWriteInDoubt.
 	isExclusive bool
-	send        func(context.Context, *client) (Result, error)
+	// endpoints are those to which the request may go. nil selects all.
+	endpoints []*endpoint
+	send      func(context.Context, *client) (Result, error)
+	// recordSource, if set, receives the call's result and the endpoint that returned it.
+	recordSource func(*endpoint, Result)
 }
 
 // call is the state of one request across its attempts. Only the caller's goroutine uses it.
@@ -55,9 +59,12 @@ type call[Result any] struct {
 func execute[Result any](parent context.Context, s *Store, r request[Result]) (Result, error) {
 	ctx, cancel := context.WithCancel(parent)
 	defer cancel()
+	if r.endpoints == nil {
+		r.endpoints = s.endpoints
+	}
 	c := &call[Result]{
 		request: r, store: s, startedAt: time.Now(),
-		attemptCounts: make([]int, len(s.endpoints)), finished: make(chan *attempt[Result], maxConcurrentAttempts),
+		attemptCounts: make([]int, len(r.endpoints)), finished: make(chan *attempt[Result], maxConcurrentAttempts),
 	}
 	if ctx.Err() != nil {
 		return *new(Result), c.newCancellationError(ctx)
@@ -100,6 +107,9 @@ func execute[Result any](parent context.Context, s *Store, r request[Result]) (R
 
 func (c *call[Result]) recordSuccess(winner *attempt[Result]) {
 	c.store.markHealthy(winner.endpoint)
+	if c.recordSource != nil {
+		c.recordSource(winner.endpoint, winner.result)
+	}
 	c.store.responseDelay.record(time.Duration(winner.longestIdleTime.Load()))
 	if c.latency != nil {
 		c.latency.Observe(time.Since(winner.startedAt))
@@ -141,6 +151,9 @@ func (c *call[Result]) recordFailure(ctx context.Context, a *attempt[Result]) er
 		isFinal = time.Since(c.startedAt) >= throttledRetryTimeout
 	case classifyError(a.err) == errcode.Unavailable:
 		c.store.markUnhealthy(a.endpoint, a.err) // This also routes the caller's next write elsewhere.
+		if isLockTimeout(a.err) {
+			c.store.limiter.RecordThrottle()
+		}
 		if c.failingSince.IsZero() {
 			c.failingSince = time.Now()
 		}
@@ -171,13 +184,6 @@ func (c *call[Result]) getRetryDelay() time.Duration {
 func getBackoff(failureCount int) time.Duration {
 	limit := min(minBackoff<<min(failureCount, 16), maxBackoff)
 	return limit/2 + rand.N(limit/2)
-}
-
-func sleep(ctx context.Context, duration time.Duration) {
-	select {
-	case <-time.After(duration):
-	case <-ctx.Done():
-	}
 }
 
 func (c *call[Result]) newCancellationError(ctx context.Context) error {

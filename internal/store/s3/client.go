@@ -19,8 +19,8 @@ import (
 	v4 "github.com/aws/aws-sdk-go-v2/aws/signer/v4"
 	"github.com/aws/smithy-go/encoding/httpbinding"
 
+	"github.com/nuvola-labs/tine/internal/base/version"
 	"github.com/nuvola-labs/tine/internal/store"
-	"github.com/nuvola-labs/tine/internal/version"
 )
 
 const (

@@ -7,6 +7,7 @@ import (
 	"net/url"
 	"slices"
 
+	"github.com/nuvola-labs/tine/internal/base/tick"
 	"github.com/nuvola-labs/tine/internal/store"
 )
 
@@ -30,7 +31,7 @@ func (s *Store) Delete(ctx context.Context, keys []string) error {
 	for batch := range slices.Chunk(keys, deleteBatchSize) {
 		for roundCount := 0; len(batch) > 0; roundCount++ {
 			if roundCount > 0 {
-				sleep(ctx, getBackoff(roundCount))
+				tick.Sleep(ctx, getBackoff(roundCount))
 			}
 			sentKeys := batch // An attempt that lost may outlive this round.
 			var err error

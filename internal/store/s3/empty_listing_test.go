@@ -6,7 +6,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/nuvola-labs/tine/internal/errcode"
+	"github.com/nuvola-labs/tine/internal/base/errcode"
 	"github.com/nuvola-labs/tine/internal/store"
 )
 
@@ -36,6 +36,37 @@ func TestConfirmedListingIsEmptyOnlyIfTwoEndpointsAgree(t *testing.T) {
 				}
 				require.ErrorIs(t, listErr, test.expectedErr)
 				require.Equal(t, test.expectedCount, objectCount)
+			}
+		})
+	}
+}
+
+func TestConfirmedListingOutvotesACorruptingEndpoint(t *testing.T) {
+	respondWithKey := func(key string) respondFunc {
+		body := "<ListBucketResult><Contents><Key>" + key + "</Key></Contents></ListBucketResult>"
+		return respondAfter(usualLatency, http.StatusOK, body)
+	}
+	right, wrong := respondWithKey("cluster/1"), respondWithKey("cluster/9")
+	for _, test := range []struct {
+		responders  []respondFunc
+		expectedErr error
+	}{
+		{responders: []respondFunc{wrong, right, right}},
+		{responders: []respondFunc{right, refuseConnection}},
+		{responders: []respondFunc{wrong, right}, expectedErr: errcode.Unavailable},
+	} {
+		runWithFakeStore(t, len(test.responders), func(t *testing.T, s *testStore, fake *fakeEndpoints) {
+			for index, respond := range test.responders {
+				fake.setResponder(respond, index)
+			}
+			for range 30 {
+				itemCount := 0
+				for object, err := range s.List(store.WithConfirmedListing(t.Context()), "cluster/", "") {
+					itemCount++
+					require.ErrorIs(t, err, test.expectedErr)
+					require.True(t, err != nil || object.Key == "cluster/1", object.Key)
+				}
+				require.Equal(t, 1, itemCount)
 			}
 		})
 	}

@@ -7,13 +7,15 @@ import (
 	"io"
 	"net/http"
 	"slices"
+	"strings"
 
-	"github.com/nuvola-labs/tine/internal/errcode"
+	"github.com/nuvola-labs/tine/internal/base/errcode"
 )
 
 var errorHints = map[errcode.Code]string{
 	errcode.PermissionDenied:   "; check the credentials, the region and this machine's clock",
 	errcode.FailedPrecondition: "; check the bucket's name and region, and that it exists",
+	errcode.NoSpace:            "; raise the bucket's quota, add disks to the store, or delete workspaces",
 	errcode.Unavailable:        "; check that the store is up and reachable",
 }
 
@@ -28,6 +30,9 @@ var wrongBucketCodes = []string{
 	codeNoSuchMarker, "NoSuchBucket", "InvalidBucketName", "PermanentRedirect", "AuthorizationHeaderMalformed",
 	"IllegalLocationConstraintException", "InvalidRegion",
 }
+
+// quotaCodes are MinIO's and Ceph's codes for a full bucket.
+var quotaCodes = []string{"XMinioAdminBucketQuotaExceeded", "QuotaExceeded"}
 
 const (
 	codeNoSuchKey    = "NoSuchKey"
@@ -85,7 +90,7 @@ func classifyError(err error) errcode.Code {
 		return errcode.Unavailable
 	case response.Code == codeNoSuchKey:
 		return errcode.NotFound
-	case status == http.StatusInsufficientStorage:
+	case status == http.StatusInsufficientStorage, isQuotaExceeded(response):
 		return errcode.NoSpace
 	case status == http.StatusNotImplemented:
 		return errcode.Unsupported
@@ -97,6 +102,21 @@ func classifyError(err error) errcode.Code {
 	default:
 		return errcode.Unavailable
 	}
+}
+
+// isQuotaExceeded also reads the message, because Garage has no code for a full quota of bytes or of objects.
+func isQuotaExceeded(response *responseError) bool {
+	if response.Code == "AccessDenied" {
+		return strings.Contains(response.Message, "quota is reached")
+	}
+	return slices.Contains(quotaCodes, response.Code)
+}
+
+// isLockTimeout reports whether MinIO has timed out inside a request, which it may have performed in part. The cause
+// is overload, or that node's disk. S3 gives the same code, with status 400, for a client that stopped sending.
+func isLockTimeout(err error) bool {
+	response := getResponse(err)
+	return response.Code == "RequestTimeout" && response.StatusCode == http.StatusServiceUnavailable
 }
 
 // isThrottled reports whether the store asks for fewer requests.

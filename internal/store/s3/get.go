@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"io"
 	"net/http"
+	"slices"
 	"strconv"
 	"strings"
 
@@ -26,7 +27,7 @@ func (s *Store) Get(ctx context.Context, key string, offset, length int64) ([]by
 	if length == store.ToEnd {
 		size = assumedObjectSize
 	}
-	return execute(ctx, s, request[[]byte]{
+	get := request[[]byte]{
 		operation: "get", key: key, latency: s.getLatency.getEstimator(size),
 		send: func(ctx context.Context, c *client) ([]byte, error) {
 			data, err := c.getRange(ctx, key, offset, length)
@@ -35,7 +36,12 @@ func (s *Store) Get(ctx context.Context, key string, offset, length int64) ([]by
 			}
 			return data, c.checkMarker(ctx)
 		},
-	})
+	}
+	if round := store.GetRound(ctx); round != nil {
+		get.endpoints = slices.DeleteFunc(slices.Clone(s.endpoints), func(e *endpoint) bool { return !round.Allows(e) })
+		get.recordSource = func(source *endpoint, data []byte) { round.RecordReply(s.readEndpoints, source, data) }
+	}
+	return execute(ctx, s, get)
 }
 
 // checkMarker reads the marker of ctx, if it has one, from c's own endpoint: the others may reach another store.

@@ -10,7 +10,7 @@ import (
 	"strconv"
 	"time"
 
-	"github.com/nuvola-labs/tine/internal/errcode"
+	"github.com/nuvola-labs/tine/internal/base/errcode"
 	"github.com/nuvola-labs/tine/internal/store"
 )
 
@@ -44,7 +44,7 @@ func (s *Store) AbortUpload(ctx context.Context, upload store.Upload) error {
 	return s.sendIdempotent(ctx, "abort upload", m, "NoSuchUpload")
 }
 
-type page[Item any] struct {
+type page[Item comparable] struct {
 	items   []Item
 	hasMore bool
 }
@@ -137,7 +137,7 @@ func (c *client) listUploads(ctx context.Context, prefix string, last store.Uplo
 	return page[store.Upload]{items: uploads, hasMore: result.IsTruncated && len(uploads) > 0}, nil
 }
 
-func listPages[Item any](ctx context.Context, s *Store, prefix string, start Item,
+func listPages[Item comparable](ctx context.Context, s *Store, prefix string, start Item,
 	getPage func(c *client, ctx context.Context, prefix string, last Item) (page[Item], error),
 ) iter.Seq2[Item, error] {
 	return func(yield func(Item, error) bool) {
@@ -145,9 +145,13 @@ func listPages[Item any](ctx context.Context, s *Store, prefix string, start Ite
 			yield(*new(Item), err)
 			return
 		}
+		readPage := execute[page[Item]]
+		if store.NeedsConfirmedListing(ctx) && len(s.endpoints) > 1 {
+			readPage = confirmPage[Item]
+		}
 		for last := start; ; {
 			previous := last // An attempt that lost may outlive this iteration.
-			current, err := execute(ctx, s, request[page[Item]]{
+			current, err := readPage(ctx, s, request[page[Item]]{
 				operation: "list", key: prefix,
 				send: func(ctx context.Context, c *client) (page[Item],
 					error) {

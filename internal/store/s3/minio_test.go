@@ -5,7 +5,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/nuvola-labs/tine/internal/minio"
+	"github.com/nuvola-labs/tine/internal/dev/minio"
 	"github.com/nuvola-labs/tine/internal/store/storetest"
 )
 

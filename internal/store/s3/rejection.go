@@ -5,7 +5,7 @@ import (
 	"slices"
 	"time"
 
-	"github.com/nuvola-labs/tine/internal/errcode"
+	"github.com/nuvola-labs/tine/internal/base/errcode"
 	"github.com/nuvola-labs/tine/internal/store"
 )
 
@@ -19,7 +19,7 @@ func (c *call[Result]) recordRejection(a *attempt[Result]) error {
 	if isConfirmed || len(c.store.endpoints) == 1 {
 		return c.newFailureError(a)
 	}
-	if len(c.rejected) < len(c.store.endpoints) {
+	if len(c.rejected) < len(c.endpoints) {
 		return nil
 	}
 	for _, other := range c.rejected {

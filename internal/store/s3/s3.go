@@ -15,7 +15,8 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
-	"github.com/nuvola-labs/tine/internal/errcode"
+	"github.com/nuvola-labs/tine/internal/base/errcode"
+	"github.com/nuvola-labs/tine/internal/store"
 	"github.com/nuvola-labs/tine/internal/store/limit"
 )
 
@@ -38,13 +39,15 @@ type Config struct {
 
 // Store implements store.Store.
 type Store struct {
-	bucket      string
-	endpoints   []*endpoint
-	transport   http.RoundTripper
-	signer      *v4.Signer
-	credentials *credentialSource
-	limiter     *limit.Limiter
-	logger      *slog.Logger
+	bucket    string
+	endpoints []*endpoint
+	// readEndpoints is endpoints, as a store.Round takes them.
+	readEndpoints []store.Endpoint
+	transport     http.RoundTripper
+	signer        *v4.Signer
+	credentials   *credentialSource
+	limiter       *limit.Limiter
+	logger        *slog.Logger
 
 	getLatency latencyBySize
 	// promptlyServedAt is when the last request that was served within promptLatency was sent.
@@ -80,6 +83,9 @@ func Open(config Config) (*Store, error) {
 	health := factory.NewGaugeVec(prometheus.GaugeOpts{
 		Name: "tine_store_endpoint_healthy", Help: "1 if the S3 endpoint is in use, 0 while it is avoided.",
 	}, []string{"endpoint"})
+	corruptReplies := factory.NewCounterVec(prometheus.CounterOpts{
+		Name: "tine_store_corrupt_replies_total", Help: "Replies with wrong bytes of an object that is intact.",
+	}, []string{"endpoint"})
 	if len(config.Endpoints) == 0 {
 		config.Endpoints = []string{globalEndpoint}
 	}
@@ -88,9 +94,13 @@ func Open(config Config) (*Store, error) {
 		if err != nil {
 			return nil, errcode.InvalidArgument.Errorf("S3 endpoint %d of %d: %w", index+1, len(config.Endpoints), err)
 		}
-		e := &endpoint{name: name, address: address, healthGauge: health.WithLabelValues(name)}
+		e := &endpoint{
+			name: name, address: address, logger: s.logger,
+			healthGauge: health.WithLabelValues(name), corruptReplies: corruptReplies.WithLabelValues(name),
+		}
 		e.healthGauge.Set(1)
 		s.endpoints = append(s.endpoints, e)
+		s.readEndpoints = append(s.readEndpoints, e)
 	}
 	var err error
 	s.credentials, err = openCredentials(

@@ -19,7 +19,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/nuvola-labs/tine/internal/errcode"
+	"github.com/nuvola-labs/tine/internal/base/errcode"
 	"github.com/nuvola-labs/tine/internal/store"
 	"github.com/nuvola-labs/tine/internal/store/limit"
 )
@@ -126,6 +126,7 @@ const validCredentials = "[default]\naws_access_key_id = FILEKEY\naws_secret_acc
 type testStore struct {
 	store.Store
 	endpoints []*endpoint
+	limiter   *limit.Limiter
 }
 
 func openTestStore(t *testing.T, config Config) *testStore {
@@ -133,7 +134,7 @@ func openTestStore(t *testing.T, config Config) *testStore {
 	config.Limiter = limit.New(limit.Config{})
 	s, err := Open(config)
 	require.NoError(t, err)
-	return &testStore{Store: config.Limiter.Wrap(s), endpoints: s.endpoints}
+	return &testStore{Store: config.Limiter.Wrap(s), endpoints: s.endpoints, limiter: config.Limiter}
 }
 
 func openFakeStore(t *testing.T, endpointCount int, credentialsFile string) (*testStore, *fakeEndpoints) {

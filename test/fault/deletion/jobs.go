@@ -50,6 +50,7 @@ var jobKinds = []jobKind{
 	{"selection", (*job).selectMountedWorkspaces},
 	{"failed-fork", (*job).takeFailingFork},
 	{"cleanup", (*job).deleteBeforeFork},
+	{"retention", (*job).applyRetentionPolicy},
 }
 
 // sendWithCancellation is sendUntilFinal on repeatingHost, after a first try on firstHost that is usually cancelled.

@@ -1,5 +1,5 @@
 // Package deletion is the fault suite's traffic for everything that deletes a workspace: owner processes, `run --rm`,
-// TTLs, selections, failed forks, and calls that are cancelled and repeated.
+// TTLs, selections, failed forks, and calls that are cancelled and repeated. It also has retention policies.
 //
 // Each job has workspaces of its own, so its replies alone decide which of them must exist, and which must be gone.
 package deletion

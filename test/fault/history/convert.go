@@ -2,7 +2,7 @@ package history
 
 import (
 	"github.com/nuvola-labs/tine/api/tinev1"
-	"github.com/nuvola-labs/tine/internal/errcode"
+	"github.com/nuvola-labs/tine/internal/base/errcode"
 )
 
 // NewResult converts a daemon's reply. It skips nil checkpoints.
@@ -13,6 +13,7 @@ func NewResult(err error, checkpoints ...*tinev1.Checkpoint) *Result {
 	result := &Result{}
 	for _, c := range checkpoints {
 		if c.GetWorkspace() != "" {
+			result.IsStaged = result.IsStaged || c.GetStaged()
 			result.Checkpoints = append(result.Checkpoints, Checkpoint{
 				Workspace: c.GetWorkspace(),
 				Sequence:  c.GetSequence(),

@@ -113,9 +113,11 @@ type Operation struct {
 	Ref      string `json:"ref,omitempty"`
 	KeepLast uint64 `json:"keep_last,omitempty"`
 	IsForced bool   `json:"is_forced,omitempty"`
+	// Paths limits a restore to these files and directories.
+	Paths []string `json:"paths,omitempty"`
 	// IsSaving selects `unmount --checkpoint --discard-excluded`.
 	IsSaving bool `json:"is_saving,omitempty"`
-	// UsesControlSocket sends the call to the mount's control socket for as long as the mount is writable.
+	// UsesControlSocket sends the call to the mount's control socket, unless that may be missing.
 	UsesControlSocket bool `json:"uses_control_socket,omitempty"`
 	// Files is what an import or edit writes. An empty value removes the path.
 	Files Files `json:"files,omitempty"`
@@ -164,6 +166,8 @@ type Result struct {
 	// WasUnknown is true if an earlier try had an unknown outcome.
 	WasUnknown bool `json:"was_unknown,omitempty"`
 
+	// IsStaged is true if the store may have lacked a pack of one of the checkpoints.
+	IsStaged bool `json:"is_staged,omitempty"`
 	// Checkpoints are newest first.
 	Checkpoints []Checkpoint `json:"checkpoints,omitempty"`
 	Files       Files        `json:"files,omitempty"`

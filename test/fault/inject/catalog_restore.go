@@ -8,7 +8,7 @@ import (
 	"os/exec"
 	"time"
 
-	"github.com/nuvola-labs/tine/internal/errcode"
+	"github.com/nuvola-labs/tine/internal/base/errcode"
 	"github.com/nuvola-labs/tine/test/fault/history"
 )
 
@@ -18,6 +18,47 @@ func NewCatalogRestore() Fault { return newCatalogRestore("catalog-restore", fal
 
 // NewNewestBackupRestore is like NewCatalogRestore, but no second backup releases the packs of the restored one.
 func NewNewestBackupRestore() Fault { return newCatalogRestore("newest-backup-restore", true) }
+
+// NewLogRestore returns the fault that destroys all servers' disks, and restores the end of the backups' log. What was
+// acknowledged before the fault must be readable, although collections ran until the end. It must be the last fault.
+func NewLogRestore() Fault {
+	details := history.FaultDetails{RestoresCatalog: true, IsNewestBackup: true}
+	return Fault{Name: "log-restore", affectsAll: true, inject: func(i *injection) error {
+		return i.recordDetails(details, i.Servers, func() error {
+			if err := i.waitForLog(time.Now()); err != nil {
+				return err
+			}
+			time.Sleep(i.drawDuration(time.Second, 3*time.Second))
+			return i.replaceCatalog()
+		})
+	}}
+}
+
+// waitForLog returns nil once the leader reports that the store has the changes and the packs from before startTime.
+func (i *injection) waitForLog(startTime time.Time) (err error) {
+	var output []byte
+	isShipped := false
+	waitUntil(recoveryTimeout, func() bool {
+		var status struct {
+			Backup struct {
+				NewestChangeAt time.Time `json:"newest_change_at"`
+			}
+			Staging struct {
+				OldestSeconds float64 `json:"oldest_seconds"`
+			}
+		}
+		elapsed := time.Since(startTime)
+		binary := i.config.Options.Binary
+		output, err = exec.Command(binary, "--json", "cluster", "status", "--config", i.Hosts[0].ConfigPath).Output()
+		err = errors.Join(err, json.Unmarshal(output, &status))
+		isShipped = status.Backup.NewestChangeAt.After(startTime) && status.Staging.OldestSeconds < elapsed.Seconds()
+		return isShipped
+	})
+	if !isShipped {
+		return errors.Join(err, fmt.Errorf("the backups' log has not reached %s: %s", startTime, output))
+	}
+	return nil
+}
 
 func newCatalogRestore(name string, isNewestBackup bool) Fault {
 	details := history.FaultDetails{RestoresCatalog: true, IsNewestBackup: isNewestBackup}
@@ -56,7 +97,13 @@ func (i *injection) restoreCatalog(isNewestBackup bool) error {
 		}
 	}
 	time.Sleep(duration / 2)
-	err = i.killNodes(i.Servers...)
+	return i.replaceCatalog("--backup", name)
+}
+
+// replaceCatalog empties all servers, and runs `cluster restore` with arguments on one.
+func (i *injection) replaceCatalog(arguments ...string) error {
+	arguments = append([]string{"cluster", "restore", "--config", i.node.ConfigPath}, arguments...)
+	err := i.killNodes(i.Servers...)
 	for _, server := range i.Servers {
 		err = errors.Join(err, os.RemoveAll(server.DataDirectory))
 	}
@@ -65,9 +112,7 @@ func (i *injection) restoreCatalog(isNewestBackup bool) error {
 	}
 	// Garage may still lack its quorum after an earlier fault. Only `unavailable` promises that nothing has changed.
 	waitUntil(recoveryTimeout, func() bool {
-		err = runCommand(
-			"", i.config.Options.Binary, "cluster", "restore", "--backup", name, "--config", i.node.ConfigPath,
-		)
+		err = runCommand("", i.config.Options.Binary, arguments...)
 		exit, hasFailed := errors.AsType[*exec.ExitError](err)
 		return !hasFailed || exit.ExitCode() != errcode.Unavailable.ExitStatus()
 	})

@@ -14,7 +14,7 @@ import (
 	"sync"
 	"time"
 
-	"github.com/nuvola-labs/tine/internal/devcluster"
+	"github.com/nuvola-labs/tine/internal/dev/devcluster"
 	"github.com/nuvola-labs/tine/test/fault/history"
 )
 
@@ -31,6 +31,8 @@ type Recorders interface {
 	Kill(shard int)
 	// Start runs it again. disk is a value of history.Operation.Disk.
 	Start(shard int, disk string) error
+	// RequestCall makes it repeat calls of kind, until the next request. An empty kind requests nothing.
+	RequestCall(shard int, kind history.Kind) error
 }
 
 // Config configures Start.
@@ -72,6 +74,9 @@ type Cluster struct {
 func (c *Cluster) LoadFaults() ([]*history.Operation, error) {
 	return history.Load(c.config.HistoryPath)
 }
+
+// GetHistoryDirectory returns the directory of Config.HistoryPath.
+func (c *Cluster) GetHistoryDirectory() string { return filepath.Dir(c.config.HistoryPath) }
 
 // Start returns a ready cluster. Call Close even if it fails.
 func Start(ctx context.Context, config Config) (c *Cluster, err error) {

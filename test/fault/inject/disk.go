@@ -13,7 +13,7 @@ import (
 	"github.com/moby/sys/mountinfo"
 	"golang.org/x/sys/unix"
 
-	"github.com/nuvola-labs/tine/internal/layer/volume"
+	"github.com/nuvola-labs/tine/internal/host/layer/volume"
 )
 
 const (

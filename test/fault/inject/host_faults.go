@@ -5,11 +5,15 @@ import (
 	"fmt"
 	"os"
 	"slices"
+	"strings"
 	"syscall"
 	"time"
+
+	"github.com/nuvola-labs/tine/test/fault/history"
 )
 
 // stepTimeout is how long a random fault waits for its step. If the traffic does not reach that, no fault is counted.
+// NewCrashAtStep leaves its step to the random traffic for as long.
 const stepTimeout = 2 * time.Second
 
 // HostSteps are the failpoints between the steps of fork, mount, checkpoint, restore, rescue, unmount and discard.
@@ -23,6 +27,18 @@ var HostSteps = []string{
 	"unmount-before-detach", "unmount-after-detach", "unmount-before-removal", "unmount-after-commit",
 	"discard-before-removal",
 	"removal-after-record", "layer-destroy", "removal-after-layer",
+}
+
+// getCallKind returns the kind of call that passes through step, which is one of HostSteps.
+func getCallKind(step string) history.Kind {
+	switch prefix, _, _ := strings.Cut(step, "-"); {
+	case prefix == "mount", step == "layer-create":
+		return history.Fork
+	case prefix == "removal", step == "layer-destroy":
+		return history.Discard
+	default:
+		return history.Kind(prefix)
+	}
 }
 
 // Crash says what ends at a step.
@@ -39,7 +55,7 @@ const (
 func ListHostFaults() []Fault {
 	newRandomCrash := func(crash Crash) Fault {
 		return Fault{Name: string(crash) + "-at-step", Weight: 4, inject: func(i *injection) error {
-			_, err := i.crashAtStep(crash, HostSteps[i.random.IntN(len(HostSteps))], stepTimeout)
+			_, err := i.crashAtStep(crash, HostSteps[i.random.IntN(len(HostSteps))], "", stepTimeout)
 			return err
 		}}
 	}
@@ -47,7 +63,7 @@ func ListHostFaults() []Fault {
 		{Name: "worker-kill", Weight: 6, inject: func(i *injection) error { return i.record(i.killWorker, i.node) }},
 		{Name: "worker-pause", Weight: 1, inject: func(i *injection) error { return i.record(i.pauseWorker, i.node) }},
 		{Name: "host-kill", Weight: 3, inject: func(i *injection) error {
-			return i.holdConnectionDuring(func() error { return i.restartNodes(i.drawShortDuration(), i.node) })
+			return i.checkRestartDuration(func() error { return i.restartNodes(i.drawShortDuration(), i.node) })
 		}},
 		{Name: "host-pause", Weight: 2, inject: func(i *injection) error {
 			return i.pauseNodes(i.drawShortDuration(), i.node)
@@ -87,23 +103,34 @@ func ListHostFaults() []Fault {
 	}, ListHostIdentityFaults()...)
 }
 
-// NewCrashAtStep returns a fault that fails unless the traffic reaches step.
+// NewCrashAtStep returns a fault that requests the call which has step from the host's recorder, and fails unless the
+// host then reaches step. A rescue needs a second host.
 func NewCrashAtStep(crash Crash, step string) Fault {
 	return Fault{Name: string(crash) + "-at-" + step, inject: func(i *injection) error {
-		isReached, err := i.crashAtStep(crash, step, recoveryTimeout)
+		kind := getCallKind(step)
+		isReached, err := i.crashAtStep(crash, step, kind, recoveryTimeout)
 		if err == nil && !isReached {
-			err = fmt.Errorf("the traffic did not reach the step within %s", recoveryTimeout)
+			err = fmt.Errorf("no %s call reached the step within %s", kind, recoveryTimeout)
 		}
 		return err
 	}}
 }
 
-func (i *injection) crashAtStep(crash Crash, step string, timeout time.Duration) (isReached bool, err error) {
+// crashAtStep requests calls of kind, which may be empty, until the host reaches step.
+func (i *injection) crashAtStep(
+	crash Crash, step string, kind history.Kind, timeout time.Duration,
+) (isReached bool, err error) {
 	suffix := ".pause"
 	if crash == CrashWorker {
 		suffix = ".crash"
 	}
+	requested := make(chan error, 1)
+	request := time.AfterFunc(stepTimeout, func() { requested <- i.config.Recorders.RequestCall(i.node.Index, kind) })
 	isReached, release, err := i.waitForStep(step, suffix, timeout)
+	if !request.Stop() {
+		requestErr := errors.Join(<-requested, i.config.Recorders.RequestCall(i.node.Index, ""))
+		defer func() { err = errors.Join(err, requestErr) }()
+	}
 	switch {
 	case !isReached:
 		return false, err
@@ -116,7 +143,7 @@ func (i *injection) crashAtStep(crash Crash, step string, timeout time.Duration)
 			return errors.Join(err, i.powerOn("", i.node))
 		}, i.node)
 	}
-	return true, i.holdConnectionDuring(func() error {
+	return true, i.checkRestartDuration(func() error {
 		return i.record(func() error {
 			err := i.killNodes(i.node)
 			release()
@@ -125,15 +152,15 @@ func (i *injection) crashAtStep(crash Crash, step string, timeout time.Duration)
 	})
 }
 
-// holdConnectionDuring suspends the watchdog's timeout of 30 s, after which a crashed host fails its reads by design.
-// restart stands for one within that time, which an overloaded machine cannot ensure. So no read may fail under it.
-func (i *injection) holdConnectionDuring(restart func() error) error {
-	pausePath := i.node.getFailpointPath("connection-timeout.pause")
-	if err := os.WriteFile(pausePath, nil, 0o600); err != nil {
-		return err
-	}
+// checkRestartDuration fails if restart outlasts the time for which the watchdog keeps a crashed host's reads waiting.
+func (i *injection) checkRestartDuration(restart func() error) error {
+	const connectionTimeout = 30 * time.Second
+	start := time.Now()
 	err := restart()
-	return errors.Join(err, os.Remove(pausePath))
+	if duration := time.Since(start); err == nil && duration > connectionTimeout {
+		return fmt.Errorf("the restart of %s took %v; reads fail after %v", i.node.Name, duration, connectionTimeout)
+	}
+	return err
 }
 
 // listServices returns the servers, the store nodes, or both.

@@ -9,8 +9,8 @@ import (
 
 	"github.com/google/renameio/v2"
 
-	"github.com/nuvola-labs/tine/internal/pki"
-	"github.com/nuvola-labs/tine/internal/provision"
+	"github.com/nuvola-labs/tine/internal/node/provision"
+	"github.com/nuvola-labs/tine/internal/protocol/pki"
 	"github.com/nuvola-labs/tine/test/fault/history"
 )
 

@@ -5,7 +5,7 @@ import (
 	"errors"
 	"time"
 
-	"github.com/nuvola-labs/tine/internal/devcluster"
+	"github.com/nuvola-labs/tine/internal/dev/devcluster"
 	"github.com/nuvola-labs/tine/test/fault/history"
 )
 

@@ -9,11 +9,11 @@ import (
 	"strings"
 	"time"
 
-	"github.com/nuvola-labs/tine/internal/devcluster"
+	"github.com/nuvola-labs/tine/internal/dev/devcluster"
 	"github.com/nuvola-labs/tine/test/fault/history"
 )
 
-var serverSteps = []string{"server-after-commit", "gc-before-delete", "gc-after-delete"}
+var serverSteps = []string{"server-after-commit", "gc-before-delete", "gc-after-delete", "gc-after-compaction"}
 
 // ListServerFaults returns the faults of the control service.
 func ListServerFaults() []Fault {
@@ -30,6 +30,8 @@ func ListServerFaults() []Fault {
 		{Name: "server-old-disk-beside-stale-replica", Weight: 1, inject: (*injection).returnBesideStaleReplica},
 		{Name: "server-full-disk", Weight: 2, inject: (*injection).fillDisk},
 		{Name: "server-crash-at-step", Weight: 3, inject: (*injection).crashServerAtStep},
+		{Name: "server-crash-at-bundle-step", Weight: 3, inject: (*injection).crashServerAtBundleStep},
+		{Name: "server-pause-at-bundle-step", Weight: 2, inject: (*injection).pauseServerAtBundleStep},
 		// Hosts still reach the server, so a deposed leader gets calls.
 		{Name: "server-partition", Weight: 3, inject: func(i *injection) error {
 			return i.filterFor(i.drawShortDuration(), matchBothWays([]*Node{i.node}, i.Servers, dropAll))

@@ -6,7 +6,7 @@ import (
 	"os"
 	"strings"
 
-	"github.com/nuvola-labs/tine/internal/storeid"
+	"github.com/nuvola-labs/tine/internal/store/storeid"
 	"github.com/nuvola-labs/tine/test/fault/validate"
 )
 

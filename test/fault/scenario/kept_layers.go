@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/nuvola-labs/tine/api/tinev1"
@@ -37,15 +38,27 @@ func checkNoKeptLayer(ctx context.Context, cluster *inject.Cluster) error {
 	operations, err := cluster.LoadFaults()
 	for _, node := range cluster.Hosts {
 		returnTime := findOldDiskReturn(operations, node)
-		checkLayer := func(_ *client.Client, mount *tinev1.Workspace) error {
-			if !mount.GetMountedAt().AsTime().After(returnTime) {
-				return nil
+		checkLayer := func(host *client.Client, mount *tinev1.Workspace) error {
+			if isRevived, err := isRevivedLayer(ctx, host, mount, returnTime); isRevived || err != nil {
+				return err
 			}
 			return fmt.Errorf("the layer of workspace %q was kept after its unmount", mount.GetName())
 		}
 		err = errors.Join(err, visitKeptLayers(ctx, []*inject.Node{node}, checkLayer))
 	}
 	return err
+}
+
+// isRevivedLayer reports whether an old disk, which returned at returnTime, has brought a kept layer back after the
+// catalog had released its mount.
+func isRevivedLayer(
+	ctx context.Context, host *client.Client, mount *tinev1.Workspace, returnTime time.Time,
+) (bool, error) {
+	if mount.GetMountedAt().AsTime().After(returnTime) {
+		return false, nil
+	}
+	status, err := host.GetStatus(ctx, &tinev1.GetStatusRequest{Mount: mount.GetName()})
+	return strings.Contains(status.GetReason(), "no record of this mount"), err
 }
 
 // findOldDiskReturn returns when node last returned on an old disk, or the zero time if it never did.
@@ -75,9 +88,15 @@ func discardKeptLayers(ctx context.Context, hosts []*inject.Node, restoreTime ti
 // discards the other mounts of that disk by their paths, which a kept layer lacks.
 func discardRevivedLayers(ctx context.Context, cluster *inject.Cluster, operations []*history.Operation) (err error) {
 	for _, node := range cluster.Hosts {
-		if returnTime := findOldDiskReturn(operations, node); !returnTime.IsZero() {
-			err = errors.Join(err, discardKeptLayers(ctx, []*inject.Node{node}, returnTime))
+		returnTime := findOldDiskReturn(operations, node)
+		discardLayer := func(host *client.Client, mount *tinev1.Workspace) error {
+			isRevived, err := isRevivedLayer(ctx, host, mount, returnTime)
+			if isRevived {
+				_, err = host.Discard(ctx, &tinev1.DiscardRequest{Mount: mount.GetName()})
+			}
+			return err
 		}
+		err = errors.Join(err, visitKeptLayers(ctx, []*inject.Node{node}, discardLayer))
 	}
 	return err
 }

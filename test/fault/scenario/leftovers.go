@@ -13,7 +13,7 @@ import (
 
 	"github.com/nuvola-labs/tine/api/tinev1"
 	"github.com/nuvola-labs/tine/client"
-	"github.com/nuvola-labs/tine/internal/pack"
+	"github.com/nuvola-labs/tine/internal/format/pack"
 	"github.com/nuvola-labs/tine/internal/store/backend"
 	"github.com/nuvola-labs/tine/test/fault/history"
 	"github.com/nuvola-labs/tine/test/fault/inject"
@@ -42,7 +42,11 @@ type clusterStatus struct {
 	// These follow a restore of the catalog. The list may be incomplete.
 	IsAuditing         bool     `json:"auditing"`
 	CorruptCheckpoints []string `json:"corrupt_checkpoints"`
-	Hosts              []struct {
+	Scrub              struct {
+		LastPassAgeSeconds float64 `json:"last_pass_age_seconds"`
+		IsSearching        bool    `json:"searching"`
+	} `json:"scrub"`
+	Hosts []struct {
 		ID         string `json:"id"`
 		MountCount uint64 `json:"mount_count"`
 	} `json:"hosts"`
@@ -87,6 +91,22 @@ func getHostID(ctx context.Context, node *inject.Node) (string, error) {
 	return status.GetHostId(), err
 }
 
+// describeLocalMounts tells a mount that the traffic has missed from a pin that no listed mount has.
+func describeLocalMounts(ctx context.Context, node *inject.Node) string {
+	host := client.New(client.Config{Socket: node.Socket})
+	defer host.Close()
+	listing, err := host.ListWorkspaces(ctx, &tinev1.ListWorkspacesRequest{Local: true})
+	if err != nil {
+		return fmt.Sprintf("nothing (%v)", err)
+	}
+	var descriptions []string
+	for _, mount := range listing.GetWorkspaces() {
+		descriptions = append(descriptions,
+			fmt.Sprintf("%s at %s (%s)", mount.GetName(), mount.GetPath(), mount.GetState()))
+	}
+	return fmt.Sprintf("%q", descriptions)
+}
+
 // findPins fails while the control service has a mount of a running host. The recorders must have removed theirs.
 func (s *leftoverSearch) findPins(ctx context.Context) error {
 	status, err := s.getStatus(ctx)
@@ -96,12 +116,27 @@ func (s *leftoverSearch) findPins(ctx context.Context) error {
 		for _, host := range status.Hosts {
 			if host.ID == id && host.MountCount > 0 {
 				err = errors.Join(err, fmt.Errorf(
-					"%s still has the pins of %d mounts after the traffic's end", node.Name, host.MountCount,
+					"%s still has the pins of %d mounts after the traffic's end, and lists %s",
+					node.Name, host.MountCount, describeLocalMounts(ctx, node),
 				))
 			}
 		}
 	}
 	return err
+}
+
+// findScrubbedLoss fails unless the scrub has ended a pass, and has marked no checkpoint.
+func (s *leftoverSearch) findScrubbedLoss(ctx context.Context) error {
+	status, err := s.getStatus(ctx)
+	switch {
+	case err != nil:
+		return err
+	case len(status.CorruptCheckpoints) > 0:
+		return fmt.Errorf("the scrub has marked the checkpoints %v as corrupt", status.CorruptCheckpoints)
+	case status.Scrub.LastPassAgeSeconds == 0 || status.Scrub.IsSearching:
+		return errors.New("the scrub has not ended a pass and its searches")
+	}
+	return nil
 }
 
 // RemoveReplacedInstances does what the manual asks after a host has returned on an old disk. Until then the mounts
@@ -155,10 +190,12 @@ func (s *leftoverSearch) findPacks(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	for object, err := range objects.List(ctx, pack.GetKeyPrefix(status.ClusterID), "") {
-		return errors.Join(
-			err, fmt.Errorf("the store has %s after every workspace was deleted and collected", object.Key),
-		)
+	for _, prefix := range []string{pack.GetBundleKeyPrefix(status.ClusterID), pack.GetKeyPrefix(status.ClusterID)} {
+		for object, err := range objects.List(ctx, prefix, "") {
+			return errors.Join(
+				err, fmt.Errorf("the store has %s after every workspace was deleted and collected", object.Key),
+			)
+		}
 	}
 	return nil
 }

@@ -9,6 +9,9 @@ import (
 	"sync"
 	"syscall"
 	"time"
+
+	"github.com/nuvola-labs/tine/test/fault/history"
+	"github.com/nuvola-labs/tine/test/fault/traffic"
 )
 
 // recorders runs `tine-fault record` for each host, as on separate machines.
@@ -40,6 +43,11 @@ func (r *recorders) sendSignal(shard int, signal syscall.Signal) {
 // Kill implements inject.Recorders.
 func (r *recorders) Kill(shard int) { r.sendSignal(shard, syscall.SIGKILL) }
 
+// RequestCall implements inject.Recorders.
+func (r *recorders) RequestCall(shard int, kind history.Kind) error {
+	return traffic.RequestCall(r.directory, shard, kind)
+}
+
 // Start implements inject.Recorders. It returns once the start is in the history,
 // which a later power loss then cannot omit.
 func (r *recorders) Start(shard int, disk string) error {
@@ -59,8 +67,12 @@ func (r *recorders) Start(shard int, disk string) error {
 		GetBinary("tine-fault"), "record", "--socket", r.sockets[shard], "--dir", r.directory, "--disk", disk,
 		"--seed", fmt.Sprint(r.config.Seed), "--shard", fmt.Sprint(shard), "--agents", fmt.Sprint(r.config.AgentCount),
 		"--duration", (24 * time.Hour).String(), "--drain-timeout", r.config.DrainTimeout.String(),
+		fmt.Sprint("--restore-paths=", r.config.RestoresPaths),
 	)
 	command.Stderr = log
+	// Like a node, a recorder gets a session, and with that a share of the processors. Otherwise the recorders and the
+	// fault injection of all concurrent runs would divide the share of one node.
+	command.SysProcAttr = &syscall.SysProcAttr{Setsid: true}
 	// Its one line of output says that it has started.
 	output, err := command.StdoutPipe()
 	if err != nil {

@@ -17,8 +17,8 @@ import (
 
 	"github.com/nuvola-labs/tine/api/tinev1"
 	"github.com/nuvola-labs/tine/client"
-	"github.com/nuvola-labs/tine/internal/devcluster"
-	"github.com/nuvola-labs/tine/internal/devcluster/devclustertest"
+	"github.com/nuvola-labs/tine/internal/dev/devcluster"
+	"github.com/nuvola-labs/tine/internal/dev/devcluster/devclustertest"
 	"github.com/nuvola-labs/tine/test/fault/history"
 	"github.com/nuvola-labs/tine/test/fault/inject"
 	"github.com/nuvola-labs/tine/test/fault/traffic"
@@ -29,6 +29,9 @@ const (
 	grace = 4 * time.Second
 	// collectionInterval keeps the collector running nearly all the time.
 	collectionInterval = 20 * time.Millisecond
+	// scrubInterval races the scrub against the collector and the faults. No fault loses a pack, so a mark is wrong.
+	scrubInterval = "2s"
+	scrubRate     = "64MiB"
 	// cacheBytes makes hosts evict.
 	cacheBytes    = 64 << 20
 	stagingSize   = "64MiB"
@@ -45,6 +48,8 @@ type Config struct {
 	ServerCount, HostCount, AgentCount int
 	// DisablesStaging gives the servers no staging file.
 	DisablesStaging bool
+	// RestoresPaths is traffic.Config.RestoresPaths.
+	RestoresPaths bool
 	// Bugs are the failpoint names of deliberate bugs.
 	Bugs []string
 	// DrainTimeout is how long the cluster has to recover after the last fault; default 90 s.
@@ -80,6 +85,7 @@ func Run(ctx context.Context, config Config) (report *validate.Report, err error
 
 	report, err = runCluster(ctx, &config, directory)
 	if report != nil {
+		report.CompactionCount = countCompactions(listFiles(directory, logPatterns...))
 		err = errors.Join(err, report.GetError(), findFalseAlarms(report, listFiles(directory, logPatterns...)))
 	}
 	err = errors.Join(err, devclustertest.FindRaces(listFiles(directory, logPatterns...)...))
@@ -99,6 +105,7 @@ func runCluster(ctx context.Context, config *Config, directory string) (report *
 	if config.DisablesStaging {
 		serverArguments = []string{"--staging-size", "0"}
 	}
+	serverArguments = append(serverArguments, "--scrub-interval", scrubInterval, "--scrub-rate", scrubRate)
 	cluster, err := inject.Start(ctx, inject.Config{
 		Directory: filepath.Join(directory, "cluster"), Bugs: config.Bugs, Recorders: clients, HistoryPath: paths[0],
 		Options: devcluster.Options{
@@ -177,7 +184,8 @@ func readBackAndCheck(
 		readCtx, cancel := context.WithTimeout(ctx, validate.DefaultReadBackTimeout)
 		defer cancel()
 		err = errors.Join(
-			validate.ReadBack(readCtx, host, operations, readBackPath, nil), search.record(ctx, search.findPacks),
+			validate.ReadBack(readCtx, host, operations, readBackPath, nil),
+			search.record(ctx, search.findScrubbedLoss), search.record(ctx, search.findPacks),
 		)
 	}
 	// Whatever failed above, the other rules may still show why. The report then says that durability is not checked.

@@ -9,7 +9,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"github.com/nuvola-labs/tine/internal/devcluster"
+	"github.com/nuvola-labs/tine/internal/dev/devcluster"
 	"github.com/nuvola-labs/tine/test/fault/inject"
 )
 
@@ -38,8 +38,10 @@ func NewRandomSchedule(duration time.Duration, names ...string) Schedule {
 		if err := newOverlappingSchedule(duration, names)(ctx, cluster, seed); err != nil {
 			return err
 		}
-		if restore := inject.NewNewestBackupRestore(); slices.Contains(names, restore.Name) {
-			return restoreCatalog(ctx, cluster, restore, seed)
+		for _, restore := range []inject.Fault{inject.NewNewestBackupRestore(), inject.NewLogRestore()} {
+			if slices.Contains(names, restore.Name) {
+				return restoreCatalog(ctx, cluster, restore, seed)
+			}
 		}
 		restore := inject.NewCatalogRestore()
 		if !slices.Contains(names, restore.Name) && (len(names) > 0 || seed%catalogRestoreSeed != 0) {
@@ -76,7 +78,7 @@ func newOverlappingSchedule(duration time.Duration, names []string) Schedule {
 			serverFaults = append(serverFaults, inject.ListStagingFaults(func() error { return nil })...)
 		}
 		all := slices.Concat(inject.ListHostFaults(), serverFaults, storeFaults)
-		all = append(all, inject.NewCatalogRestore(), inject.NewNewestBackupRestore())
+		all = append(all, inject.NewCatalogRestore(), inject.NewNewestBackupRestore(), inject.NewLogRestore())
 		for _, name := range names {
 			if _, err := findFault(all, name); err != nil {
 				return err

@@ -17,6 +17,9 @@ type agent struct {
 	*recorder
 	index  int
 	random *rand.Rand
+	// requestedKind and takeoverWorkspace are empty unless a fault needs a call; see readRequests.
+	requestedKind     history.Kind
+	takeoverWorkspace string
 
 	// The fields below follow from the agent's operations alone; see observe.
 	mount *agentMount
@@ -35,6 +38,8 @@ type agentMount struct {
 	isRescued   bool
 	// isWriteRejected is true from a failed edit until one that writes succeeds.
 	isWriteRejected bool
+	// hasUnsavedEdit is true from a write to a file of the trunk until the next edit, checkpoint or restore.
+	hasUnsavedEdit bool
 }
 
 // getLength returns the workspace's count of checkpoints, or the mount's if a restore of the catalog made that unknown.
@@ -112,8 +117,12 @@ func (a *agent) observe(o *history.Operation) {
 	case history.Edit:
 		m.needsScan = !o.IsAcknowledged()
 		m.isWriteRejected = !o.IsAcknowledged() || m.isWriteRejected && !o.Files.HasContent()
+		m.hasUnsavedEdit = o.IsAcknowledged() && writesTrunkFile(o)
+	case history.Save:
+		m.hasUnsavedEdit = false
 	case history.Restore:
 		m.needsScan = true
+		m.hasUnsavedEdit = false
 	case history.Rescue:
 		m.isRescued = o.IsAcknowledged()
 	case history.Status:
@@ -142,7 +151,11 @@ func (a *agent) run(ctx, loadCtx context.Context) error {
 				"%w: the last operation was %v, with result %+v", context.Cause(ctx), last, getResult(last),
 			)
 		}
-		operation, changes := a.chooseOperation(ctx, loadCtx.Err() != nil)
+		isDraining := loadCtx.Err() != nil
+		if err := a.readRequests(isDraining); err != nil {
+			return err
+		}
+		operation, changes := a.chooseOperation(ctx, isDraining)
 		if operation == nil {
 			continue
 		}

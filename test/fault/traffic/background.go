@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"maps"
 	"os"
 	"path/filepath"
 	"slices"
@@ -14,9 +15,9 @@ import (
 	"github.com/nuvola-labs/tine/test/fault/history"
 )
 
-// fullScanInterval spaces the collections that a recorder asks for.
-// Those also list the store, unlike the scheduled ones.
-const fullScanInterval = 2 * time.Second
+// collectionInterval spaces the collections that a recorder asks for. Those of even shards are full scans, which
+// compact every object of a bundle that has a dead pack.
+const collectionInterval = 2 * time.Second
 
 func (r *recorder) getSourcePath(workspace string) string {
 	return filepath.Join(r.Directory, "sources", workspace)
@@ -31,6 +32,7 @@ func (r *recorder) importTrees(ctx context.Context, earlier []*history.Operation
 			continue
 		}
 		contents := generateTree(r.Seed, trunkFileCount, getTrunkPath)
+		maps.Copy(contents, generateTree(r.Seed, rootFileCount, getRootPath))
 		files := history.Files{}
 		if name == GetBulkName(r.Seed) {
 			contents = generateTree(r.Seed, bulkFileCount, getBulkPath)
@@ -62,8 +64,9 @@ func (r *recorder) importTrees(ctx context.Context, earlier []*history.Operation
 }
 
 func (r *recorder) runCollections(ctx context.Context) error {
-	for sleep(ctx, fullScanInterval) {
-		_, _ = r.client.CollectGarbage(ctx, &tinev1.CollectGarbageRequest{}) // The read-back shows what it did.
+	for sleep(ctx, collectionInterval) {
+		// The read-back shows what it did.
+		_, _ = r.client.CollectGarbage(ctx, &tinev1.CollectGarbageRequest{FullScan: r.Shard%2 == 0})
 	}
 	return nil
 }

@@ -75,7 +75,7 @@ func (r *recorder) sendCall(ctx context.Context, host *client.Client, o *history
 		return history.NewResult(err, response.GetCheckpoint())
 	case history.Restore:
 		response, err := host.Restore(ctx, &tinev1.RestoreRequest{
-			RequestId: o.ID, Message: o.ID, Mount: path, Ref: o.Ref,
+			RequestId: o.ID, Message: o.ID, Mount: path, Ref: o.Ref, FilePaths: o.Paths,
 		})
 		return history.NewResult(err, response.GetCheckpoint())
 	case history.Unmount:

@@ -3,6 +3,7 @@ package traffic
 import (
 	"context"
 	"fmt"
+	"path"
 	"slices"
 	"strings"
 
@@ -38,12 +39,17 @@ func (a *agent) chooseOperation(ctx context.Context, isDraining bool) (*history.
 		return a.chooseEdit(o) // It must fail.
 	case !m.isFenced && m.isWriteRejected && a.index == persistentAgent:
 		return a.chooseEdit(o)
-	case m.isFenced && !m.isRescued && (isDraining || draw < 70):
+	case m.isFenced && !m.isRescued && (isDraining || draw < 70 || a.requestedKind == history.Rescue):
 		o.Kind = history.Rescue
 		o.Workspace = a.generateName()
 	case m.isFenced:
 		o.Kind = history.Discard
-	case isDraining, m.getLength() >= maxSequence, draw < 2:
+	case isDraining, m.getLength() >= maxSequence, a.takeoverWorkspace != "" && a.takeoverWorkspace != m.workspace:
+		o.Kind = history.Unmount
+		o.IsSaving = true
+	case a.requestedKind != "":
+		return a.chooseRequested(ctx, o)
+	case draw < 2:
 		o.Kind = history.Unmount
 		o.IsSaving = true
 	case draw < 4:
@@ -51,9 +57,7 @@ func (a *agent) chooseOperation(ctx context.Context, isDraining bool) (*history.
 	case draw < 5:
 		o.Kind = history.Discard
 	case draw < 8:
-		o.Kind = history.Restore
-		o.Ref = a.chooseRef(a.listLiveWorkspaces(ctx))
-		o.UsesControlSocket = strings.HasPrefix(o.Ref, m.workspace+"@") && hasSocket
+		a.chooseRestore(ctx, o)
 	case draw < 11:
 		o.Kind = history.Scan
 	case draw < 12:
@@ -74,6 +78,20 @@ func (a *agent) chooseOperation(ctx context.Context, isDraining bool) (*history.
 		return a.chooseEdit(o)
 	}
 	return o, nil
+}
+
+func (a *agent) chooseRestore(ctx context.Context, o *history.Operation) {
+	o.Kind = history.Restore
+	o.Ref = a.chooseRef(a.listLiveWorkspaces(ctx))
+	o.UsesControlSocket = strings.HasPrefix(o.Ref, o.Workspace+"@") && a.index != socketlessAgent
+	if a.RestoresPaths && a.choosePercent(50) {
+		for range 1 + a.random.IntN(3) {
+			o.Paths = append(o.Paths, getTrunkPath(chooseSkewed(a.random, trunkFileCount)))
+		}
+		if a.choosePercent(50) {
+			o.Paths[0] = path.Dir(o.Paths[0])
+		}
+	}
 }
 
 func (a *agent) chooseEdit(o *history.Operation) (*history.Operation, []change) {
@@ -124,6 +142,10 @@ func (a *agent) chooseWithoutMount(ctx context.Context) *history.Operation {
 	})
 	id := client.NewRequestID()
 	switch draw := a.random.IntN(100); {
+	case a.takeoverWorkspace != "":
+		return &history.Operation{
+			ID: id, MountID: id, Kind: history.Mount, Workspace: a.takeoverWorkspace, IsForced: true,
+		}
 	case len(live) > 0 && draw < 12:
 		// Most of these are mounted, so this is a takeover or is rejected.
 		return &history.Operation{
@@ -157,7 +179,14 @@ func (a *agent) chooseWithoutMount(ctx context.Context) *history.Operation {
 	return fork
 }
 
+// chooseWorkspace favours those with a staged head, whose packs a mount must copy from the servers.
 func (a *agent) chooseWorkspace(workspaces []*tinev1.Workspace) *tinev1.Workspace {
+	staged := slices.DeleteFunc(slices.Clone(workspaces), func(workspace *tinev1.Workspace) bool {
+		return !workspace.GetHead().GetStaged()
+	})
+	if len(staged) > 0 && a.choosePercent(30) {
+		workspaces = staged
+	}
 	return workspaces[chooseSkewed(a.random, len(workspaces))]
 }
 

@@ -11,6 +11,8 @@ import (
 const (
 	// The trunk is small, so that every checkpoint can be read back whole.
 	trunkFileCount = 20
+	// These further files make its root large enough to be stored as a delta.
+	rootFileCount = 4
 	// The bulk tree is for cold reads. It is larger than a read-ahead window, so those go to peers and the store.
 	bulkFileCount     = 3000
 	filesPerDirectory = 50
@@ -21,6 +23,8 @@ const (
 )
 
 func getTrunkPath(index int) string { return fmt.Sprintf("directory%d/file%d", index%4, index) }
+
+func getRootPath(index int) string { return fmt.Sprintf("file%d", index) }
 
 func getBulkPath(index int) string {
 	return fmt.Sprintf("package%d/file%d", index/filesPerDirectory, index)

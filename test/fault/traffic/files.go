@@ -105,6 +105,16 @@ func writeFile(root *os.Root, name string, content []byte, isSynced bool) error 
 	return errors.Join(err, file.Close())
 }
 
+// findStagingDirectory returns the directory that a restore's lock names, if that exists.
+func findStagingDirectory(root *os.Root, lockName string) (name string, isFound bool) {
+	name, err := root.Readlink(lockName)
+	if err != nil {
+		return "", false
+	}
+	info, err := root.Lstat(name)
+	return name, err == nil && info.IsDir()
+}
+
 func scanMount(mountPath string) *history.Result {
 	files := history.Files{}
 	err := useMount(mountPath, func(root *os.Root) error {
@@ -112,9 +122,8 @@ func scanMount(mountPath string) *history.Result {
 			if err != nil || entry.IsDir() {
 				return err
 			}
-			if entry.Type() == fs.ModeSymlink && path.Ext(name) == ".lock" {
-				// A restore's lock is a symlink to the name of its staging directory, and may exist only if that may.
-				if stagingName, err := root.Readlink(name); err == nil {
+			if entry.Type() == fs.ModeSymlink && (path.Ext(name) == ".lock" || path.Base(name) == "commondir") {
+				if stagingName, isLock := findStagingDirectory(root, name); isLock {
 					files[stagingName+"/"+name] = "lock"
 					return nil
 				}

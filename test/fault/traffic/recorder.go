@@ -36,6 +36,8 @@ type Config struct {
 	// Shard is unique among a cluster's recorders. Shard 0 imports the trees that all of them use.
 	Shard      int
 	AgentCount int
+	// RestoresPaths limits half of the restores to chosen paths.
+	RestoresPaths bool
 	// Duration counts from the shard's first start.
 	Duration time.Duration
 	// DrainTimeout is how long the agents then have to resolve their calls, and to save and remove their mounts.

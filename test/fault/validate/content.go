@@ -78,11 +78,16 @@ func (c *checker) checkContent() {
 	}
 }
 
-func (c *checker) compareClaims(key string, claims []claim) {
+// findReferenceClaim returns the first of claims that knows every file, or else the first.
+func findReferenceClaim(claims []claim) claim {
 	isExact := func(candidate claim) bool {
 		return !slices.Contains(slices.Collect(maps.Values(candidate.files)), anyContent)
 	}
-	reference := claims[max(slices.IndexFunc(claims, isExact), 0)]
+	return claims[max(slices.IndexFunc(claims, isExact), 0)]
+}
+
+func (c *checker) compareClaims(key string, claims []claim) {
+	reference := findReferenceClaim(claims)
 	for _, other := range claims {
 		if difference := findDifference(reference.files, other.files); difference != "" {
 			c.fail(Content, "snapshot %s: for %v, %s as for %v", key, other.source, difference, reference.source)

@@ -51,6 +51,15 @@ func (s script) changeInFailedRestore(code client.Code) {
 	s["rescan"].Result.Files = history.Files{"a": "old"}
 }
 
+// reportUncleanStop lets the checkpoints with ids fail with the report of an unclean stop.
+func (s script) reportUncleanStop(ids ...string) {
+	for _, id := range ids {
+		s[id].Kind = history.Save
+		s.fail(id, client.Corrupt)
+		s[id].Result.Message = `the host stopped uncleanly, and file "c" has blocks that were never written`
+	}
+}
+
 func TestExemptionsCoverOnlyTheirCases(t *testing.T) {
 	runScripts(t, map[string]scriptTest{
 		"corrupt head of an older backup":   {func(s script) { s.corruptHeadOfBackup(false) }, nil},
@@ -70,6 +79,11 @@ func TestExemptionsCoverOnlyTheirCases(t *testing.T) {
 		"discard removes its mount": {func(s script) { s.vanishAfterDiscard("") }, nil},
 		"rejected discard removes its mount": {
 			func(s script) { s.vanishAfterDiscard(client.Unavailable) }, []Rule{LocalChanges},
+		},
+		"unclean stop after a power loss": {func(s script) { s.reportUncleanStop("rescan") }, nil},
+		"unclean stop with no power loss": {func(s script) { s.reportUncleanStop("unsynced") }, []Rule{LocalChanges}},
+		"unclean stop is reported twice": {
+			func(s script) { s.reportUncleanStop("rescan", "late") }, []Rule{LocalChanges},
 		},
 		"fenced restore is not rolled back": {func(s script) { s.changeInFailedRestore(client.Fenced) }, nil},
 		"busy restore is not rolled back": {

@@ -36,6 +36,8 @@ type mountModel struct {
 	// mayResumeReplay is true from a return on an old disk, which may date from the mount call's replay, until the next
 	// acknowledged checkpoint, which waits for that replay.
 	mayResumeReplay bool
+	// mayReportUncleanStop is true from a power loss until a call has been rejected for it.
+	mayReportUncleanStop bool
 	// startIndex is the last start of the recorder that has been applied.
 	startIndex int
 	// mayBeGone is true after a discard that was not rejected, or after the host lost its disk.
@@ -89,6 +91,7 @@ func (c *checker) checkMounts(published map[string]history.Checkpoint) {
 // applyStarts accounts for the power losses and disk replacements up to a start of the recorder.
 func (m *mountModel) applyStarts(startIndex int) {
 	for ; m.startIndex < startIndex; m.startIndex++ {
+		m.mayReportUncleanStop = true
 		forgetPaths(m.files, m.unsyncedPaths)
 		if m.hasPartialRestore {
 			m.files = nil
@@ -130,13 +133,25 @@ func (m *mountModel) isLostUnmount(o *history.Operation) bool {
 		strings.Contains(o.Result.Message, "has unmounted")
 }
 
+// isUncleanStopReport reports whether o was rejected because a power loss had left a file with unwritten blocks.
+// Only the first reply names the file.
+func isUncleanStopReport(o *history.Operation) bool {
+	if !o.HasFailedWith(client.Corrupt) || !strings.Contains(o.Result.Message, "stopped uncleanly") {
+		return false
+	}
+	return o.Result.WasUnknown || strings.Contains(o.Result.Message, "never written")
+}
+
 func (m *mountModel) apply(o *history.Operation) {
 	m.mayBeGone = m.mayBeGone || o.Kind == history.Discard && !m.isRejected(o) || m.isLostUnmount(o)
 	if o.Kind == history.Status && o.HasFailedWith(client.NotFound) && !m.mayBeGone {
 		m.fail(LocalChanges, "the mount of %v vanished before %v: %s", m.opening, o, o.Result.Message)
 	}
 	// The target of a restore may have been collected after the backup to which the catalog returned.
-	if o.HasFailedWith(client.Corrupt) && (o.Kind != history.Restore || m.isBeforeBackup(o) || !m.mayLackPacks()) {
+	mayLackTarget := o.Kind == history.Restore && !m.isBeforeBackup(o) && m.mayLackPacks()
+	if m.mayReportUncleanStop && isUncleanStopReport(o) {
+		m.mayReportUncleanStop = false
+	} else if o.HasFailedWith(client.Corrupt) && !mayLackTarget {
 		m.fail(LocalChanges, "%v found its layer or its snapshot corrupt: %s", o, o.Result.Message)
 	}
 	if m.isBehindItsHead && o.IsAcknowledged() && (o.Kind == history.Save || o.Kind == history.Restore) {
@@ -238,8 +253,12 @@ func (m *mountModel) applySave(o *history.Operation) {
 		if o.HasPublished() {
 			m.addClaim(history.FormatRef(o.Workspace, checkpoint.Sequence-1), m.files, o)
 		}
+		if len(o.Paths) > 0 {
+			m.applyPathRestore(o)
+		} else {
+			m.equalRefs = append(m.equalRefs, o.Ref)
+		}
 		m.files = nil
-		m.equalRefs = append(m.equalRefs, o.Ref)
 	}
 	// A checkpoint with no changes syncs nothing, so a write that was undone may come back.
 	if o.HasPublished() {

@@ -18,13 +18,18 @@ type Report struct {
 	Violations []Violation
 	// FaultCounts is by FaultDetails.Name.
 	FaultCounts map[string]int
-	// OutcomeCounts is by "KIND OUTCOME", where the outcome is ok, unresolved or an error code.
+	// OutcomeCounts is by "KIND OUTCOME", where the outcome is ok, unresolved or an error code. A restore of
+	// chosen paths has the kind restore-paths.
 	OutcomeCounts map[string]int
 	// Examples has one message for each outcome that no fault should cause, although it breaks no guarantee.
 	Examples map[string]string
 	// CheckpointCount counts the acknowledged calls that published a new checkpoint.
 	CheckpointCount int
 	ReadBackCount   int
+	// CompactionCount counts the objects of bundles that the collector has rewritten.
+	CompactionCount int
+	// StagedMountCount counts the forks and mounts that began at a staged checkpoint.
+	StagedMountCount int
 	// RetriedCount counts the calls that were resolved after an unknown outcome.
 	RetriedCount int
 	// RejectedLateWriteCount counts the probes that failed, as they must, after the deadline that their daemon
@@ -49,7 +54,11 @@ func newReport(operations []*history.Operation) *Report {
 				outcome = string(o.Result.Code)
 			}
 		}
-		r.OutcomeCounts[string(o.Kind)+" "+outcome]++
+		kind := string(o.Kind)
+		if len(o.Paths) > 0 {
+			kind += "-paths"
+		}
+		r.OutcomeCounts[kind+" "+outcome]++
 	}
 	return r
 }
@@ -57,6 +66,9 @@ func newReport(operations []*history.Operation) *Report {
 func (r *Report) countResult(o *history.Operation) {
 	if o.Result.WasUnknown {
 		r.RetriedCount++
+	}
+	if o.Result.IsStaged && (o.Kind == history.Fork || o.Kind == history.Mount) {
+		r.StagedMountCount++
 	}
 	switch {
 	case o.HasFailedWith(client.Internal), o.HasFailedWith(client.InvalidArgument), o.HasFailedWith(client.Corrupt),
@@ -87,6 +99,8 @@ func (r *Report) Add(other *Report) {
 	r.Violations = append(r.Violations, other.Violations...)
 	r.CheckpointCount += other.CheckpointCount
 	r.ReadBackCount += other.ReadBackCount
+	r.CompactionCount += other.CompactionCount
+	r.StagedMountCount += other.StagedMountCount
 	r.RetriedCount += other.RetriedCount
 	r.RejectedLateWriteCount += other.RejectedLateWriteCount
 	r.RejectedIsolatedWriteCount += other.RejectedIsolatedWriteCount
@@ -111,8 +125,9 @@ func (r *Report) Summarize() string {
 	}
 	return fmt.Sprintf(
 		"%d faults, %d acknowledged checkpoints, %d checkpoints read back, %d unknown outcomes resolved, "+
-			"%d late writes rejected, %d violations, %d checks without a verdict",
-		faultCount, r.CheckpointCount, r.ReadBackCount, r.RetriedCount,
+			"%d mounts of staged heads, "+
+			"%d compactions, %d late writes rejected, %d violations, %d checks without a verdict",
+		faultCount, r.CheckpointCount, r.ReadBackCount, r.RetriedCount, r.StagedMountCount, r.CompactionCount,
 		r.RejectedLateWriteCount+r.RejectedIsolatedWriteCount, len(r.Violations)-uncheckedCount, uncheckedCount,
 	)
 }

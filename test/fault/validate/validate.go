@@ -79,6 +79,7 @@ type checker struct {
 	// claims says what each NAME@SEQUENCE must contain.
 	claims          map[string][]claim
 	partialRestores []*failedRestore
+	pathRestores    []pathRestore
 	overlaps        []overlap
 	// catalogRestore is the fault that restored the catalog, or nil.
 	catalogRestore *history.Operation
@@ -121,6 +122,7 @@ func Check(operations []*history.Operation, config Config) *Report {
 	c.checkLinearizable()
 	c.checkMounts(published)
 	c.checkContent()
+	c.checkPathRestores()
 	c.checkOverlaps()
 	c.checkExcluded()
 	c.checkControlSockets()
@@ -133,6 +135,14 @@ func Check(operations []*history.Operation, config Config) *Report {
 	c.checkCollected()
 	c.checkProgress()
 	c.checkRejectedForks()
+	return c.report
+}
+
+// CountOperations returns the counts of Check's report, for a history that may still be growing.
+func CountOperations(operations []*history.Operation) *Report {
+	c := &checker{operations: operations, report: newReport(operations)}
+	c.checkGraceDeadline()
+	c.report.Violations = nil
 	return c.report
 }
 
@@ -164,6 +174,8 @@ func (c *checker) isRejected(o *history.Operation) bool {
 	case client.NotFound, client.LeaseHeld, client.AlreadyExists, client.FailedPrecondition, client.UnsavedChanges,
 		client.Busy:
 		return !o.Result.WasUnknown
+	case client.Corrupt:
+		return isUncleanStopReport(o) && !o.Result.WasUnknown
 	case client.NoSpace:
 		// A fork may have created its workspace before it ran out of space.
 		return o.Kind == history.Save && !o.Result.WasUnknown

@@ -14,7 +14,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
-	"github.com/nuvola-labs/tine/internal/fd"
+	"github.com/nuvola-labs/tine/internal/linux/fd"
 )
 
 // Directory is the path of the directory that holds a daemon's anchors, each under its id.

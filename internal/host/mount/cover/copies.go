@@ -9,9 +9,9 @@ import (
 	"github.com/moby/sys/mountinfo"
 	"golang.org/x/sys/unix"
 
-	"github.com/nuvola-labs/tine/internal/fd"
+	"github.com/nuvola-labs/tine/internal/host/layer"
 	"github.com/nuvola-labs/tine/internal/host/mount/placeholder"
-	"github.com/nuvola-labs/tine/internal/layer"
+	"github.com/nuvola-labs/tine/internal/linux/fd"
 )
 
 // listCopies returns each placeholder and overlay of mountID in the mount namespace that link leads to.
@@ -22,7 +22,7 @@ func listCopies(link, mountID string) (copies []*mountinfo.Info, err error) {
 		return nil, err
 	}
 	defer fd.Close(proc)
-	err = runInNamespace(link, func() error {
+	err = fd.RunInLinkedMountNamespace(link, func() error {
 		descriptor, err := unix.Openat(proc, "thread-self/mountinfo", unix.O_RDONLY|unix.O_CLOEXEC, 0)
 		if err != nil {
 			return fmt.Errorf("open the mount table of %s: %w", link, err)

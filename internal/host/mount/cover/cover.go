@@ -18,10 +18,10 @@ import (
 	"github.com/moby/sys/mountinfo"
 	"golang.org/x/sys/unix"
 
-	"github.com/nuvola-labs/tine/internal/caller"
-	"github.com/nuvola-labs/tine/internal/failpoint"
-	"github.com/nuvola-labs/tine/internal/fd"
-	"github.com/nuvola-labs/tine/internal/mounttable"
+	"github.com/nuvola-labs/tine/internal/base/failpoint"
+	"github.com/nuvola-labs/tine/internal/linux/caller"
+	"github.com/nuvola-labs/tine/internal/linux/fd"
+	"github.com/nuvola-labs/tine/internal/linux/mounttable"
 )
 
 // Job is what the Coverers share about one job.
@@ -103,7 +103,7 @@ func (c *Coverer) hideInNamespace(job *Job, name, link, runner string, reportTim
 	failpoint.Pause("mount-before-cover")
 	coverAll := func(copies []*mountinfo.Info) (isComplete bool, err error) {
 		isComplete = true
-		err = runInNamespace(link, func() (err error) {
+		err = fd.RunInLinkedMountNamespace(link, func() (err error) {
 			for _, found := range copies {
 				// A job's own fork covers everything at or below its path, and `tine run` covers a workspace above it.
 				path := found.Mountpoint

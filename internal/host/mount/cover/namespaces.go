@@ -1,8 +1,6 @@
 package cover
 
 import (
-	"fmt"
-	"io/fs"
 	"os"
 	"slices"
 	"strings"
@@ -10,9 +8,9 @@ import (
 	"github.com/moby/sys/mountinfo"
 	"golang.org/x/sys/unix"
 
-	"github.com/nuvola-labs/tine/internal/fd"
-	"github.com/nuvola-labs/tine/internal/layer"
-	"github.com/nuvola-labs/tine/internal/mounttable"
+	"github.com/nuvola-labs/tine/internal/host/layer"
+	"github.com/nuvola-labs/tine/internal/linux/fd"
+	"github.com/nuvola-labs/tine/internal/linux/mounttable"
 )
 
 // namespacePrefix begins the text of a link in /proc to a mount namespace. That of a link to a file begins with "/".
@@ -70,17 +68,4 @@ func listNamespacesWithFork(mountID, path string) (links map[string]string, err 
 		}
 	}
 	return links, nil
-}
-
-// runInNamespace opens no other kind of file, although a process may have reused the descriptor that link names.
-func runInNamespace(link string, run func() error) error {
-	pinned, err := unix.Open(link, unix.O_PATH|unix.O_CLOEXEC, 0)
-	if err != nil {
-		return fmt.Errorf("open %s: %w", link, err)
-	}
-	defer fd.Close(pinned)
-	if target, _ := os.Readlink(fd.GetPath(pinned)); !strings.HasPrefix(target, namespacePrefix) {
-		return fmt.Errorf("%s is no mount namespace: %w", link, fs.ErrNotExist)
-	}
-	return fd.RunInLinkedMountNamespace(fd.GetPath(pinned), run)
 }

@@ -1,11 +1,9 @@
-// Package lifecycle is the state machine of one mount. It does no I/O, takes no lock and reads no clock: package mount
-// reports events to it, and carries out the actions that it asks for. The scripts in testdata show its races.
 package lifecycle
 
 import (
 	"slices"
 
-	"github.com/nuvola-labs/tine/internal/lease"
+	"github.com/nuvola-labs/tine/internal/host/lease"
 )
 
 // Phase is how far a mount's removal has come.
@@ -51,6 +49,8 @@ type Inputs struct {
 	Deadline      lease.Instant
 	Lease         lease.Phase
 	IsLayerFailed bool
+	// MayLackCopies is true until a recovered mount has a copy of each staged pack that it needs.
+	MayLackCopies bool
 }
 
 // Event is something that has happened to a mount.
@@ -122,10 +122,11 @@ func (s State) MayWrite(inputs Inputs) bool {
 	switch {
 	case s.IsShutDown || inputs.IsLayerFailed || inputs.Now >= inputs.Deadline:
 		return false
-	case s.Phase == Active && inputs.Lease == lease.Held:
+	case s.Phase == Active && inputs.Lease == lease.Held && !inputs.MayLackCopies:
 		return true
 	default:
-		// An unconfirmed lease, and an unmount that may yet find the mount busy, keep write access but never gain it.
+		// An unconfirmed lease, a mount that may lack copies, and an unmount that may yet find the mount busy, keep
+		// write access but never gain it.
 		hasLease := inputs.Lease == lease.Held || inputs.Lease == lease.Unconfirmed
 		return hasLease && s.IsWritable && s.IsAttached && (s.Phase == Active || s.Phase == Unmounting)
 	}

@@ -11,7 +11,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/nuvola-labs/tine/internal/lease"
+	"github.com/nuvola-labs/tine/internal/host/lease"
 )
 
 var leasePhases = map[string]lease.Phase{
@@ -38,6 +38,8 @@ func (s *script) run(t *testing.T, command string) string {
 		s.inputs.Lease = leasePhases[argument]
 	case "layer-fails":
 		s.inputs.IsLayerFailed = true
+	case "copies":
+		s.inputs.MayLackCopies = argument == "unknown"
 	case "worker-restarts":
 		s.state.IsUncertain = true
 		s.inputs.Lease = lease.Unconfirmed

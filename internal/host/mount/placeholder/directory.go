@@ -9,7 +9,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
-	"github.com/nuvola-labs/tine/internal/fd"
+	"github.com/nuvola-labs/tine/internal/linux/fd"
 )
 
 // ReplaceDirectory replaces the directory beneath p, which is at path, by an equal one with a placeholder of its own.
@@ -38,7 +38,7 @@ func (p Placeholder) ReplaceDirectory(mountID, path string) (Placeholder, error)
 		err = renameMountPoint(parentDescriptor, temporaryName, name)
 	}
 	if err != nil {
-		return p, errors.Join(fmt.Errorf("replace the directory %s: %w", path, err), installed.Remove(),
+		return p, errors.Join(fmt.Errorf("replace the directory %s: %w", path, err), installed.Remove(path),
 			unix.Unlinkat(parentDescriptor, temporaryName, unix.AT_REMOVEDIR))
 	}
 	return installed, nil

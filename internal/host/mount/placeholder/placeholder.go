@@ -18,8 +18,8 @@ import (
 	"github.com/moby/sys/mountinfo"
 	"golang.org/x/sys/unix"
 
-	"github.com/nuvola-labs/tine/internal/fd"
-	"github.com/nuvola-labs/tine/internal/mounttable"
+	"github.com/nuvola-labs/tine/internal/linux/fd"
+	"github.com/nuvola-labs/tine/internal/linux/mounttable"
 )
 
 const (
@@ -45,17 +45,11 @@ var CanInstallBeneath = sync.OnceValue(func() bool {
 	return !errors.Is(moveMount(-1, -1, moveMountBeneath), unix.EINVAL)
 })
 
-// InstallBeneath is Install under the overlay of mountID, whose root target must be. It fails before Linux 6.5.
-func InstallBeneath(mountID string, target *os.File) (Placeholder, error) {
-	targetID, err := fd.GetMountID(int(target.Fd()))
-	if err != nil {
-		return 0, err
-	}
-	mounts, err := tableReader.List(func(mount *mountinfo.Info) bool {
-		return mount.ID == targetID && mount.Source == sourcePrefix+mountID
-	})
-	if err != nil || len(mounts) == 0 {
-		return 0, errors.Join(fmt.Errorf("the overlay of mount %s is not at its path", mountID), err)
+// InstallBeneath is Install under the overlay with the device number overlayDevice, whose root target must be.
+// It fails before Linux 6.5.
+func InstallBeneath(mountID string, target *os.File, overlayDevice uint64) (Placeholder, error) {
+	if device, _ := fd.GetIdentity(int(target.Fd())); device == 0 || device != overlayDevice {
+		return 0, fmt.Errorf("the overlay of mount %s is not at its path", mountID)
 	}
 	return install(mountID, target, moveMountBeneath)
 }
@@ -186,20 +180,33 @@ func OpenPath(path string) (*os.File, error) {
 	return os.NewFile(uintptr(descriptor), path), nil
 }
 
-// Remove unmounts p, wherever a rename has taken it. It does nothing if p is 0 or has been unmounted.
-func (p Placeholder) Remove() error {
+// Remove unmounts p, which was installed at path, wherever a rename has taken it. It does nothing if p is 0 or has been
+// unmounted. path may be empty.
+func (p Placeholder) Remove(path string) error {
 	if p == 0 {
 		return nil
 	}
-	mounts, err := listMounts()
-	index := slices.IndexFunc(mounts, func(mount *mountinfo.Info) bool { return Placeholder(mount.ID) == p })
-	if index < 0 {
-		return err
-	}
-	root, err := p.Open(mounts[index].Mountpoint)
-	if err != nil {
+	root, err := p.openAnywhere(path)
+	if root == nil {
 		return err
 	}
 	err = unix.Unmount(fd.GetPath(int(root.Fd())), unix.MNT_DETACH)
 	return errors.Join(os.NewSyscallError("umount2", err), root.Close())
+}
+
+// openAnywhere reads the mount table only if p has left path. It returns nil and no error if p has been unmounted.
+func (p Placeholder) openAnywhere(path string) (*os.File, error) {
+	if root, err := p.Open(path); err == nil {
+		// The kernel reuses the id of an unmounted placeholder.
+		if errors.Is(unix.Fstatfs(int(root.Fd()), &unix.Statfs_t{}), unix.ENOTCONN) {
+			return root, nil
+		}
+		_ = root.Close() // It was opened with O_PATH.
+	}
+	mounts, err := listMounts()
+	index := slices.IndexFunc(mounts, func(mount *mountinfo.Info) bool { return Placeholder(mount.ID) == p })
+	if index < 0 {
+		return nil, err
+	}
+	return p.Open(mounts[index].Mountpoint)
 }

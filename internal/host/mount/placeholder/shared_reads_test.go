@@ -14,9 +14,7 @@ import (
 func TestConcurrentUnmountsShareTheMountTable(t *testing.T) {
 	original := tableReader.Read
 	defer func() { tableReader.Read = original }()
-	target, err := OpenPath(t.TempDir())
-	require.NoError(t, err)
-	defer target.Close() //nolint:errcheck // It was opened with O_PATH.
+	path := t.TempDir()
 	synctest.Test(t, func(t *testing.T) {
 		release := make(chan struct{})
 		var readCount int
@@ -27,12 +25,7 @@ func TestConcurrentUnmountsShareTheMountTable(t *testing.T) {
 		}
 		var unmounts sync.WaitGroup
 		for range 100 {
-			unmounts.Go(func() { assert.NoError(t, Placeholder(-1).Remove()) })
-			synctest.Wait()
-			unmounts.Go(func() {
-				_, err := InstallBeneath("absent", target)
-				assert.ErrorContains(t, err, "is not at its path")
-			})
+			unmounts.Go(func() { assert.NoError(t, Placeholder(-1).Remove(path)) })
 			synctest.Wait()
 		}
 		close(release)

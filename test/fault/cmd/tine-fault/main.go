@@ -1,4 +1,5 @@
-// Command tine-fault runs the fault suite for as long as asked, on one machine or on several; see docs/guarantees.md.
+// Command tine-fault runs the fault suite for as long as asked, on one machine or on several.
+// See docs/design/testing.md.
 package main
 
 import (

@@ -37,6 +37,7 @@ func newRecordCommand() *cobra.Command {
 	flags.Uint64Var(&config.Seed, "seed", 0, "seed, equal on all machines and new to the cluster")
 	flags.IntVar(&config.Shard, "shard", 0, "index of this machine; one must be 0")
 	flags.IntVar(&config.AgentCount, "agents", 4, "count of concurrent clients")
+	flags.BoolVar(&config.RestoresPaths, "restore-paths", false, "limit half of the restores to chosen paths")
 	flags.DurationVar(&config.Duration, "duration", time.Minute, "length of the load, from this shard's first start")
 	flags.DurationVar(
 		&config.DrainTimeout, "drain-timeout", 3*time.Minute, "time after that to resolve calls and to save mounts",

@@ -8,7 +8,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/nuvola-labs/tine/internal/devcluster"
+	"github.com/nuvola-labs/tine/internal/dev/devcluster"
 	"github.com/nuvola-labs/tine/test/fault/scenario"
 	"github.com/nuvola-labs/tine/test/fault/validate"
 )
@@ -49,6 +49,7 @@ func newRunCommand() *cobra.Command {
 	flags.IntVar(&config.HostCount, "hosts", 3, "count of hosts")
 	flags.IntVar(&config.AgentCount, "agents", 4, "count of concurrent clients on each host")
 	flags.BoolVar(&config.DisablesStaging, "no-staging", false, "give the servers no staging file")
+	flags.BoolVar(&config.RestoresPaths, "restore-paths", false, "limit half of the restores to chosen paths")
 	flags.StringSliceVar(&config.Bugs, "bugs", nil, "deliberate bugs to switch on, such as skip-epoch-check")
 	flags.StringVar(
 		&config.OutputDirectory, "output-dir", "", "where failed rounds are saved (default: the temporary directory)",

@@ -1,0 +1,143 @@
+package gateway
+
+import (
+	"context"
+	"crypto/sha256"
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+
+	"github.com/google/uuid"
+	"google.golang.org/protobuf/proto"
+
+	"github.com/nuvola-labs/tine/api/controlv1"
+	"github.com/nuvola-labs/tine/api/tinev1"
+	"github.com/nuvola-labs/tine/internal/base/errcode"
+	"github.com/nuvola-labs/tine/internal/protocol/access"
+)
+
+// A move binds its request id to the old mount and that mount's options, unmounts it with a checkpoint, and mounts the
+// workspace again. The two steps have request ids that follow from the move's, so a repetition on any replica gets the
+// stored result of each step that is done, and runs the rest. At no point does the workspace have two mounts.
+
+// deriveRequestID keeps a leading UUID, from which the catalog reads the request's age.
+func deriveRequestID(requestID, step string) string {
+	digest := sha256.Sum256([]byte(step + " " + requestID))
+	prefix := strings.ToValidUTF8(requestID[:min(len(requestID), len(uuid.Nil.String()))], "")
+	return fmt.Sprintf("%s/%s-%x", prefix, step, digest[:12])
+}
+
+func (g *Gateway) moveWorkspace(ctx context.Context, c *call) error {
+	request := c.request.(*tinev1.MoveWorkspaceRequest)
+	route, err := g.bindMove(ctx, c, request)
+	if route == nil {
+		if g.fleet.isInOutage() { // Otherwise bindMove has found no earlier call.
+			c.markUnansweredRepetition(nil, err)
+		}
+		return err
+	}
+	options := &tinev1.MountOptions{}
+	if err := proto.Unmarshal(route.GetMountOptions(), options); err != nil {
+		return err
+	}
+	unmount := g.newStep(c, "Unmount", &tinev1.UnmountRequest{
+		RequestId: deriveRequestID(request.GetRequestId(), "unmount"), Mount: route.GetMountId(), Checkpoint: true,
+		DiscardExcluded: request.GetDiscardExcluded(), Message: request.GetMessage(),
+	})
+	err = g.sendToHost(ctx, unmount, route.GetHostName())
+	c.hostName = unmount.hostName
+	c.isInDoubt = unmount.isInDoubt
+	c.markUnansweredRepetition(route, err)
+	if err != nil {
+		return err
+	}
+	c.isInDoubt = true
+	mount := g.newStep(c, "MountWorkspace", &tinev1.MountWorkspaceRequest{
+		RequestId: deriveRequestID(request.GetRequestId(), "mount"), Ref: route.GetWorkspace(), MountOptions: options,
+		Host: request.GetHost(), // The host binds it to the request id.
+	})
+	source, _ := g.fleet.findHost(ctx, route.GetHostName()) // A host that is gone needs no exclusion.
+	err = g.placeLease(ctx, mount, request.GetHost(), []*host{source})
+	c.hostName = mount.hostName
+	if err != nil {
+		return fmt.Errorf("workspace %q is saved and unmounted, but its new mount has failed: %w",
+			route.GetWorkspace(), err)
+	}
+	mounted := mount.response.(*tinev1.MountWorkspaceResponse)
+	c.response = &tinev1.MoveWorkspaceResponse{
+		Mount:    mounted.GetMount(),
+		Warnings: slices.Concat(unmount.response.(*tinev1.UnmountResponse).GetWarnings(), mounted.GetWarnings()),
+	}
+	return nil
+}
+
+// bindMove returns the route of the move's first try. If the mount is on the named host already, it sets the response
+// of c and returns nil.
+func (g *Gateway) bindMove(
+	ctx context.Context, c *call, request *tinev1.MoveWorkspaceRequest,
+) (*controlv1.Route, error) {
+	binding := &controlv1.RouteRequest{RequestId: deriveRequestID(c.progressID, "move")}
+	route := parseMountID(request.GetMount())
+	if route == nil {
+		binding.Workspace = request.GetMount()
+	}
+	found, err := g.control.FindRoute(ctx, binding)
+	switch {
+	case found.GetMountOptions() != nil:
+		return found, nil
+	case route == nil && err == nil:
+		route = found
+	case route == nil, !errors.Is(err, errcode.NotFound):
+		return nil, err
+	}
+	status, err := g.getMovableStatus(ctx, c, route)
+	if err != nil {
+		// A concurrent try may have unmounted it since.
+		if found, _ := g.control.FindRoute(ctx, binding); found.GetMountOptions() != nil {
+			return found, nil
+		}
+		return nil, err
+	}
+	if request.GetHost() == route.GetHostName() {
+		c.hostName = route.GetHostName()
+		c.response = &tinev1.MoveWorkspaceResponse{Mount: status.GetMount()}
+		return nil, nil
+	}
+	route.Workspace = status.GetMount().GetCheckpoint().GetWorkspace()
+	source, _ := g.fleet.findHost(ctx, route.GetHostName()) // A host that is gone needs no exclusion.
+	target, err := g.reserveAcceptingHost(ctx, request.GetHost(), route.GetWorkspace(), []*host{source})
+	if err != nil {
+		return nil, fmt.Errorf("workspace %q stays on host %q: %w", route.GetWorkspace(), route.GetHostName(), err)
+	}
+	g.fleet.finishMount(target, false)
+	// The options always have a duration, so they are never empty.
+	if route.MountOptions, err = proto.Marshal(status.GetMountOptions()); err != nil {
+		return nil, err
+	}
+	binding.Workspace = route.GetWorkspace()
+	binding.Route = route
+	binding.IsMove = true
+	return g.bindRoute(ctx, binding)
+}
+
+// getMovableStatus fails unless the mount of route has the lease of a workspace that the token may write.
+func (g *Gateway) getMovableStatus(
+	ctx context.Context, c *call, route *controlv1.Route,
+) (*tinev1.GetStatusResponse, error) {
+	step := g.newStep(c, "GetStatus", &tinev1.GetStatusRequest{Mount: route.GetMountId(), PageSize: 1})
+	step.progressID = ""
+	if err := g.sendToHost(ctx, step, route.GetHostName()); err != nil {
+		return nil, err
+	}
+	status := step.response.(*tinev1.GetStatusResponse)
+	workspace := status.GetMount().GetCheckpoint().GetWorkspace()
+	if err := access.Check(c.grant, access.Write, workspace); err != nil {
+		return nil, err
+	}
+	if state := status.GetMount().GetState(); state != "writable" {
+		return nil, errcode.FailedPrecondition.Errorf("the mount of %q on host %q is %s, and only a writable one can "+
+			"move", workspace, route.GetHostName(), state)
+	}
+	return status, nil
+}

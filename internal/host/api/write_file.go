@@ -1,0 +1,106 @@
+package api
+
+import (
+	"context"
+	"errors"
+	"os"
+	"path/filepath"
+	"syscall"
+
+	"connectrpc.com/connect"
+	"golang.org/x/sys/unix"
+
+	"github.com/nuvola-labs/tine/api/tinev1"
+	"github.com/nuvola-labs/tine/internal/base/errcode"
+	"github.com/nuvola-labs/tine/internal/host/call"
+)
+
+// WriteFile implements the API.
+func (s *Service) WriteFile(
+	ctx context.Context, request *connect.Request[tinev1.WriteFileRequest],
+) (*connect.Response[tinev1.WriteFileResponse], error) {
+	c := getCall(ctx)
+	message := request.Msg
+	if !filepath.IsLocal(message.GetFilePath()) {
+		return nil, errcode.InvalidArgument.Errorf("file path %q: expected a relative path inside the mount",
+			message.GetFilePath())
+	}
+	if c.MayHaveCommitted && message.GetAppend() {
+		return nil, errcode.FailedPrecondition.Errorf("an earlier try of this request was interrupted, and may have "+
+			"appended to %q: write the whole file, with a new request id", message.GetFilePath())
+	}
+	root, err := s.openMountRoot(c, message.GetMount())
+	if err != nil {
+		return nil, err
+	}
+	defer func() { _ = root.Close() }() // It was opened read-only.
+	if err := c.Request.RecordIntent(); err != nil {
+		return nil, err
+	}
+	response := &tinev1.WriteFileResponse{}
+	err = c.Identity.Do(func() (err error) {
+		response.Size, err = writeFile(root, message)
+		return err
+	})
+	if err != nil && errcode.Classify(err) == errcode.Internal {
+		err = errcode.FailedPrecondition.Errorf("%w", err) // Such as a read-only mount, or a directory at the path.
+	}
+	return connect.NewResponse(response), err
+}
+
+// openMountRoot returns the root directory of a mount, which keeps the mount busy.
+func (s *Service) openMountRoot(c *call.Call, selector string) (*os.Root, error) {
+	info, err := s.Mounts.Describe(c, selector)
+	if err != nil {
+		return nil, err
+	}
+	root, err := os.OpenRoot(info.Path)
+	if err != nil {
+		return nil, errcode.FailedPrecondition.Errorf("open the mount of %q, which is %s: %w",
+			info.Name, info.State, err)
+	}
+	// The path may have passed to another mount in between, or the mount may have been detached from it.
+	current, err := s.Mounts.Describe(c, info.ID)
+	if err == nil && (current.Path != info.Path || !isOverlay(root)) {
+		err = errcode.FailedPrecondition.Errorf("workspace %q is not mounted at %q", info.Name, info.Path)
+	}
+	if err != nil {
+		return nil, errors.Join(err, root.Close())
+	}
+	return root, nil
+}
+
+func isOverlay(root *os.Root) bool {
+	directory, err := root.Open(".")
+	if err != nil {
+		return false
+	}
+	defer func() { _ = directory.Close() }() // It was opened read-only.
+	var status unix.Statfs_t
+	return unix.Fstatfs(int(directory.Fd()), &status) == nil && status.Type == unix.OVERLAYFS_SUPER_MAGIC
+}
+
+func writeFile(root *os.Root, message *tinev1.WriteFileRequest) (size uint64, err error) {
+	if err := root.MkdirAll(filepath.Dir(message.GetFilePath()), 0o755); err != nil {
+		return 0, err
+	}
+	// A job may have put a FIFO at the path, whose open would block.
+	flags := os.O_WRONLY | os.O_CREATE | syscall.O_NONBLOCK | os.O_TRUNC
+	if message.GetAppend() {
+		flags = flags&^os.O_TRUNC | os.O_APPEND
+	}
+	file, err := root.OpenFile(message.GetFilePath(), flags, 0o644)
+	if err != nil {
+		return 0, err
+	}
+	defer func() { err = errors.Join(err, file.Close()) }()
+	info, err := file.Stat()
+	if err != nil {
+		return 0, err
+	}
+	if !info.Mode().IsRegular() {
+		return 0, errcode.FailedPrecondition.Errorf("%q is not a regular file", message.GetFilePath())
+	}
+	count, err := file.Write(message.GetData())
+	return uint64(info.Size()) + uint64(count), err
+}

@@ -1,0 +1,80 @@
+package restore
+
+import (
+	"context"
+	"slices"
+	"time"
+
+	"github.com/nuvola-labs/tine/internal/format/tree"
+	"github.com/nuvola-labs/tine/internal/host/restore/view"
+)
+
+// Replay repeats the effect that a restore in an earlier mount had on mtimes.
+//
+// Checkpoints have stored mtimes, so in a new mount a restored file would again be older than the outputs of the
+// abandoned state, which may have survived outside the mount. A replay plans a restore from that state, and runs it
+// on a mount that equals the target already. It changes no content.
+type Replay struct {
+	// Abandoned and Restored are the trees before and after the earlier restore. Restored may be a later one.
+	Abandoned, Restored tree.Entry
+	// StartTime is when the earlier restore was requested. Live mtimes follow it, and so precede those of later builds.
+	StartTime time.Time
+}
+
+// planReplayedEntry returns nil unless the earlier restore gave a live mtime to the entry, or to one below it.
+func (p *plan) planReplayedEntry(ctx context.Context, at location, planned *node) (*node, error) {
+	replay := p.config.Replay
+	current := planned.New
+	// The names of a hard link must be replaced together, wherever they are.
+	if current == nil || planned.live == nil || getRole(planned.Path) == roleGit && !current.HasLinks() {
+		return nil, nil
+	}
+	restored, err := p.config.Reader.ResolvePath(ctx, replay.Restored, planned.Path)
+	if restored == nil || planned.Old != nil && planned.Old.IsEquivalent(restored) {
+		return nil, err
+	}
+	isUnchanged := restored.IsEquivalent(current)
+	isOlder := view.CompareTimes(current.ModTime, tree.NewTimestamp(replay.StartTime)) < 0
+	if isDirectory(current) {
+		isWhole := !isDirectory(planned.Old) && isUnchanged && isOlder
+		if isWhole && !current.HasLinks() && len(planned.Path) <= maxMovedPathLength {
+			return planned, nil // It becomes a graft.
+		}
+		if err := p.planDirectory(ctx, at, planned); err != nil || len(planned.children) == 0 && !isOlder {
+			return nil, err
+		}
+		return planned, nil
+	}
+	if !isOlder { // A change since the restore, such as a chmod, need not have set the mtime.
+		return nil, nil
+	}
+	if current.Type == tree.File && current.Link == nil {
+		planned.action = editFile
+	}
+	return planned, verifier{config: p.config}.check(ctx, at, planned.Difference)
+}
+
+// keepLinksWhole edits a hard link in place unless the replay replaces all of its names. Those that a job has added or
+// renamed since the restore have no node, and would stay with the old file.
+func (p *plan) keepLinksWhole() {
+	nodes := p.root.listNodes(nil)
+	nameCounts := map[tree.LinkID]uint32{}
+	for _, current := range nodes {
+		if link := current.New.Link; link != nil {
+			nameCounts[link.ID]++
+		}
+	}
+	isPartial := func(current *node) bool {
+		link := current.New.Link
+		return link != nil && nameCounts[link.ID] < link.Count
+	}
+	for _, current := range nodes {
+		if isPartial(current) {
+			current.action = editFile
+		}
+		// An edit opens its file.
+		current.children = slices.DeleteFunc(current.children, func(child *node) bool {
+			return child.New.Type == tree.Symlink && isPartial(child)
+		})
+	}
+}

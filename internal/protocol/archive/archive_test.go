@@ -1,0 +1,67 @@
+package archive
+
+import (
+	"archive/tar"
+	"bytes"
+	"os"
+	"path/filepath"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/nuvola-labs/tine/internal/base/errcode"
+)
+
+func encodeArchive(t *testing.T, headers ...tar.Header) []byte {
+	var encoded bytes.Buffer
+	writer := tar.NewWriter(&encoded)
+	for _, header := range headers {
+		require.NoError(t, writer.WriteHeader(&header))
+		_, err := writer.Write(make([]byte, header.Size))
+		require.NoError(t, err)
+	}
+	require.NoError(t, writer.Close())
+	return encoded.Bytes()
+}
+
+func TestExtractStaysInsideItsRootAndItsLimit(t *testing.T) {
+	outside := t.TempDir()
+	require.NoError(t, os.WriteFile(filepath.Join(outside, "secret"), nil, 0o600))
+	link := tar.Header{Name: "link", Typeflag: tar.TypeSymlink, Linkname: outside}
+	complete := encodeArchive(t, tar.Header{Name: "file"})
+	for name, test := range map[string]struct {
+		encoded  []byte
+		expected error
+	}{
+		"complete":          {complete, nil},
+		"no end marker":     {complete[:512], errcode.InvalidArgument},
+		"not an archive":    {bytes.Repeat([]byte("text"), 256), errcode.InvalidArgument},
+		"parent":            {encodeArchive(t, tar.Header{Name: "../file"}), errcode.InvalidArgument},
+		"absolute":          {encodeArchive(t, tar.Header{Name: outside + "/file"}), errcode.InvalidArgument},
+		"through a symlink": {encodeArchive(t, link, tar.Header{Name: "link/file"}), errcode.InvalidArgument},
+		"mode of a symlink": {
+			encodeArchive(t, link, tar.Header{Name: "link", Typeflag: tar.TypeDir, Mode: 0o777}),
+			errcode.InvalidArgument,
+		},
+		"hard link": {
+			encodeArchive(t, link, tar.Header{Name: "copy", Typeflag: tar.TypeLink, Linkname: "link/secret"}),
+			errcode.InvalidArgument,
+		},
+		"device":    {encodeArchive(t, tar.Header{Name: "disk", Typeflag: tar.TypeBlock}), errcode.InvalidArgument},
+		"too large": {encodeArchive(t, tar.Header{Name: "file", Size: 1 << 20}), errcode.LimitExceeded},
+	} {
+		root, err := os.OpenRoot(t.TempDir())
+		require.NoError(t, err)
+		reserve := func(byteCount int64) error {
+			if byteCount > 1<<20 {
+				return errcode.LimitExceeded
+			}
+			return nil
+		}
+		require.ErrorIs(t, Extract(root, bytes.NewReader(test.encoded), reserve), test.expected, name)
+		require.NoError(t, root.Close())
+	}
+	entries, err := os.ReadDir(outside)
+	require.NoError(t, err)
+	require.Len(t, entries, 1)
+}

@@ -1,0 +1,29 @@
+package server_test
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/nuvola-labs/tine/api/controlv1"
+	"github.com/nuvola-labs/tine/internal/base/errcode"
+	"github.com/nuvola-labs/tine/internal/protocol/control"
+	"github.com/nuvola-labs/tine/internal/protocol/pki"
+	"github.com/nuvola-labs/tine/internal/server/servertest"
+)
+
+func TestGatewayCertificateReachesOnlyItsMethods(t *testing.T) {
+	cluster, _ := startParallel(t, servertest.Options{})
+	gateway, err := control.NewClient(control.Config{
+		Servers: []string{cluster.Members[0].Address},
+		TLS:     cluster.PKI.NewCredentials(pki.RoleGateway, "gateway0").NewClientConfig(pki.RoleServer),
+	})
+	require.NoError(t, err)
+	defer gateway.Close()
+	_, err = gateway.GetFleet(t.Context(), &controlv1.GetFleetRequest{})
+	require.NoError(t, err)
+	_, err = gateway.DeleteWorkspace(t.Context(), &controlv1.DeleteWorkspaceRequest{Name: "main"})
+	require.ErrorIs(t, err, errcode.PermissionDenied)
+	_, err = gateway.RevokeToken(t.Context(), &controlv1.RevokeTokenRequest{TokenId: "id"})
+	require.ErrorIs(t, err, errcode.PermissionDenied)
+}

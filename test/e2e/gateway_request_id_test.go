@@ -1,0 +1,28 @@
+package e2e
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/nuvola-labs/tine/internal/dev/devcluster"
+)
+
+func TestGatewayRejectsARequestIDWithOtherArguments(t *testing.T) {
+	t.Parallel()
+	first, _ := startHosts(t, devcluster.Options{MinGatewayCount: 1})
+	remote := first.throughGateway(0, first.createToken("--write", "*").Token)
+	source := first.newDirectory()
+	imported := remote.runTine("import", source, "main", "-m", "First", "--request-id", "import")
+	repeated := remote.runTine("import", source, "main", "-m", "First", "--request-id", "import")
+	require.Equal(t, imported.Sequence, repeated.Sequence)
+	remote.requireError("invalid_argument", "request id", "import", source, "main", "-m", "Other",
+		"--request-id", "import")
+	remote.requireError("invalid_argument", "request id", "import", source, "main", "--base", "main",
+		"--request-id", "import")
+
+	remote.runTine("fork", "main", "--name", "job", "--host", "host0")
+	move := []string{"move", "job", "--request-id", "move", "--host"}
+	require.Equal(t, remote.runTine(append(move, "host1")...).MountID, remote.runTine(append(move, "host1")...).MountID)
+	remote.requireError("invalid_argument", "", append(move, "host0")...)
+}
