@@ -1,7 +1,8 @@
 #!/usr/bin/env bash
 # Usage: run-phases.sh PHASE...
 # Runs each phase, also after a failure. A phase is a target of make, or several that run concurrently, joined by "+".
-# It then prints each target's time and result, and how many of the machine's processors were busy on average.
+# It then prints the first lines of each failed test, each target's time and result, and how many of the machine's
+# processors were busy on average.
 set -euo pipefail
 cd "$(dirname "$0")/.."
 
@@ -14,7 +15,7 @@ run_target() {
   local start=$SECONDS start_ticks result=passed duration
   start_ticks=$(read_busy_ticks)
   echo "=== $1"
-  make --no-print-directory "$1" || result=FAILED
+  make --no-print-directory "$1" 2>&1 | tee "$log_directory/$1.log" || result=FAILED
   duration=$((SECONDS - start))
   printf '%-18s %5d s %4d busy  %s\n' "$1" "$duration" \
     $((($(read_busy_ticks) - start_ticks) / $(getconf CLK_TCK) / (duration > 0 ? duration : 1))) "$result" \
@@ -36,6 +37,7 @@ for phase in "$@"; do
     cat "$log_directory/$target"
   done
 done
+grep --no-filename --text --after-context=10 '^=== FAIL' "$log_directory"/*.log || true
 cat "$log_directory/summary"
 printf '%-18s %5d s\n' total "$SECONDS"
 exit "$status"

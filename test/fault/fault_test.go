@@ -36,9 +36,11 @@ func TestMain(m *testing.M) {
 func requireNoViolation(t *testing.T, config scenario.Config) *validate.Report {
 	report, err := scenario.Run(t.Context(), config)
 	if report != nil {
-		report.Print(t.Output())
+		defer report.Print(t.Output()) // The cause of a failure precedes the statistics.
 	}
-	require.NoError(t, err)
+	if err != nil {
+		t.Fatal(err)
+	}
 	require.Positive(t, report.CheckpointCount)
 	require.Positive(t, report.ReadBackCount)
 	return report

@@ -7,6 +7,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"regexp"
 	"strconv"
 	"strings"
 	"syscall"
@@ -62,10 +63,14 @@ func runGuest(t *testing.T, machine guest, programs, script string) string {
 		console, err = bootGuest(t, machine, programs, script)
 	}
 	if err != nil || !strings.Contains(console, "\nexit status 0\n") {
-		t.Fatalf("the guest failed (qemu: %v):\n%s", err, console)
+		failures := strings.Join(failedTestPattern.FindAllString(console, -1), "")
+		t.Fatalf("the guest failed (qemu: %v):\n%s\nIts console:\n%s", err, failures, console)
 	}
 	return console
 }
+
+// failedTestPattern matches the header of a failed test, and the indented lines that follow it.
+var failedTestPattern = regexp.MustCompile(`(?m)^--- FAIL.*\n(?:[ \t].*\n)*`)
 
 func bootGuest(t *testing.T, machine guest, programs, script string) (console string, err error) {
 	t.Helper()

@@ -132,21 +132,28 @@ func (r *Report) Summarize() string {
 	)
 }
 
-// Print writes the counts, the first violations of each rule, and the totals.
+// Print writes the first violations of each rule, the counts, and the totals.
 func (r *Report) Print(output io.Writer) {
+	fmt.Fprint(output, r.formatViolations(maxPrintedViolationCount))
 	fmt.Fprintln(output, "faults:", formatCounts(r.FaultCounts))
 	fmt.Fprintln(output, "operations:", formatCounts(r.OutcomeCounts))
 	for _, outcome := range slices.Sorted(maps.Keys(r.Examples)) {
 		fmt.Fprintf(output, "example of %s: %s\n", outcome, r.Examples[outcome])
 	}
-	printedCounts := map[Rule]int{}
+	fmt.Fprintln(output, r.Summarize())
+}
+
+// formatViolations returns one line for each of the first maxCount violations of each rule.
+func (r *Report) formatViolations(maxCount int) string {
+	var lines strings.Builder
+	counts := map[Rule]int{}
 	for _, violation := range r.Violations {
-		printedCounts[violation.Rule]++
-		if printedCounts[violation.Rule] <= maxPrintedViolationCount {
-			fmt.Fprintf(output, "%s: %s\n", violation.getLabel(), violation.Message)
+		counts[violation.Rule]++
+		if counts[violation.Rule] <= maxCount {
+			fmt.Fprintf(&lines, "%s: %s\n", violation.getLabel(), violation.Message)
 		}
 	}
-	fmt.Fprintln(output, r.Summarize())
+	return lines.String()
 }
 
 func (v Violation) getLabel() string {
@@ -156,10 +163,11 @@ func (v Violation) getLabel() string {
 	return "VIOLATION " + string(v.Rule)
 }
 
-// GetError returns nil only if every check reached a verdict and passed.
+// GetError returns nil only if every check reached a verdict and passed. The error has each rule's first violation.
 func (r *Report) GetError() error {
 	if len(r.Violations) > 0 {
-		return fmt.Errorf("found %d violations or checks without a verdict", len(r.Violations))
+		return fmt.Errorf("found %d violations or checks without a verdict:\n%s",
+			len(r.Violations), strings.TrimSuffix(r.formatViolations(1), "\n"))
 	}
 	return nil
 }

@@ -356,7 +356,7 @@ func TestTimeoutIsNotAPass(t *testing.T) {
 	report := Check(operations, Config{SearchTimeout: -time.Second})
 	require.True(t, report.HasViolation(NotChecked))
 	require.False(t, report.HasViolation(Linearizable))
-	require.Error(t, report.GetError())
+	require.ErrorContains(t, report.GetError(), "\nNOT CHECKED: ")
 }
 
 func TestCheckWithoutComparableClocks(t *testing.T) {
