@@ -65,6 +65,7 @@ type daemon struct {
 	unconfirmed           *unconfirmed.Packs
 	hedger                *staging.Hedger
 	copier                *stagedcopy.Copier
+	retainer              *stagedcopy.Retainer
 	search                *search.Service
 	layers                *layer.Manager
 	service               *api.Service
@@ -111,6 +112,9 @@ func (d *daemon) openState(ctx context.Context) error {
 	}
 	d.keeper = catalog.Keeper
 	if err := d.openUnconfirmedPacks(); err != nil {
+		return err
+	}
+	if err := d.openRetainer(); err != nil {
 		return err
 	}
 	d.search = search.NewService(ctx, search.Config{
@@ -209,7 +213,7 @@ func (d *daemon) newPublisher(builds *checkpoint.Budget) checkpoint.Publisher {
 	uploader = checkpoint.NewQueueingUploader(uploader, d.data.GetStoreProgress)
 	uploader = checkpoint.NewStagingUploader(uploader, d.hedger, d.data.Peers.IsResident)
 	uploader = checkpoint.NewFailpointUploader(uploader)
-	uploader = checkpoint.NewCachingUploader(uploader, d.data.Disk)
+	uploader = checkpoint.NewCachingUploader(uploader, d.data.Disk, d.retainer.RetainPack)
 	uploader = checkpoint.NewWriteThroughUploader(uploader, d.data.Peers)
 	builder := checkpoint.NewBuilder(d.data.Reader, builds, uploader, d.hedger.IsStoreLate)
 	builder = checkpoint.NewBundlingBuilder(builder, d.hedger.ChooseBundle, d.data.Peers.IsResident)

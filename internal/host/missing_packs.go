@@ -31,6 +31,10 @@ func (d *daemon) runMissingPackStaging(ctx context.Context) {
 }
 
 func (d *daemon) stageCachedPack(ctx context.Context, id pack.ID, size uint32) {
+	if data := d.retainer.ReadPack(id); data != nil {
+		d.stageAgain(ctx, id, data)
+		return
+	}
 	data, isHit := d.data.Disk.Read(pack.Extent{Pack: id, Length: size}, make([]byte, size))
 	if isHit && len(data) == int(size) {
 		d.stageAgain(ctx, id, data)

@@ -1,6 +1,7 @@
 package host
 
 import (
+	"path/filepath"
 	"slices"
 
 	"github.com/nuvola-labs/tine/internal/format/pack"
@@ -38,6 +39,14 @@ func (d *daemon) newCopier(keeper *lease.Keeper) *stagedcopy.Copier {
 		FetchRecent: d.staging.GetRecent, StageAgain: d.stageAgain, HasFencedMount: keeper.HasFencedLease,
 		Logger: d.logger,
 	})
+}
+
+func (d *daemon) openRetainer() error {
+	directory, err := stagedcopy.OpenDirectory(filepath.Join(d.config.DataDirectory, "retained-packs"))
+	d.retainer = stagedcopy.NewRetainer(stagedcopy.RetainerConfig{
+		Directory: directory, CheckCopies: d.control.CheckCopies, StageAgain: d.stageAgain, Logger: d.logger,
+	})
+	return err
 }
 
 // newLossChecker returns a checker that accepts a pack on the servers or in the store.

@@ -88,6 +88,7 @@ func RunWorker(ctx context.Context, config Config) error {
 	background.Go(func() { d.staging.Run(lifetime) })
 	background.Go(func() { d.runMissingPackStaging(lifetime) })
 	background.Go(func() { d.copier.Run(lifetime) })
+	background.Go(func() { d.retainer.Run(lifetime) })
 	background.Go(func() { d.hedger.Run(lifetime) })
 	background.Go(func() { d.runEnforcementRecorder(lifetime) })
 	err = d.serveAPI(ctx)

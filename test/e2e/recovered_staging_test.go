@@ -37,6 +37,21 @@ func TestRecoveryTakesAStagedPackFromAHostThatHasForkedIt(t *testing.T) {
 
 func TestRecoveryTakesAStagedPackFromItsHost(t *testing.T) {
 	t.Parallel()
+	// The upgrade ends the host's own upload.
+	requireRecoveryFromWriter(t, func(writer host) { writer.runTine("host", "upgrade") })
+}
+
+func TestRecoveryTakesAStagedPackThatHasLeftItsHostsCache(t *testing.T) {
+	t.Parallel()
+	requireRecoveryFromWriter(t, func(writer host) {
+		writer.runTine("unmount", "job")
+		require.NoError(t, writer.cluster.WipeCache(t.Context(), writer.node.Name))
+		require.NoError(t, writer.startDaemon())
+	})
+}
+
+// requireRecoveryFromWriter calls restartWorker between a staged checkpoint and a recovery that lacks its pack.
+func requireRecoveryFromWriter(t *testing.T, restartWorker func(writer host)) {
 	first, second := startHosts(t, devcluster.Options{ServerCount: 1, Store: devcluster.StoreMinIO})
 	cluster := first.cluster
 	first.importScript("main", "echo base > base")
@@ -45,7 +60,7 @@ func TestRecoveryTakesAStagedPackFromItsHost(t *testing.T) {
 	first.runScript(path, "seq 20000 > result")
 	saved := first.runTine("checkpoint", "job")
 	require.True(t, saved.Staged)
-	first.runTine("host", "upgrade") // This ends the host's own upload.
+	restartWorker(first)
 
 	first.applyToRole(devcluster.RoleServer, cluster.Kill)
 	first.applyToRole(devcluster.RoleStore, cluster.Start)

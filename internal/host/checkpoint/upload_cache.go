@@ -11,20 +11,26 @@ import (
 const maxCachedPackBytes = 1 << 20
 
 type cachingUploader struct {
-	base Uploader
-	disk *cache.Disk
+	base       Uploader
+	disk       *cache.Disk
+	retainPack func(pack.ID, []byte)
 }
 
 // NewCachingUploader inserts each small or staged pack into disk once base has uploaded it.
-func NewCachingUploader(base Uploader, disk *cache.Disk) Uploader {
-	return &cachingUploader{base: base, disk: disk}
+// It also passes each staged pack to retainPack, because disk may evict that before the store has it.
+func NewCachingUploader(base Uploader, disk *cache.Disk, retainPack func(pack.ID, []byte)) Uploader {
+	return &cachingUploader{base: base, disk: disk, retainPack: retainPack}
 }
 
 func (u *cachingUploader) Upload(ctx context.Context, p *Publication, id pack.ID, data []byte) error {
 	if err := u.base.Upload(ctx, p, id, data); err != nil {
 		return err
 	}
-	if len(data) <= maxCachedPackBytes || p.staged.isStaged(id) {
+	isStaged := p.staged.isStaged(id)
+	if isStaged {
+		u.retainPack(id, data)
+	}
+	if len(data) <= maxCachedPackBytes || isStaged {
 		u.disk.Insert(id, data)
 	}
 	return nil

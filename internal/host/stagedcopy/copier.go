@@ -205,14 +205,18 @@ func (c *Copier) Run(ctx context.Context) {
 	}
 }
 
-func (c *Copier) releaseCopies(ctx context.Context, ids []pack.ID) {
-	ctx, cancel := context.WithTimeout(ctx, pollTimeout)
-	defer cancel()
+func newCheckRequest(ids []pack.ID) *controlv1.CheckCopiesRequest {
 	request := &controlv1.CheckCopiesRequest{}
 	for _, id := range ids {
 		request.Packs = append(request.Packs, contract.EncodePackID(id))
 	}
-	response, _ := c.config.CheckCopies(ctx, request) // After an error, every copy stays until the next poll.
+	return request
+}
+
+func (c *Copier) releaseCopies(ctx context.Context, ids []pack.ID) {
+	ctx, cancel := context.WithTimeout(ctx, pollTimeout)
+	defer cancel()
+	response, _ := c.config.CheckCopies(ctx, newCheckRequest(ids)) // After an error, every copy stays.
 	unneeded := response.GetStored()
 	if len(response.GetUnregistered()) > 0 && !c.config.HasFencedMount() {
 		unneeded = slices.Concat(unneeded, response.GetUnregistered())

@@ -1,4 +1,5 @@
-// Package stagedcopy keeps a host's copies of the staged packs that its mounts need.
+// Package stagedcopy keeps a host's copies of the staged packs that its mounts need. Retainer keeps those
+// that the host has written.
 //
 // A mount must read during an outage of the control service, and only the servers have a staged pack. So a call that
 // mounts or restores an incomplete checkpoint first copies that checkpoint's staged packs. The invariants are:
