@@ -2012,8 +2012,10 @@ type PublishRequest struct {
 	// The checkpoint ends a restore to this target, as RESTORE_STEP_END does.
 	RestoreTarget *CheckpointID `protobuf:"bytes,31,opt,name=restore_target,json=restoreTarget,proto3" json:"restore_target,omitempty"`
 	// The host has stored its files again because the store lost data, so other checkpoints with this digest are suspect.
-	IsRepair      bool              `protobuf:"varint,32,opt,name=is_repair,json=isRepair,proto3" json:"is_repair,omitempty"`
-	Labels        map[string]string `protobuf:"bytes,90,rep,name=labels,proto3" json:"labels,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
+	IsRepair bool              `protobuf:"varint,32,opt,name=is_repair,json=isRepair,proto3" json:"is_repair,omitempty"`
+	Labels   map[string]string `protobuf:"bytes,90,rep,name=labels,proto3" json:"labels,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
+	// The checkpoint does not count toward keep_last, so it trims no earlier one.
+	IsUncounted   bool `protobuf:"varint,110,opt,name=is_uncounted,json=isUncounted,proto3" json:"is_uncounted,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2193,6 +2195,13 @@ func (x *PublishRequest) GetLabels() map[string]string {
 		return x.Labels
 	}
 	return nil
+}
+
+func (x *PublishRequest) GetIsUncounted() bool {
+	if x != nil {
+		return x.IsUncounted
+	}
+	return false
 }
 
 type PublishResponse struct {
@@ -2797,7 +2806,7 @@ const file_tine_control_v1_lease_proto_rawDesc = "" +
 	"\n" +
 	"request_id\x18\x06 \x01(\tR\trequestId\x12!\n" +
 	"\fis_unordered\x18\a \x01(\bR\visUnordered\"\x14\n" +
-	"\x12RetainHeadResponse\"\x92\a\n" +
+	"\x12RetainHeadResponse\"\xb5\a\n" +
 	"\x0ePublishRequest\x12\x1d\n" +
 	"\n" +
 	"request_id\x18\x01 \x01(\tR\trequestId\x124\n" +
@@ -2823,7 +2832,8 @@ const file_tine_control_v1_lease_proto_rawDesc = "" +
 	"\x0ffurther_staging\x18\x1a \x03(\v2\x18.tine.control.v1.StagingR\x0efurtherStaging\x12D\n" +
 	"\x0erestore_target\x18\x1f \x01(\v2\x1d.tine.control.v1.CheckpointIDR\rrestoreTarget\x12\x1b\n" +
 	"\tis_repair\x18  \x01(\bR\bisRepair\x12C\n" +
-	"\x06labels\x18Z \x03(\v2+.tine.control.v1.PublishRequest.LabelsEntryR\x06labels\x1a9\n" +
+	"\x06labels\x18Z \x03(\v2+.tine.control.v1.PublishRequest.LabelsEntryR\x06labels\x12!\n" +
+	"\fis_uncounted\x18n \x01(\bR\visUncounted\x1a9\n" +
 	"\vLabelsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01J\x04\b\x17\x10\x18J\x04\b\x19\x10\x1a\"\xe9\x02\n" +

@@ -205,7 +205,7 @@ func (s *server) auditSuspects(ctx context.Context, survey *gc.Survey) error {
 		var page []*controlv1.Checkpoint
 		var cursor *controlv1.CheckpointID
 		cursor, err = readLatest(ctx, s, func(reader *catalog.Reader) (next *controlv1.CheckpointID, err error) {
-			page, next, err = reader.ListUnaudited(auditPageSize)
+			page, next, err = reader.ListUnaudited(nil, auditPageSize)
 			return next, err
 		})
 		if err != nil || cursor == nil {

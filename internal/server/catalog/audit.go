@@ -174,11 +174,16 @@ func (r *Reader) ListCorrupt(
 }
 
 // ListUnaudited returns the next checkpoints of the audit, and the cursor that follows them.
-// The cursor is nil if the audit is complete.
-func (r *Reader) ListUnaudited(limit uint32) ([]*controlv1.Checkpoint, *controlv1.CheckpointID, error) {
+// It starts at from, unless that is nil or behind the audit's cursor. The cursor is nil if the audit is complete.
+func (r *Reader) ListUnaudited(
+	from *controlv1.CheckpointID, limit uint32,
+) ([]*controlv1.Checkpoint, *controlv1.CheckpointID, error) {
 	start := r.cluster.GetAuditCursor()
 	if start == nil {
 		return nil, nil, r.err
+	}
+	if from != nil && !r.isBehindAuditCursor(from) {
+		start = from
 	}
 	end := &controlv1.CheckpointID{WorkspaceId: r.cluster.GetAuditIndex()}
 	page, next := r.listHeld(start, newCheckpointKey(end), getPageSize(limit))

@@ -139,16 +139,29 @@ func (t *transaction) advanceHead(workspace *catalogv1.Workspace) {
 // trimHistory applies keep_last to workspace, which the caller stores. The rows stay until the collector removes them.
 func (t *transaction) trimHistory(workspace *catalogv1.Workspace) {
 	keepLast := workspace.GetOptions().GetKeepLast()
+	if keepLast == 0 {
+		return
+	}
+	t.trimTo(workspace, max(keepLast+workspace.GetUncountedCount(), keepLast)) // The sum can overflow.
+	if workspace.GetUncountedCount() > 0 && workspace.GetFirstRetained() > workspace.GetLastUncountedSequence() {
+		workspace.UncountedCount = 0
+		workspace.LastUncountedSequence = 0
+		t.trimTo(workspace, keepLast)
+	}
+}
+
+// trimTo keeps the newest keptCount sequences of workspace.
+func (t *transaction) trimTo(workspace *catalogv1.Workspace, keptCount uint64) {
 	retainedCount := workspace.GetHeadSequence() - workspace.GetFirstRetained() + 1
 	for _, gap := range workspace.GetGaps() {
 		retainedCount -= gap.GetNext() - gap.GetPrevious() - 1
 	}
-	if keepLast == 0 || retainedCount <= keepLast {
+	if retainedCount <= keptCount {
 		return
 	}
-	t.queueTask(workspace, retainedCount-keepLast)
+	t.queueTask(workspace, retainedCount-keptCount)
 	workspace.IsTrimmed = true
-	workspace.FirstRetained += retainedCount - keepLast
+	workspace.FirstRetained += retainedCount - keptCount
 	for len(workspace.Gaps) > 0 && workspace.GetFirstRetained() > workspace.Gaps[0].GetPrevious() {
 		workspace.FirstRetained += workspace.Gaps[0].GetNext() - workspace.Gaps[0].GetPrevious() - 1
 		workspace.Gaps = workspace.Gaps[1:]

@@ -24,7 +24,7 @@ func (f *fixture) restoreCatalog() {
 // finishAudit finds the checkpoints intact that are not among corrupt.
 func (f *fixture) finishAudit(corrupt ...*controlv1.Checkpoint) {
 	for {
-		page, cursor, err := f.newReader().ListUnaudited(2)
+		page, cursor, err := f.newReader().ListUnaudited(nil, 2)
 		require.NoError(f.t, err)
 		if cursor == nil {
 			return

@@ -169,6 +169,10 @@ func (t *transaction) appendCheckpoint(
 		workspace.RestoreTargets = removeSequence(workspace.GetRestoreTargets(), target.GetSequence())
 	}
 	t.dropOldRestores(workspace)
+	if request.GetIsUncounted() && workspace.GetOptions().GetKeepLast() > 0 {
+		workspace.UncountedCount++
+		workspace.LastUncountedSequence = checkpoint.GetSequence()
+	}
 	t.trimHistory(workspace)
 	t.putWorkspace(workspace)
 	return result

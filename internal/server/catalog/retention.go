@@ -148,6 +148,7 @@ func (t *transaction) setOptions(request *controlv1.SetOptionsRequest) (*control
 		if keepLast := request.GetKeepLast(); keepLast != 0 && (keepLast <= oldKeepLast || oldKeepLast == 0) {
 			t.dropExemptions(workspace, 0)
 			t.dropRestoreTargets(workspace, 0)
+			workspace.UncountedCount = 0
 		}
 		t.trimHistory(workspace)
 		t.putWorkspace(workspace)

@@ -977,6 +977,9 @@ type Workspace struct {
 	StartSequence uint64 `protobuf:"varint,50,opt,name=start_sequence,json=startSequence,proto3" json:"start_sequence,omitempty"`
 	// No retention policy has released a later checkpoint.
 	LastReleasedSequence uint64 `protobuf:"varint,140,opt,name=last_released_sequence,json=lastReleasedSequence,proto3" json:"last_released_sequence,omitempty"`
+	// The number of publications with is_uncounted. It is added to keep_last until the last of them is trimmed.
+	UncountedCount        uint64 `protobuf:"varint,110,opt,name=uncounted_count,json=uncountedCount,proto3" json:"uncounted_count,omitempty"`
+	LastUncountedSequence uint64 `protobuf:"varint,111,opt,name=last_uncounted_sequence,json=lastUncountedSequence,proto3" json:"last_uncounted_sequence,omitempty"`
 	// The token whose TokenUsage counts the workspace, until it is deleted.
 	TokenId       string `protobuf:"bytes,80,opt,name=token_id,json=tokenId,proto3" json:"token_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -1247,6 +1250,20 @@ func (x *Workspace) GetStartSequence() uint64 {
 func (x *Workspace) GetLastReleasedSequence() uint64 {
 	if x != nil {
 		return x.LastReleasedSequence
+	}
+	return 0
+}
+
+func (x *Workspace) GetUncountedCount() uint64 {
+	if x != nil {
+		return x.UncountedCount
+	}
+	return 0
+}
+
+func (x *Workspace) GetLastUncountedSequence() uint64 {
+	if x != nil {
+		return x.LastUncountedSequence
 	}
 	return 0
 }
@@ -2717,7 +2734,7 @@ const file_tine_catalog_v1_rows_proto_rawDesc = "" +
 	"\bmount_id\x18\x02 \x01(\tR\amountId\x122\n" +
 	"\apurpose\x18\x03 \x01(\x0e2\x18.tine.control.v1.PurposeR\apurpose\x12\x14\n" +
 	"\x05index\x18\x04 \x01(\x04R\x05index\x12K\n" +
-	"\x11replaced_settings\x18\x14 \x01(\v2\x1e.tine.control.v1.MountSettingsR\x10replacedSettings\"\xda\v\n" +
+	"\x11replaced_settings\x18\x14 \x01(\v2\x1e.tine.control.v1.MountSettingsR\x10replacedSettings\"\xbb\f\n" +
 	"\tWorkspace\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x14\n" +
@@ -2759,7 +2776,9 @@ const file_tine_catalog_v1_rows_proto_rawDesc = "" +
 	"\x10keeps_candidates\x18\" \x01(\bR\x0fkeepsCandidates\x12#\n" +
 	"\rfork_sequence\x18( \x01(\x04R\fforkSequence\x12%\n" +
 	"\x0estart_sequence\x182 \x01(\x04R\rstartSequence\x125\n" +
-	"\x16last_released_sequence\x18\x8c\x01 \x01(\x04R\x14lastReleasedSequence\x12\x19\n" +
+	"\x16last_released_sequence\x18\x8c\x01 \x01(\x04R\x14lastReleasedSequence\x12'\n" +
+	"\x0funcounted_count\x18n \x01(\x04R\x0euncountedCount\x126\n" +
+	"\x17last_uncounted_sequence\x18o \x01(\x04R\x15lastUncountedSequence\x12\x19\n" +
 	"\btoken_id\x18P \x01(\tR\atokenIdB\x10\n" +
 	"\x0e_head_sequenceB\x14\n" +
 	"\x12_complete_sequenceJ\x04\b3\x104J\x04\b4\x105\"t\n" +
