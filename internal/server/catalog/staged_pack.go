@@ -30,6 +30,7 @@ func (t *transaction) checkStaging(workspace *catalogv1.Workspace, request *cont
 			len(stagings), limits.MaxStagedPackCount)
 	}
 	isListed := map[*controlv1.Pack]bool{}
+	var addedBytes uint64
 	for _, staging := range stagings {
 		added := findPack(request, staging.GetId())
 		if added == nil || isListed[added] || !isMount {
@@ -41,8 +42,12 @@ func (t *transaction) checkStaging(workspace *catalogv1.Workspace, request *cont
 		if err := t.checkReceipts(staging); err != nil {
 			return err
 		}
+		addedBytes += added.GetSize() + stagedPackOverheadBytes
 	}
-	return nil
+	if len(stagings) == 0 || !t.has(stagingLimit) {
+		return nil
+	}
+	return t.checkStagingSpace(addedBytes)
 }
 
 func listStagings(request *controlv1.PublishRequest) []*controlv1.Staging {

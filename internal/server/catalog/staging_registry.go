@@ -10,6 +10,9 @@ import (
 	"github.com/nuvola-labs/tine/internal/server/catalog/catalogv1"
 )
 
+// stagedPackOverheadBytes allows for the header and the padding of a pack's record in a staging file.
+const stagedPackOverheadBytes = 4096
+
 // GetStagingRegistry returns nil if no server has ever registered a staging file.
 func (r *Reader) GetStagingRegistry() (*catalogv1.StagingRegistry, error) {
 	registry := r.getStagingRegistry()
@@ -33,6 +36,33 @@ func FindRegistration(registry *catalogv1.StagingRegistry, serverName string) *c
 // CanStage reports whether the receipts of registration, which may be nil, count.
 func CanStage(registration *catalogv1.StagingRegistration) bool {
 	return registration.GetCapacityBytes() > 0 && registration.GetRetireIndex() == 0
+}
+
+// GetStagingCapacity returns the capacity of the smallest file that takes new packs, since every server gets every
+// overdue pack. It is 0 if there is no such file.
+func GetStagingCapacity(registry *catalogv1.StagingRegistry) (capacityBytes uint64) {
+	for _, registration := range registry.GetServers() {
+		if CanStage(registration) && (capacityBytes == 0 || registration.GetCapacityBytes() < capacityBytes) {
+			capacityBytes = registration.GetCapacityBytes()
+		}
+	}
+	return capacityBytes
+}
+
+// GetStagedBytes returns the space that the staged packs of cluster take in a staging file.
+func GetStagedBytes(cluster *catalogv1.Cluster) uint64 {
+	return cluster.GetStagedPackBytes() + cluster.GetStagedPackCount()*stagedPackOverheadBytes
+}
+
+// checkStagingSpace bounds what every server must hold. The servers admit less, but each sees only its own share of
+// the packs that are not published yet. After this rejection a host asks them again, and then waits for the store.
+func (t *transaction) checkStagingSpace(addedBytes uint64) error {
+	limitBytes := GetStagingCapacity(t.getStagingRegistry()) / 10 * 9
+	if usedBytes := GetStagedBytes(t.cluster); usedBytes+addedBytes > limitBytes {
+		return errcode.StaleReceipt.Errorf("staged packs take %d of %d bytes, and the checkpoint needs %d more",
+			usedBytes, limitBytes, addedBytes)
+	}
+	return nil
 }
 
 func getOrAddRegistration(registry *catalogv1.StagingRegistry, serverName string) *catalogv1.StagingRegistration {

@@ -70,6 +70,8 @@ const (
 	unmountedClaims behavior = 5
 	// retainedReferences makes a narrowing keep the references to a retained origin and to the last retained sources.
 	retainedReferences behavior = 5
+	// stagingLimit rejects a publication whose staged packs some server may be unable to hold.
+	stagingLimit behavior = 5
 )
 
 // has reports whether the release that logged the command had b.

@@ -89,8 +89,8 @@ func (f *stagingFixture) waitForRepair(index int) {
 	}, waitTimeout, pollInterval)
 }
 
-// stage returns a publication whose pack is on the given servers, and not in the store.
-func (f *stagingFixture) stage(edits contents, serverIndexes ...int) *controlv1.PublishRequest {
+// buildUnstoredPack returns a publication whose pack is only in f.hostCopies.
+func (f *stagingFixture) buildUnstoredPack(edits contents) (*controlv1.PublishRequest, pack.ID, []byte) {
 	request := f.job.requireUpload(edits)
 	require.Len(f.t, request.GetPacks(), 1)
 	id := contract.DecodePackID(request.GetPacks()[0].GetId())
@@ -98,8 +98,15 @@ func (f *stagingFixture) stage(edits contents, serverIndexes ...int) *controlv1.
 	require.NoError(f.t, err)
 	require.NoError(f.t, f.store.Delete(f.t.Context(), []string{id.Key(f.cluster.ClusterID)}))
 	f.hostCopies.Store(id, data)
+	return request, id, data
+}
+
+// stage returns a publication whose pack is on the given servers, and not in the store.
+func (f *stagingFixture) stage(edits contents, serverIndexes ...int) *controlv1.PublishRequest {
+	request, id, data := f.buildUnstoredPack(edits)
 	client := f.newClient(serverIndexes...)
 	require.Eventually(f.t, func() bool {
+		var err error
 		request.Staging, err = client.Stage(f.t.Context(), id, data, true)
 		return err == nil
 	}, waitTimeout, pollInterval)

@@ -165,6 +165,13 @@ func (l *Log) MeasureCapacityBytes() int64 {
 	return int64(max(len(l.segments), min(len(l.segments)+growthCount, l.maxSegmentCount))) * l.segmentBytes
 }
 
+// GetGuaranteedBytes returns the Usage.UsedBytes up to which the file, at a size of capacityBytes, has space for any
+// records after any drops. An append may first fail while compaction frees that space. One segment is reserved for
+// compaction, and each other can have an unused end or dropped records of up to the largest record's size.
+func (l *Log) GetGuaranteedBytes(capacityBytes int64) int64 {
+	return (capacityBytes/l.segmentBytes - 1) * (l.segmentBytes - GetRecordBytes(PartBytes))
+}
+
 // Drop frees the space of the pack id, if there is one. It does no I/O.
 func (l *Log) Drop(id pack.ID) {
 	l.mutex.Lock()

@@ -127,6 +127,7 @@ func (w *writer) allocateRecord(r *request) bool {
 			free = w.listFreeSegments()
 		}
 		if len(free) == 0 || (len(free) == 1 && r.done != nil) {
+			w.activeIndex = -1 // Compaction frees the dropped records of a sealed segment only.
 			return false
 		}
 		w.activateSegment(free[0])

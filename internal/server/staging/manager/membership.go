@@ -79,7 +79,7 @@ func (m *Manager) registerOnce(ctx context.Context) error {
 	}
 	request := &controlv1.RegisterStagingRequest{}
 	if m.config.SizeBytes > 0 {
-		request.CapacityBytes = uint64(m.log.GetUsage().CapacityBytes)
+		request.CapacityBytes = m.getUsableBytes(m.log.GetUsage().CapacityBytes)
 	}
 	response, err := m.sendRegistration(ctx, request)
 	if err == nil {

@@ -3,7 +3,6 @@ package manager
 import (
 	"context"
 	"maps"
-	"slices"
 	"time"
 
 	"google.golang.org/protobuf/proto"
@@ -32,26 +31,21 @@ type catalogState struct {
 	growthRate float64
 }
 
-// getUsedBytes allows for the header and the padding of each record.
-func (s *catalogState) getUsedBytes() uint64 {
-	return s.cluster.GetStagedPackBytes() + s.cluster.GetStagedPackCount()*uint64(packlog.GetRecordBytes(0))
-}
+func (s *catalogState) getUsedBytes() uint64 { return catalog.GetStagedBytes(s.cluster) }
 
-// getLimitBytes is the limit of the smallest file, since every server gets every overdue pack.
 func (s *catalogState) getLimitBytes() uint64 {
-	var capacities []uint64
-	for _, registration := range s.registry.GetServers() {
-		if catalog.CanStage(registration) {
-			capacities = append(capacities, registration.GetCapacityBytes())
-		}
-	}
-	if len(capacities) == 0 {
-		return 0
-	}
-	return getAdmissionLimit(slices.Min(capacities))
+	return getAdmissionLimit(catalog.GetStagingCapacity(s.registry))
 }
 
-// getAdmissionLimit leaves room for fetches and for compaction.
+// getUsableBytes returns the capacity that this server reports for a file of fileBytes. Three limits follow from it:
+//
+//	7/8    The server admits new packs. Concurrent ones can pass this limit.
+//	9/10   The catalog accepts their publication.
+//	11/12  The file is sure to have space. The difference is for the packs that it has and the catalog does not.
+func (m *Manager) getUsableBytes(fileBytes int64) uint64 {
+	return uint64(min(fileBytes, m.log.GetGuaranteedBytes(fileBytes)/11*12))
+}
+
 func getAdmissionLimit(capacityBytes uint64) uint64 { return capacityBytes / 8 * 7 }
 
 func (m *Manager) readState() (*catalogState, error) {
@@ -130,7 +124,7 @@ func (m *Manager) CheckAdmission(size int) error {
 		return errcode.Unavailable.Errorf("the server has staging_size 0, or is being removed")
 	}
 	usage := m.log.GetUsage()
-	limitBytes := getAdmissionLimit(uint64(usage.CapacityBytes))
+	limitBytes := getAdmissionLimit(m.getUsableBytes(usage.CapacityBytes))
 	if clusterLimit := state.getLimitBytes(); clusterLimit > 0 {
 		limitBytes = min(limitBytes, clusterLimit)
 	}
@@ -152,7 +146,7 @@ func (m *Manager) GetState() *controlv1.GetStateResponse {
 	}
 	if m.log != nil {
 		state.UsedBytes = uint64(m.log.GetUsage().UsedBytes)
-		state.CapacityBytes = uint64(m.log.MeasureCapacityBytes())
+		state.CapacityBytes = m.getUsableBytes(m.log.MeasureCapacityBytes())
 	}
 	return state
 }
