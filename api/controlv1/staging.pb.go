@@ -335,8 +335,10 @@ type ReserveRequest struct {
 	// An urgent request may queue. Any other is rejected while the server is busy.
 	IsUrgent bool `protobuf:"varint,2,opt,name=is_urgent,json=isUrgent,proto3" json:"is_urgent,omitempty"`
 	// As in PutRequest.
-	PackSize      uint64 `protobuf:"varint,3,opt,name=pack_size,json=packSize,proto3" json:"pack_size,omitempty"`
-	Offset        uint64 `protobuf:"varint,4,opt,name=offset,proto3" json:"offset,omitempty"`
+	PackSize uint64 `protobuf:"varint,3,opt,name=pack_size,json=packSize,proto3" json:"pack_size,omitempty"`
+	Offset   uint64 `protobuf:"varint,4,opt,name=offset,proto3" json:"offset,omitempty"`
+	// Absent from a host of release 0.3.0.
+	Id            *PackID `protobuf:"bytes,5,opt,name=id,proto3" json:"id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -397,6 +399,13 @@ func (x *ReserveRequest) GetOffset() uint64 {
 		return x.Offset
 	}
 	return 0
+}
+
+func (x *ReserveRequest) GetId() *PackID {
+	if x != nil {
+		return x.Id
+	}
+	return nil
 }
 
 type ReserveResponse struct {
@@ -1779,12 +1788,13 @@ const file_tine_control_v1_staging_proto_rawDesc = "" +
 	"\x06offset\x18\x02 \x01(\rR\x06offset\"%\n" +
 	"\x11CheckStoreRequest\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\"\x14\n" +
-	"\x12CheckStoreResponse\"v\n" +
+	"\x12CheckStoreResponse\"\x9f\x01\n" +
 	"\x0eReserveRequest\x12\x12\n" +
 	"\x04size\x18\x01 \x01(\x04R\x04size\x12\x1b\n" +
 	"\tis_urgent\x18\x02 \x01(\bR\bisUrgent\x12\x1b\n" +
 	"\tpack_size\x18\x03 \x01(\x04R\bpackSize\x12\x16\n" +
-	"\x06offset\x18\x04 \x01(\x04R\x06offset\"E\n" +
+	"\x06offset\x18\x04 \x01(\x04R\x06offset\x12'\n" +
+	"\x02id\x18\x05 \x01(\v2\x17.tine.control.v1.PackIDR\x02id\"E\n" +
 	"\x0fReserveResponse\x12\x19\n" +
 	"\bgrant_id\x18\x01 \x01(\x04R\agrantId\x12\x17\n" +
 	"\ais_busy\x18\x02 \x01(\bR\x06isBusy\"\xce\x01\n" +
@@ -1950,39 +1960,40 @@ var file_tine_control_v1_staging_proto_depIdxs = []int32{
 	29, // 1: tine.control.v1.WriteBundleRequest.packs:type_name -> tine.control.v1.Pack
 	3,  // 2: tine.control.v1.BundleContent.members:type_name -> tine.control.v1.BundleMember
 	30, // 3: tine.control.v1.BundleMember.id:type_name -> tine.control.v1.PackID
-	30, // 4: tine.control.v1.PutRequest.id:type_name -> tine.control.v1.PackID
-	14, // 5: tine.control.v1.PutResponse.receipt:type_name -> tine.control.v1.Receipt
-	30, // 6: tine.control.v1.GetRequest.id:type_name -> tine.control.v1.PackID
-	30, // 7: tine.control.v1.Staging.id:type_name -> tine.control.v1.PackID
-	14, // 8: tine.control.v1.Staging.receipts:type_name -> tine.control.v1.Receipt
-	18, // 9: tine.control.v1.StagingServers.servers:type_name -> tine.control.v1.StagingServer
-	17, // 10: tine.control.v1.StagingServers.bundle_plan:type_name -> tine.control.v1.BundlePlan
-	30, // 11: tine.control.v1.RecordStoredRequest.packs:type_name -> tine.control.v1.PackID
-	29, // 12: tine.control.v1.NeededPacks.staged:type_name -> tine.control.v1.Pack
-	29, // 13: tine.control.v1.NeededPacks.recent:type_name -> tine.control.v1.Pack
-	30, // 14: tine.control.v1.CheckCopiesRequest.packs:type_name -> tine.control.v1.PackID
-	31, // 15: tine.control.v1.CheckCopiesRequest.checkpoint:type_name -> tine.control.v1.Checkpoint
-	30, // 16: tine.control.v1.CheckCopiesResponse.stored:type_name -> tine.control.v1.PackID
-	30, // 17: tine.control.v1.CheckCopiesResponse.unregistered:type_name -> tine.control.v1.PackID
-	29, // 18: tine.control.v1.CheckCopiesResponse.missing:type_name -> tine.control.v1.Pack
-	23, // 19: tine.control.v1.CheckCopiesResponse.needed_packs:type_name -> tine.control.v1.NeededPacks
-	6,  // 20: tine.control.v1.StagingService.Reserve:input_type -> tine.control.v1.ReserveRequest
-	8,  // 21: tine.control.v1.StagingService.Put:input_type -> tine.control.v1.PutRequest
-	10, // 22: tine.control.v1.StagingService.Get:input_type -> tine.control.v1.GetRequest
-	12, // 23: tine.control.v1.StagingService.GetState:input_type -> tine.control.v1.GetStateRequest
-	4,  // 24: tine.control.v1.StagingService.CheckStore:input_type -> tine.control.v1.CheckStoreRequest
-	1,  // 25: tine.control.v1.StagingService.WriteBundle:input_type -> tine.control.v1.WriteBundleRequest
-	7,  // 26: tine.control.v1.StagingService.Reserve:output_type -> tine.control.v1.ReserveResponse
-	9,  // 27: tine.control.v1.StagingService.Put:output_type -> tine.control.v1.PutResponse
-	11, // 28: tine.control.v1.StagingService.Get:output_type -> tine.control.v1.GetResponse
-	13, // 29: tine.control.v1.StagingService.GetState:output_type -> tine.control.v1.GetStateResponse
-	5,  // 30: tine.control.v1.StagingService.CheckStore:output_type -> tine.control.v1.CheckStoreResponse
-	2,  // 31: tine.control.v1.StagingService.WriteBundle:output_type -> tine.control.v1.BundleContent
-	26, // [26:32] is the sub-list for method output_type
-	20, // [20:26] is the sub-list for method input_type
-	20, // [20:20] is the sub-list for extension type_name
-	20, // [20:20] is the sub-list for extension extendee
-	0,  // [0:20] is the sub-list for field type_name
+	30, // 4: tine.control.v1.ReserveRequest.id:type_name -> tine.control.v1.PackID
+	30, // 5: tine.control.v1.PutRequest.id:type_name -> tine.control.v1.PackID
+	14, // 6: tine.control.v1.PutResponse.receipt:type_name -> tine.control.v1.Receipt
+	30, // 7: tine.control.v1.GetRequest.id:type_name -> tine.control.v1.PackID
+	30, // 8: tine.control.v1.Staging.id:type_name -> tine.control.v1.PackID
+	14, // 9: tine.control.v1.Staging.receipts:type_name -> tine.control.v1.Receipt
+	18, // 10: tine.control.v1.StagingServers.servers:type_name -> tine.control.v1.StagingServer
+	17, // 11: tine.control.v1.StagingServers.bundle_plan:type_name -> tine.control.v1.BundlePlan
+	30, // 12: tine.control.v1.RecordStoredRequest.packs:type_name -> tine.control.v1.PackID
+	29, // 13: tine.control.v1.NeededPacks.staged:type_name -> tine.control.v1.Pack
+	29, // 14: tine.control.v1.NeededPacks.recent:type_name -> tine.control.v1.Pack
+	30, // 15: tine.control.v1.CheckCopiesRequest.packs:type_name -> tine.control.v1.PackID
+	31, // 16: tine.control.v1.CheckCopiesRequest.checkpoint:type_name -> tine.control.v1.Checkpoint
+	30, // 17: tine.control.v1.CheckCopiesResponse.stored:type_name -> tine.control.v1.PackID
+	30, // 18: tine.control.v1.CheckCopiesResponse.unregistered:type_name -> tine.control.v1.PackID
+	29, // 19: tine.control.v1.CheckCopiesResponse.missing:type_name -> tine.control.v1.Pack
+	23, // 20: tine.control.v1.CheckCopiesResponse.needed_packs:type_name -> tine.control.v1.NeededPacks
+	6,  // 21: tine.control.v1.StagingService.Reserve:input_type -> tine.control.v1.ReserveRequest
+	8,  // 22: tine.control.v1.StagingService.Put:input_type -> tine.control.v1.PutRequest
+	10, // 23: tine.control.v1.StagingService.Get:input_type -> tine.control.v1.GetRequest
+	12, // 24: tine.control.v1.StagingService.GetState:input_type -> tine.control.v1.GetStateRequest
+	4,  // 25: tine.control.v1.StagingService.CheckStore:input_type -> tine.control.v1.CheckStoreRequest
+	1,  // 26: tine.control.v1.StagingService.WriteBundle:input_type -> tine.control.v1.WriteBundleRequest
+	7,  // 27: tine.control.v1.StagingService.Reserve:output_type -> tine.control.v1.ReserveResponse
+	9,  // 28: tine.control.v1.StagingService.Put:output_type -> tine.control.v1.PutResponse
+	11, // 29: tine.control.v1.StagingService.Get:output_type -> tine.control.v1.GetResponse
+	13, // 30: tine.control.v1.StagingService.GetState:output_type -> tine.control.v1.GetStateResponse
+	5,  // 31: tine.control.v1.StagingService.CheckStore:output_type -> tine.control.v1.CheckStoreResponse
+	2,  // 32: tine.control.v1.StagingService.WriteBundle:output_type -> tine.control.v1.BundleContent
+	27, // [27:33] is the sub-list for method output_type
+	21, // [21:27] is the sub-list for method input_type
+	21, // [21:21] is the sub-list for extension type_name
+	21, // [21:21] is the sub-list for extension extendee
+	0,  // [0:21] is the sub-list for field type_name
 }
 
 func init() { file_tine_control_v1_staging_proto_init() }

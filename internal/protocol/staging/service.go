@@ -45,9 +45,9 @@ type Policy interface {
 	GetServerName() string
 	// GetIncarnation returns the index of the command that registered this process, or 0 before that.
 	GetIncarnation() uint64
-	// CheckAdmission returns errcode.NoSpace if the cluster has no room for a new pack of size, and
+	// CheckAdmission returns errcode.NoSpace if the cluster has no room for the pack id, of size, and
 	// errcode.Unavailable if this server's receipts do not count.
-	CheckAdmission(size int) error
+	CheckAdmission(id pack.ID, size int) error
 	GetState() *controlv1.GetStateResponse
 	// CheckStore serves the call of that name.
 	CheckStore(ctx context.Context, key string) error
@@ -116,7 +116,7 @@ func (s *Service) NewHandler(options ...connect.HandlerOption) (string, http.Han
 
 // checkAdmission returns the incarnation for a receipt. The space of a pack is tested at its first part only, since a
 // later rejection would waste the earlier parts.
-func (s *Service) checkAdmission(packSize, offset, length uint64) (uint64, error) {
+func (s *Service) checkAdmission(id pack.ID, packSize, offset, length uint64) (uint64, error) {
 	if length == 0 || length > partBytes || packSize > MaxPackBytes || offset >= packSize {
 		return 0, errcode.InvalidArgument.Errorf(
 			"the part has %d bytes at offset %d of %d, expected 1 to %d bytes of at most %d",
@@ -126,7 +126,7 @@ func (s *Service) checkAdmission(packSize, offset, length uint64) (uint64, error
 	if incarnation == 0 {
 		return 0, errUnregistered
 	}
-	err := s.policy.CheckAdmission(int(packSize))
+	err := s.policy.CheckAdmission(id, int(packSize))
 	if offset > 0 && errors.Is(err, errcode.NoSpace) {
 		err = nil
 	}
@@ -139,7 +139,8 @@ func (s *Service) Reserve(
 ) (*connect.Response[controlv1.ReserveResponse], error) {
 	message := request.Msg
 	packSize := cmp.Or(message.GetPackSize(), message.GetSize())
-	if _, err := s.checkAdmission(packSize, message.GetOffset(), message.GetSize()); err != nil {
+	id := contract.DecodePackID(message.GetId())
+	if _, err := s.checkAdmission(id, packSize, message.GetOffset(), message.GetSize()); err != nil {
 		return nil, errcode.ToConnect(err)
 	}
 	class := s.getClass(int(packSize))
@@ -175,7 +176,7 @@ func (s *Service) putPart(ctx context.Context, request *controlv1.PutRequest) (*
 	id := contract.DecodePackID(request.GetId())
 	data := request.GetData()
 	packSize := cmp.Or(request.GetPackSize(), uint64(len(data)))
-	incarnation, err := s.checkAdmission(packSize, request.GetOffset(), uint64(len(data)))
+	incarnation, err := s.checkAdmission(id, packSize, request.GetOffset(), uint64(len(data)))
 	if err != nil {
 		return nil, err
 	}

@@ -32,6 +32,7 @@ func (u *upload) putPart(ctx context.Context, e *endpoint, offset int) (*control
 	} else {
 		granted, err := invoke(ctx, u.Client, e, &controlv1.ReserveRequest{
 			Size: uint64(len(data)), IsUrgent: u.isUrgent, PackSize: request.GetPackSize(), Offset: request.GetOffset(),
+			Id: request.GetId(),
 		}, service.Reserve)
 		u.recordLoad(ctx, e, granted.GetIsBusy() || err != nil)
 		if err != nil {

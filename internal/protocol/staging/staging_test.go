@@ -47,7 +47,7 @@ func (s *testServer) WriteBundle(context.Context, *controlv1.WriteBundleRequest)
 	return nil, errcode.Unsupported
 }
 
-func (s *testServer) CheckAdmission(int) error {
+func (s *testServer) CheckAdmission(pack.ID, int) error {
 	if s.isFull.Load() {
 		return errcode.NoSpace.Errorf("full")
 	}

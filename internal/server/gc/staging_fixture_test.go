@@ -138,12 +138,22 @@ func (f *stagingFixture) replaceDisk(index int) {
 	f.waitForRepair(index)
 }
 
-// recoverWithoutPacks recovers a cluster of one server that has none of the staged packs.
+func (f *stagingFixture) getHostCopy(id pack.ID) []byte {
+	value, _ := f.hostCopies.Load(id)
+	data, _ := value.([]byte)
+	return data
+}
+
+// recoverWithoutPacks recovers a cluster of one server that has none of the staged packs, and ends the outage.
 func (f *stagingFixture) recoverWithoutPacks() {
+	f.recoverInOutage()
+	f.endOutage()
+}
+
+func (f *stagingFixture) recoverInOutage() {
 	f.cluster.Stop(0)
 	require.NoError(f.t, os.Remove(filepath.Join(f.cluster.Directories[0], server.StagingFileName)))
 	require.NoError(f.t, server.Recover(f.cluster.BuildConfig(0), f.cluster.Members))
-	f.endOutage()
 	f.cluster.Restart(0)
 }
 

@@ -9,6 +9,7 @@ import (
 
 	"github.com/nuvola-labs/tine/api/controlv1"
 	"github.com/nuvola-labs/tine/internal/base/errcode"
+	"github.com/nuvola-labs/tine/internal/format/pack"
 	"github.com/nuvola-labs/tine/internal/protocol/staging/packlog"
 	"github.com/nuvola-labs/tine/internal/server/catalog"
 	"github.com/nuvola-labs/tine/internal/server/catalog/catalogv1"
@@ -118,11 +119,30 @@ func (m *Manager) GetServerName() string { return m.config.ServerName }
 func (m *Manager) GetIncarnation() uint64 { return m.incarnation.Load() }
 
 // CheckAdmission implements staging.Policy.
-func (m *Manager) CheckAdmission(size int) error {
+func (m *Manager) CheckAdmission(id pack.ID, size int) error {
 	state := m.state.Load()
 	if m.config.SizeBytes == 0 || catalog.FindRegistration(state.registry, m.config.ServerName).GetRetireIndex() != 0 {
 		return errcode.Unavailable.Errorf("the server has staging_size 0, or is being removed")
 	}
+	if err := m.checkSpace(state, size); err != nil && !m.isPublished(id, size) {
+		return err
+	}
+	return nil
+}
+
+// isPublished reports whether the catalog has the pack id, of size, as staged or lost. Every server needs such a pack,
+// so a host's copy of it is admitted as a fetch is.
+func (m *Manager) isPublished(id pack.ID, size int) bool {
+	var unstored *catalogv1.StagedPack
+	err := m.readCatalog(func(reader *catalog.Reader, _ uint64) (err error) {
+		unstored, _, err = reader.FindUnstoredPack(id)
+		return err
+	})
+	return err == nil && unstored != nil && unstored.GetSize() == uint64(size)
+}
+
+// checkSpace returns errcode.NoSpace unless a new pack of size fits.
+func (m *Manager) checkSpace(state *catalogState, size int) error {
 	usage := m.log.GetUsage()
 	limitBytes := getAdmissionLimit(m.getUsableBytes(usage.CapacityBytes))
 	if clusterLimit := state.getLimitBytes(); clusterLimit > 0 {
