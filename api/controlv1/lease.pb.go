@@ -142,9 +142,12 @@ type RenewRequest struct {
 	// How much later than usual the next renewal will come, because the service is slow.
 	BackoffNanoseconds int64 `protobuf:"varint,4,opt,name=backoff_nanoseconds,json=backoffNanoseconds,proto3" json:"backoff_nanoseconds,omitempty"`
 	// One more than the number of replies to its renewals that the process has received; 0 if it does not count them.
-	ReplyNumber   uint64 `protobuf:"varint,5,opt,name=reply_number,json=replyNumber,proto3" json:"reply_number,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	ReplyNumber uint64 `protobuf:"varint,5,opt,name=reply_number,json=replyNumber,proto3" json:"reply_number,omitempty"`
+	// The host answers RenewResponse.missing_packs: it stages each again, or lists it in absent_packs.
+	ReportsAbsentPacks bool      `protobuf:"varint,6,opt,name=reports_absent_packs,json=reportsAbsentPacks,proto3" json:"reports_absent_packs,omitempty"`
+	AbsentPacks        []*PackID `protobuf:"bytes,7,rep,name=absent_packs,json=absentPacks,proto3" json:"absent_packs,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *RenewRequest) Reset() {
@@ -210,6 +213,20 @@ func (x *RenewRequest) GetReplyNumber() uint64 {
 		return x.ReplyNumber
 	}
 	return 0
+}
+
+func (x *RenewRequest) GetReportsAbsentPacks() bool {
+	if x != nil {
+		return x.ReportsAbsentPacks
+	}
+	return false
+}
+
+func (x *RenewRequest) GetAbsentPacks() []*PackID {
+	if x != nil {
+		return x.AbsentPacks
+	}
+	return nil
 }
 
 type RenewResponse struct {
@@ -2646,14 +2663,16 @@ var File_tine_control_v1_lease_proto protoreflect.FileDescriptor
 
 const file_tine_control_v1_lease_proto_rawDesc = "" +
 	"\n" +
-	"\x1btine/control/v1/lease.proto\x12\x0ftine.control.v1\x1a\x1fgoogle/protobuf/timestamp.proto\x1a\x1dtine/control/v1/staging.proto\x1a\x1btine/control/v1/types.proto\"\xc8\x01\n" +
+	"\x1btine/control/v1/lease.proto\x12\x0ftine.control.v1\x1a\x1fgoogle/protobuf/timestamp.proto\x1a\x1dtine/control/v1/staging.proto\x1a\x1btine/control/v1/types.proto\"\xb6\x02\n" +
 	"\fRenewRequest\x12\x17\n" +
 	"\ahost_id\x18\x01 \x01(\tR\x06hostId\x12*\n" +
 	"\x11peer_list_version\x18\x02 \x01(\x04R\x0fpeerListVersion\x12\x1f\n" +
 	"\vinstance_id\x18\x03 \x01(\tR\n" +
 	"instanceId\x12/\n" +
 	"\x13backoff_nanoseconds\x18\x04 \x01(\x03R\x12backoffNanoseconds\x12!\n" +
-	"\freply_number\x18\x05 \x01(\x04R\vreplyNumber\"\xf0\x05\n" +
+	"\freply_number\x18\x05 \x01(\x04R\vreplyNumber\x120\n" +
+	"\x14reports_absent_packs\x18\x06 \x01(\bR\x12reportsAbsentPacks\x12:\n" +
+	"\fabsent_packs\x18\a \x03(\v2\x17.tine.control.v1.PackIDR\vabsentPacks\"\xf0\x05\n" +
 	"\rRenewResponse\x12\x18\n" +
 	"\asession\x18\x01 \x01(\x04R\asession\x12%\n" +
 	"\x0emust_reconcile\x18\x02 \x01(\bR\rmustReconcile\x12+\n" +
@@ -2941,75 +2960,77 @@ var file_tine_control_v1_lease_proto_goTypes = []any{
 	(*LookupRequestResponse)(nil),     // 30: tine.control.v1.LookupRequestResponse
 	nil,                               // 31: tine.control.v1.RenewResponse.LostReasonsEntry
 	nil,                               // 32: tine.control.v1.PublishRequest.LabelsEntry
-	(*Peer)(nil),                      // 33: tine.control.v1.Peer
-	(*StagingServers)(nil),            // 34: tine.control.v1.StagingServers
-	(*Pack)(nil),                      // 35: tine.control.v1.Pack
-	(*CheckpointID)(nil),              // 36: tine.control.v1.CheckpointID
-	(*Workspace)(nil),                 // 37: tine.control.v1.Workspace
-	(*Checkpoint)(nil),                // 38: tine.control.v1.Checkpoint
-	(*WorkspaceOptions)(nil),          // 39: tine.control.v1.WorkspaceOptions
-	(*MountIdentity)(nil),             // 40: tine.control.v1.MountIdentity
-	(*RewriteHint)(nil),               // 41: tine.control.v1.RewriteHint
-	(*NeededPacks)(nil),               // 42: tine.control.v1.NeededPacks
-	(Purpose)(0),                      // 43: tine.control.v1.Purpose
-	(*timestamppb.Timestamp)(nil),     // 44: google.protobuf.Timestamp
-	(*Staging)(nil),                   // 45: tine.control.v1.Staging
+	(*PackID)(nil),                    // 33: tine.control.v1.PackID
+	(*Peer)(nil),                      // 34: tine.control.v1.Peer
+	(*StagingServers)(nil),            // 35: tine.control.v1.StagingServers
+	(*Pack)(nil),                      // 36: tine.control.v1.Pack
+	(*CheckpointID)(nil),              // 37: tine.control.v1.CheckpointID
+	(*Workspace)(nil),                 // 38: tine.control.v1.Workspace
+	(*Checkpoint)(nil),                // 39: tine.control.v1.Checkpoint
+	(*WorkspaceOptions)(nil),          // 40: tine.control.v1.WorkspaceOptions
+	(*MountIdentity)(nil),             // 41: tine.control.v1.MountIdentity
+	(*RewriteHint)(nil),               // 42: tine.control.v1.RewriteHint
+	(*NeededPacks)(nil),               // 43: tine.control.v1.NeededPacks
+	(Purpose)(0),                      // 44: tine.control.v1.Purpose
+	(*timestamppb.Timestamp)(nil),     // 45: google.protobuf.Timestamp
+	(*Staging)(nil),                   // 46: tine.control.v1.Staging
 }
 var file_tine_control_v1_lease_proto_depIdxs = []int32{
-	31, // 0: tine.control.v1.RenewResponse.lost_reasons:type_name -> tine.control.v1.RenewResponse.LostReasonsEntry
-	33, // 1: tine.control.v1.RenewResponse.peers:type_name -> tine.control.v1.Peer
-	4,  // 2: tine.control.v1.RenewResponse.other_instance:type_name -> tine.control.v1.SessionHolder
-	34, // 3: tine.control.v1.RenewResponse.staging_servers:type_name -> tine.control.v1.StagingServers
-	35, // 4: tine.control.v1.RenewResponse.missing_packs:type_name -> tine.control.v1.Pack
-	6,  // 5: tine.control.v1.Claim.checkpoints:type_name -> tine.control.v1.ClaimedCheckpoint
-	36, // 6: tine.control.v1.ClaimedCheckpoint.id:type_name -> tine.control.v1.CheckpointID
-	5,  // 7: tine.control.v1.ReconcileRequest.claims:type_name -> tine.control.v1.Claim
-	0,  // 8: tine.control.v1.ClaimResult.state:type_name -> tine.control.v1.ClaimState
-	37, // 9: tine.control.v1.ClaimResult.workspace:type_name -> tine.control.v1.Workspace
-	38, // 10: tine.control.v1.ClaimResult.published:type_name -> tine.control.v1.Checkpoint
-	38, // 11: tine.control.v1.ClaimResult.base:type_name -> tine.control.v1.Checkpoint
-	8,  // 12: tine.control.v1.ReconcileResponse.results:type_name -> tine.control.v1.ClaimResult
-	39, // 13: tine.control.v1.ForkRequest.options:type_name -> tine.control.v1.WorkspaceOptions
-	40, // 14: tine.control.v1.ForkRequest.mount:type_name -> tine.control.v1.MountIdentity
-	37, // 15: tine.control.v1.ForkResponse.workspace:type_name -> tine.control.v1.Workspace
-	41, // 16: tine.control.v1.ForkResponse.rewrite_hint:type_name -> tine.control.v1.RewriteHint
-	42, // 17: tine.control.v1.ForkResponse.needed_packs:type_name -> tine.control.v1.NeededPacks
-	40, // 18: tine.control.v1.AcquireRequest.mount:type_name -> tine.control.v1.MountIdentity
-	43, // 19: tine.control.v1.AcquireRequest.purpose:type_name -> tine.control.v1.Purpose
-	39, // 20: tine.control.v1.AcquireRequest.options:type_name -> tine.control.v1.WorkspaceOptions
-	37, // 21: tine.control.v1.AcquireResponse.workspace:type_name -> tine.control.v1.Workspace
-	41, // 22: tine.control.v1.AcquireResponse.rewrite_hint:type_name -> tine.control.v1.RewriteHint
-	42, // 23: tine.control.v1.AcquireResponse.needed_packs:type_name -> tine.control.v1.NeededPacks
-	40, // 24: tine.control.v1.PinRequest.mount:type_name -> tine.control.v1.MountIdentity
-	1,  // 25: tine.control.v1.PinRequest.restore_step:type_name -> tine.control.v1.RestoreStep
-	38, // 26: tine.control.v1.PinResponse.checkpoint:type_name -> tine.control.v1.Checkpoint
-	39, // 27: tine.control.v1.PinResponse.options:type_name -> tine.control.v1.WorkspaceOptions
-	42, // 28: tine.control.v1.PinResponse.needed_packs:type_name -> tine.control.v1.NeededPacks
-	40, // 29: tine.control.v1.ReleaseRequest.mount:type_name -> tine.control.v1.MountIdentity
-	17, // 30: tine.control.v1.ReleaseRequest.unmount:type_name -> tine.control.v1.UnmountCall
-	36, // 31: tine.control.v1.ConfirmCheckpointRequest.id:type_name -> tine.control.v1.CheckpointID
-	40, // 32: tine.control.v1.ActivateRequest.mount:type_name -> tine.control.v1.MountIdentity
-	40, // 33: tine.control.v1.RetainHeadRequest.mount:type_name -> tine.control.v1.MountIdentity
-	44, // 34: tine.control.v1.RetainHeadRequest.restore_time:type_name -> google.protobuf.Timestamp
-	40, // 35: tine.control.v1.PublishRequest.mount:type_name -> tine.control.v1.MountIdentity
-	35, // 36: tine.control.v1.PublishRequest.packs:type_name -> tine.control.v1.Pack
-	36, // 37: tine.control.v1.PublishRequest.sources:type_name -> tine.control.v1.CheckpointID
-	45, // 38: tine.control.v1.PublishRequest.staging:type_name -> tine.control.v1.Staging
-	45, // 39: tine.control.v1.PublishRequest.further_staging:type_name -> tine.control.v1.Staging
-	36, // 40: tine.control.v1.PublishRequest.restore_target:type_name -> tine.control.v1.CheckpointID
-	32, // 41: tine.control.v1.PublishRequest.labels:type_name -> tine.control.v1.PublishRequest.LabelsEntry
-	38, // 42: tine.control.v1.PublishResponse.checkpoint:type_name -> tine.control.v1.Checkpoint
-	39, // 43: tine.control.v1.PublishResponse.options:type_name -> tine.control.v1.WorkspaceOptions
-	41, // 44: tine.control.v1.PublishResponse.rewrite_hint:type_name -> tine.control.v1.RewriteHint
-	40, // 45: tine.control.v1.ConfirmLeaseRequest.mount:type_name -> tine.control.v1.MountIdentity
-	38, // 46: tine.control.v1.ConfirmLeaseResponse.checkpoint:type_name -> tine.control.v1.Checkpoint
-	39, // 47: tine.control.v1.ConfirmLeaseResponse.options:type_name -> tine.control.v1.WorkspaceOptions
-	38, // 48: tine.control.v1.LookupRequestResponse.checkpoint:type_name -> tine.control.v1.Checkpoint
-	49, // [49:49] is the sub-list for method output_type
-	49, // [49:49] is the sub-list for method input_type
-	49, // [49:49] is the sub-list for extension type_name
-	49, // [49:49] is the sub-list for extension extendee
-	0,  // [0:49] is the sub-list for field type_name
+	33, // 0: tine.control.v1.RenewRequest.absent_packs:type_name -> tine.control.v1.PackID
+	31, // 1: tine.control.v1.RenewResponse.lost_reasons:type_name -> tine.control.v1.RenewResponse.LostReasonsEntry
+	34, // 2: tine.control.v1.RenewResponse.peers:type_name -> tine.control.v1.Peer
+	4,  // 3: tine.control.v1.RenewResponse.other_instance:type_name -> tine.control.v1.SessionHolder
+	35, // 4: tine.control.v1.RenewResponse.staging_servers:type_name -> tine.control.v1.StagingServers
+	36, // 5: tine.control.v1.RenewResponse.missing_packs:type_name -> tine.control.v1.Pack
+	6,  // 6: tine.control.v1.Claim.checkpoints:type_name -> tine.control.v1.ClaimedCheckpoint
+	37, // 7: tine.control.v1.ClaimedCheckpoint.id:type_name -> tine.control.v1.CheckpointID
+	5,  // 8: tine.control.v1.ReconcileRequest.claims:type_name -> tine.control.v1.Claim
+	0,  // 9: tine.control.v1.ClaimResult.state:type_name -> tine.control.v1.ClaimState
+	38, // 10: tine.control.v1.ClaimResult.workspace:type_name -> tine.control.v1.Workspace
+	39, // 11: tine.control.v1.ClaimResult.published:type_name -> tine.control.v1.Checkpoint
+	39, // 12: tine.control.v1.ClaimResult.base:type_name -> tine.control.v1.Checkpoint
+	8,  // 13: tine.control.v1.ReconcileResponse.results:type_name -> tine.control.v1.ClaimResult
+	40, // 14: tine.control.v1.ForkRequest.options:type_name -> tine.control.v1.WorkspaceOptions
+	41, // 15: tine.control.v1.ForkRequest.mount:type_name -> tine.control.v1.MountIdentity
+	38, // 16: tine.control.v1.ForkResponse.workspace:type_name -> tine.control.v1.Workspace
+	42, // 17: tine.control.v1.ForkResponse.rewrite_hint:type_name -> tine.control.v1.RewriteHint
+	43, // 18: tine.control.v1.ForkResponse.needed_packs:type_name -> tine.control.v1.NeededPacks
+	41, // 19: tine.control.v1.AcquireRequest.mount:type_name -> tine.control.v1.MountIdentity
+	44, // 20: tine.control.v1.AcquireRequest.purpose:type_name -> tine.control.v1.Purpose
+	40, // 21: tine.control.v1.AcquireRequest.options:type_name -> tine.control.v1.WorkspaceOptions
+	38, // 22: tine.control.v1.AcquireResponse.workspace:type_name -> tine.control.v1.Workspace
+	42, // 23: tine.control.v1.AcquireResponse.rewrite_hint:type_name -> tine.control.v1.RewriteHint
+	43, // 24: tine.control.v1.AcquireResponse.needed_packs:type_name -> tine.control.v1.NeededPacks
+	41, // 25: tine.control.v1.PinRequest.mount:type_name -> tine.control.v1.MountIdentity
+	1,  // 26: tine.control.v1.PinRequest.restore_step:type_name -> tine.control.v1.RestoreStep
+	39, // 27: tine.control.v1.PinResponse.checkpoint:type_name -> tine.control.v1.Checkpoint
+	40, // 28: tine.control.v1.PinResponse.options:type_name -> tine.control.v1.WorkspaceOptions
+	43, // 29: tine.control.v1.PinResponse.needed_packs:type_name -> tine.control.v1.NeededPacks
+	41, // 30: tine.control.v1.ReleaseRequest.mount:type_name -> tine.control.v1.MountIdentity
+	17, // 31: tine.control.v1.ReleaseRequest.unmount:type_name -> tine.control.v1.UnmountCall
+	37, // 32: tine.control.v1.ConfirmCheckpointRequest.id:type_name -> tine.control.v1.CheckpointID
+	41, // 33: tine.control.v1.ActivateRequest.mount:type_name -> tine.control.v1.MountIdentity
+	41, // 34: tine.control.v1.RetainHeadRequest.mount:type_name -> tine.control.v1.MountIdentity
+	45, // 35: tine.control.v1.RetainHeadRequest.restore_time:type_name -> google.protobuf.Timestamp
+	41, // 36: tine.control.v1.PublishRequest.mount:type_name -> tine.control.v1.MountIdentity
+	36, // 37: tine.control.v1.PublishRequest.packs:type_name -> tine.control.v1.Pack
+	37, // 38: tine.control.v1.PublishRequest.sources:type_name -> tine.control.v1.CheckpointID
+	46, // 39: tine.control.v1.PublishRequest.staging:type_name -> tine.control.v1.Staging
+	46, // 40: tine.control.v1.PublishRequest.further_staging:type_name -> tine.control.v1.Staging
+	37, // 41: tine.control.v1.PublishRequest.restore_target:type_name -> tine.control.v1.CheckpointID
+	32, // 42: tine.control.v1.PublishRequest.labels:type_name -> tine.control.v1.PublishRequest.LabelsEntry
+	39, // 43: tine.control.v1.PublishResponse.checkpoint:type_name -> tine.control.v1.Checkpoint
+	40, // 44: tine.control.v1.PublishResponse.options:type_name -> tine.control.v1.WorkspaceOptions
+	42, // 45: tine.control.v1.PublishResponse.rewrite_hint:type_name -> tine.control.v1.RewriteHint
+	41, // 46: tine.control.v1.ConfirmLeaseRequest.mount:type_name -> tine.control.v1.MountIdentity
+	39, // 47: tine.control.v1.ConfirmLeaseResponse.checkpoint:type_name -> tine.control.v1.Checkpoint
+	40, // 48: tine.control.v1.ConfirmLeaseResponse.options:type_name -> tine.control.v1.WorkspaceOptions
+	39, // 49: tine.control.v1.LookupRequestResponse.checkpoint:type_name -> tine.control.v1.Checkpoint
+	50, // [50:50] is the sub-list for method output_type
+	50, // [50:50] is the sub-list for method input_type
+	50, // [50:50] is the sub-list for extension type_name
+	50, // [50:50] is the sub-list for extension extendee
+	0,  // [0:50] is the sub-list for field type_name
 }
 
 func init() { file_tine_control_v1_lease_proto_init() }

@@ -60,7 +60,7 @@ func (s *server) buildRenewal(
 		MustReconcile:    !host.IsLive || host.GetSession() == lapsingSession,
 		GraceNanoseconds: int64(s.config.Grace), LostMountIds: lostMountIDs, LostReasons: lostReasons,
 		PeerListVersion: request.GetPeerListVersion(), StoreId: cluster.GetStoreId(),
-		MustConfirmPacks: s.confirmer.IsStrict(), MissingPacks: s.staging.ListMissingPacks(hostName),
+		MustConfirmPacks: s.confirmer.IsStrict(), MissingPacks: s.staging.ListMissingPacks(request, hostName),
 	}
 	list, err := s.peerLists.getList(reader)
 	// A host that must reconcile needs the servers too: its checkpoints start as soon as it has a session.

@@ -44,6 +44,7 @@ func (s *server) openStaging() (*manager.Manager, error) {
 	config := manager.Config{
 		ClusterID: identity.ClusterID, ServerName: identity.Name,
 		Path: filepath.Join(s.config.Directory, StagingFileName), SizeBytes: s.config.StagingBytes,
+		Grace: s.config.Grace,
 		IsStoreSuspect: func() bool {
 			isBackupFailing := s.shipper.GetStatus().FailingFor > suspectBackupFailureDuration
 			return isBackupFailing || s.store.HasFailedCheck() || s.confirmer.IsStrict() || s.confirmer.IsLate()

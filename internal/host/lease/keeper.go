@@ -89,6 +89,8 @@ type Keeper struct {
 	leases map[string]*Lease
 	// endedMountIDs is the set of the mounts that are not in leases, and may still have a row in the catalog.
 	endedMountIDs map[string]bool
+	// absentPacks are for the next renewal.
+	absentPacks []*controlv1.PackID
 	// session is the one that the last reconciliation started. Calls may use it only while isReconciled.
 	session      uint64
 	isReconciled bool

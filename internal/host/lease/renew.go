@@ -90,7 +90,9 @@ func (k *Keeper) renew(ctx context.Context, peerListVersion uint64, backoff time
 	ctx, cancel := context.WithTimeout(ctx, renewalTimeout)
 	defer cancel()
 	sentAt := Now()
-	response, err := k.config.Service.Renew(ctx, k.newRenewRequest(peerListVersion, backoff))
+	request := k.newRenewRequest(peerListVersion, backoff)
+	k.addAbsentPacks(request)
+	response, err := k.config.Service.Renew(ctx, request)
 	if err == nil {
 		k.renewalReplyCount.Add(1)
 	}

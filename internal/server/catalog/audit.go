@@ -3,6 +3,7 @@ package catalog
 import (
 	"bytes"
 	"cmp"
+	"slices"
 
 	"github.com/nuvola-labs/tine/api/controlv1"
 	"github.com/nuvola-labs/tine/internal/base/errcode"
@@ -240,6 +241,9 @@ func (t *transaction) recordAudit(command *catalogv1.RecordAudit) error {
 		if t.hasRow(newCheckpointKey(id)) && !t.isBehindAuditCursor(id) {
 			t.put(newAuditKey(id), &catalogv1.Audit{AuditIndex: command.GetAuditIndex()})
 		}
+	}
+	for _, id := range slices.Backward(command.GetIntact()) { // The newest of a workspace is last.
+		t.rollForward(id)
 	}
 	return nil
 }

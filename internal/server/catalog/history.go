@@ -198,8 +198,8 @@ func (t *transaction) executeRetainHead(request *controlv1.RetainHeadRequest) (*
 	if request.GetIsRolledBack() {
 		workspace.ExemptSequences = removeSequence(workspace.GetExemptSequences(), head)
 		removeRestore(workspace, head)
-	} else if mayBeTrimmed && !slices.Contains(workspace.GetExemptSequences(), head) {
-		workspace.ExemptSequences = append(workspace.ExemptSequences, head)
+	} else if mayBeTrimmed {
+		exemptSequence(workspace, head)
 	}
 	if startTime := request.GetRestoreTime(); startTime != nil {
 		removeRestore(workspace, head) // That one has failed, or is being repeated.
@@ -212,6 +212,13 @@ func (t *transaction) executeRetainHead(request *controlv1.RetainHeadRequest) (*
 	}
 	t.putWorkspace(workspace)
 	return &catalogv1.Request{WorkspaceId: workspace.GetId(), Workspace: workspace.GetName()}, nil
+}
+
+// exemptSequence keeps a checkpoint from keep_last and retention policies. No later one may be exempt.
+func exemptSequence(workspace *catalogv1.Workspace, sequence uint64) {
+	if !slices.Contains(workspace.GetExemptSequences(), sequence) {
+		workspace.ExemptSequences = append(workspace.ExemptSequences, sequence)
+	}
 }
 
 func removeSequence(sequences []uint64, removed uint64) []uint64 {

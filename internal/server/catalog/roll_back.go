@@ -133,7 +133,7 @@ func (t *transaction) rollBack(command *catalogv1.RollBack) (*controlv1.Checkpoi
 	var appended *controlv1.Checkpoint
 	isOwn := owner.GetId() == workspace.GetId()
 	if origin != nil && (!isOwn || origin.GetSequence() != workspace.GetHeadSequence()) {
-		appended = t.appendCopy(workspace, origin)
+		appended = t.appendRollBack(workspace, origin)
 	}
 	if appended != nil && !isOwn {
 		t.addReference(workspace.GetId(), contract.GetCheckpointID(origin))
@@ -142,22 +142,79 @@ func (t *transaction) rollBack(command *catalogv1.RollBack) (*controlv1.Checkpoi
 	return appended, nil
 }
 
-// appendCopy makes a copy of origin the head of workspace, which the caller stores.
-func (t *transaction) appendCopy(workspace *catalogv1.Workspace, origin *controlv1.Checkpoint) *controlv1.Checkpoint {
-	checkpoint := &controlv1.Checkpoint{
-		Digest: origin.GetDigest(), Root: origin.GetRoot(), GitCommit: origin.GetGitCommit(),
-		MountPath: origin.GetMountPath(), CheckoutCommit: origin.GetCheckoutCommit(),
-		Message: fmt.Sprintf("rolled back to %s: a recovery of the catalog lost the later checkpoints, up to %d",
-			naming.FormatRef(origin), workspace.GetHeadSequence()),
+// appendRollBack makes a copy of origin the head of workspace, which the caller stores.
+func (t *transaction) appendRollBack(
+	workspace *catalogv1.Workspace, origin *controlv1.Checkpoint,
+) *controlv1.Checkpoint {
+	lastSequence := workspace.GetHeadSequence()
+	checkpoint := t.appendCopy(workspace, origin, fmt.Sprintf(
+		"rolled back to %s: a recovery of the catalog lost the later checkpoints, up to %d",
+		naming.FormatRef(origin), lastSequence))
+	if t.has(reversibleRollBacks) {
+		exemptSequence(workspace, lastSequence)
+		workspace.RolledBack = &catalogv1.RolledBackRange{LastSequence: lastSequence, Epoch: workspace.GetEpoch()}
+		if origin.GetWorkspaceId() == workspace.GetId() {
+			workspace.RolledBack.FirstSequence = origin.GetSequence() + 1
+		}
+	} else {
+		t.trimHistory(workspace)
 	}
+	t.replaceRolledBackRef("", naming.FormatRef(checkpoint))
+	return checkpoint
+}
+
+// rollForward follows an audit that has found the checkpoint id intact. If a roll-back has passed over that, and no
+// mount has had the workspace since, a copy of it becomes the head.
+func (t *transaction) rollForward(id *controlv1.CheckpointID) {
+	workspace := t.getWorkspace(id.GetWorkspaceId())
+	passed := workspace.GetRolledBack()
+	sequence := id.GetSequence()
+	if passed == nil || sequence < passed.GetFirstSequence() || sequence > passed.GetLastSequence() {
+		return
+	}
+	if workspace.GetEpoch() != passed.GetEpoch() || !t.isRetained(workspace, sequence) {
+		return
+	}
+	formerRef := naming.FormatRef(t.getCheckpoint(workspace, workspace.GetHeadSequence()))
+	origin := t.getCheckpoint(workspace, sequence)
+	head := t.appendCopy(workspace, origin,
+		fmt.Sprintf("rolled forward to %s: its lost packs were found", naming.FormatRef(origin)))
+	passed.FirstSequence = sequence + 1
+	passed.Epoch = workspace.GetEpoch()
+	if sequence == passed.GetLastSequence() {
+		workspace.RolledBack = nil
+		t.replaceRolledBackRef(formerRef, "")
+	} else {
+		t.replaceRolledBackRef(formerRef, naming.FormatRef(head))
+	}
+	t.putWorkspace(workspace)
+}
+
+// appendCopy makes a copy of origin the head of workspace, which the caller stores, in a new epoch.
+func (t *transaction) appendCopy(
+	workspace *catalogv1.Workspace, origin *controlv1.Checkpoint, message string,
+) *controlv1.Checkpoint {
+	checkpoint := copyCheckpoint(origin, message)
 	t.advanceEpoch(workspace)
 	t.advanceHead(workspace)
 	t.markUpdated(workspace)
 	t.putHead(workspace, checkpoint)
-	t.trimHistory(workspace)
-	registry := t.getStagingRegistry()
-	registry.RolledBackRefs = append(registry.RolledBackRefs, naming.FormatRef(checkpoint))
-	registry.RolledBackRefs = registry.RolledBackRefs[max(len(registry.RolledBackRefs)-maxRolledBackRefCount, 0):]
-	t.put(newKey(stagingRegistryTable), registry)
 	return checkpoint
+}
+
+func copyCheckpoint(origin *controlv1.Checkpoint, message string) *controlv1.Checkpoint {
+	return &controlv1.Checkpoint{
+		Digest: origin.GetDigest(), Root: origin.GetRoot(), GitCommit: origin.GetGitCommit(),
+		MountPath: origin.GetMountPath(), CheckoutCommit: origin.GetCheckoutCommit(), Message: message,
+	}
+}
+
+// replaceRolledBackRef updates the list of the cluster's status. Either ref may be empty.
+func (t *transaction) replaceRolledBackRef(removedRef, addedRef string) {
+	registry := t.getStagingRegistry()
+	refs := slices.DeleteFunc(append(registry.GetRolledBackRefs(), addedRef), func(ref string) bool {
+		return ref == "" || ref == removedRef
+	})
+	registry.RolledBackRefs = refs[max(len(refs)-maxRolledBackRefCount, 0):]
+	t.put(newKey(stagingRegistryTable), registry)
 }

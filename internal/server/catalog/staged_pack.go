@@ -84,11 +84,15 @@ func (t *transaction) addStagedPacks(workspace *catalogv1.Workspace, request *co
 		row.StagedOrdinal = ordinal
 		t.put(newPackKey(contract.DecodePackID(added.GetId())), row)
 		stagedKey := newKey(stagedTable, t.index).addOrdinal(ordinal)
-		t.put(stagedKey, &catalogv1.StagedPack{
+		staged := &catalogv1.StagedPack{
 			Index: t.index, Ordinal: ordinal, Id: added.GetId(), Size: added.GetSize(), Crc32C: staging.GetCrc32C(),
 			Sequence: workspace.GetHeadSequence(), ParentSequence: request.GetParentSequence(),
 			StagedAt: t.command.GetTime(), HostName: t.command.GetCaller(),
-		})
+		}
+		if t.has(stagedHostIDs) {
+			staged.HostId = request.GetMount().GetHostId()
+		}
+		t.put(stagedKey, staged)
 		sequenceKey := newKey(stagedSequenceTable, workspace.GetId(), workspace.GetHeadSequence()).addOrdinal(ordinal)
 		t.putValue(sequenceKey, stagedKey[1:])
 		t.cluster.StagedPackCount++
@@ -186,6 +190,15 @@ func (r *Reader) GetPack(id pack.ID) (*catalogv1.Pack, error) {
 		return nil, r.err
 	}
 	return row, r.err
+}
+
+// IsWriterRemoved reports whether the host that published staged has been removed, or its row has expired.
+func (r *Reader) IsWriterRemoved(staged *catalogv1.StagedPack) (bool, error) {
+	if staged.GetHostId() == "" {
+		return r.hasRow(newKey(removedNameTable).addStrings(staged.GetHostName())), r.err
+	}
+	host := r.getHost(staged.GetHostId())
+	return host == nil || host.GetIsRemoved(), r.err
 }
 
 // CountFlushes returns how many key numbers staged has used, and whether it has one left.

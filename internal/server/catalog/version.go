@@ -72,6 +72,10 @@ const (
 	retainedReferences behavior = 5
 	// stagingLimit rejects a publication whose staged packs some server may be unable to hold.
 	stagingLimit behavior = 5
+	// stagedHostIDs records the id of a staged pack's host.
+	stagedHostIDs behavior = 5
+	// reversibleRollBacks makes a roll-back keep the checkpoints that it passes over, and record them for rollForward.
+	reversibleRollBacks behavior = 5
 )
 
 // has reports whether the release that logged the command had b.

@@ -9,11 +9,14 @@ import (
 	"strings"
 	"sync"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
+	"google.golang.org/protobuf/proto"
 
 	"github.com/nuvola-labs/tine/api/controlv1"
 	"github.com/nuvola-labs/tine/internal/base/errcode"
+	"github.com/nuvola-labs/tine/internal/base/tick"
 	"github.com/nuvola-labs/tine/internal/format/pack"
 	"github.com/nuvola-labs/tine/internal/protocol/contract"
 	"github.com/nuvola-labs/tine/internal/protocol/staging"
@@ -30,6 +33,8 @@ type stagingFixture struct {
 	job *writer
 	// hostCopies has the data of each staged pack by its id, as a host's cache does.
 	hostCopies sync.Map
+	// stopReports ends the renewals in which the host says that it has none of the missing packs.
+	stopReports func()
 }
 
 func newStagingFixture(t *testing.T, serverCount int, edits ...func(index int, config *server.Config)) *stagingFixture {
@@ -51,7 +56,31 @@ func newStagingFixture(t *testing.T, serverCount int, edits ...func(index int, c
 	for index := range serverCount {
 		f.waitForRepair(index)
 	}
+	f.stopReports = f.startRenewals(func(*controlv1.Pack) bool { return true })
 	return f
+}
+
+// startRenewals calls isAbsent for each missing pack of each renewal, until stop is called or the test ends.
+func (f *stagingFixture) startRenewals(isAbsent func(*controlv1.Pack) bool) (stop func()) {
+	const renewalInterval = 200 * time.Millisecond
+	ctx, cancel := context.WithCancel(f.t.Context())
+	client := f.host.Client
+	request := &controlv1.RenewRequest{HostId: f.host.ID, ReportsAbsentPacks: true}
+	var renewer sync.WaitGroup
+	renewer.Go(func() {
+		for tick.Sleep(ctx, renewalInterval) {
+			renewal, _ := client.Renew(ctx, proto.CloneOf(request)) // The servers repeat their list.
+			request.AbsentPacks = nil
+			for _, missing := range renewal.GetMissingPacks() {
+				if isAbsent(missing) {
+					request.AbsentPacks = append(request.AbsentPacks, missing.GetId())
+				}
+			}
+		}
+	})
+	stop = func() { cancel(); renewer.Wait() }
+	f.t.Cleanup(stop)
+	return stop
 }
 
 type hostSource struct {

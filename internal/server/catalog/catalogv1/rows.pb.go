@@ -970,6 +970,8 @@ type Workspace struct {
 	StagedDependentCount uint64 `protobuf:"varint,33,opt,name=staged_dependent_count,json=stagedDependentCount,proto3" json:"staged_dependent_count,omitempty"`
 	// The candidates for a roll-back outlast the workspace's deletion, because a dependent may need one.
 	KeepsCandidates bool `protobuf:"varint,34,opt,name=keeps_candidates,json=keepsCandidates,proto3" json:"keeps_candidates,omitempty"`
+	// The last roll-back, until all of it is undone.
+	RolledBack *RolledBackRange `protobuf:"bytes,35,opt,name=rolled_back,json=rolledBack,proto3" json:"rolled_back,omitempty"`
 	// Formats 3 and 4 only: the sequence that NAME@0 selects in a fork that began above a restore, after collection
 	// was resumed.
 	ForkSequence uint64 `protobuf:"varint,40,opt,name=fork_sequence,json=forkSequence,proto3" json:"fork_sequence,omitempty"`
@@ -1233,6 +1235,13 @@ func (x *Workspace) GetKeepsCandidates() bool {
 	return false
 }
 
+func (x *Workspace) GetRolledBack() *RolledBackRange {
+	if x != nil {
+		return x.RolledBack
+	}
+	return nil
+}
+
 func (x *Workspace) GetForkSequence() uint64 {
 	if x != nil {
 		return x.ForkSequence
@@ -1275,6 +1284,68 @@ func (x *Workspace) GetTokenId() string {
 	return ""
 }
 
+// RolledBackRange has the checkpoints that a roll-back has passed over.
+type RolledBackRange struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	FirstSequence uint64                 `protobuf:"varint,1,opt,name=first_sequence,json=firstSequence,proto3" json:"first_sequence,omitempty"`
+	LastSequence  uint64                 `protobuf:"varint,2,opt,name=last_sequence,json=lastSequence,proto3" json:"last_sequence,omitempty"`
+	// The epoch of the copy that became the head. Any lease ends it.
+	Epoch         uint64 `protobuf:"varint,3,opt,name=epoch,proto3" json:"epoch,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RolledBackRange) Reset() {
+	*x = RolledBackRange{}
+	mi := &file_tine_catalog_v1_rows_proto_msgTypes[7]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RolledBackRange) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RolledBackRange) ProtoMessage() {}
+
+func (x *RolledBackRange) ProtoReflect() protoreflect.Message {
+	mi := &file_tine_catalog_v1_rows_proto_msgTypes[7]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RolledBackRange.ProtoReflect.Descriptor instead.
+func (*RolledBackRange) Descriptor() ([]byte, []int) {
+	return file_tine_catalog_v1_rows_proto_rawDescGZIP(), []int{7}
+}
+
+func (x *RolledBackRange) GetFirstSequence() uint64 {
+	if x != nil {
+		return x.FirstSequence
+	}
+	return 0
+}
+
+func (x *RolledBackRange) GetLastSequence() uint64 {
+	if x != nil {
+		return x.LastSequence
+	}
+	return 0
+}
+
+func (x *RolledBackRange) GetEpoch() uint64 {
+	if x != nil {
+		return x.Epoch
+	}
+	return 0
+}
+
 // StagedSource says that a workspace's checkpoints from first_sequence on may need each staged pack of workspace_id
 // up to the checkpoint sequence.
 type StagedSource struct {
@@ -1289,7 +1360,7 @@ type StagedSource struct {
 
 func (x *StagedSource) Reset() {
 	*x = StagedSource{}
-	mi := &file_tine_catalog_v1_rows_proto_msgTypes[7]
+	mi := &file_tine_catalog_v1_rows_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1301,7 +1372,7 @@ func (x *StagedSource) String() string {
 func (*StagedSource) ProtoMessage() {}
 
 func (x *StagedSource) ProtoReflect() protoreflect.Message {
-	mi := &file_tine_catalog_v1_rows_proto_msgTypes[7]
+	mi := &file_tine_catalog_v1_rows_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1314,7 +1385,7 @@ func (x *StagedSource) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StagedSource.ProtoReflect.Descriptor instead.
 func (*StagedSource) Descriptor() ([]byte, []int) {
-	return file_tine_catalog_v1_rows_proto_rawDescGZIP(), []int{7}
+	return file_tine_catalog_v1_rows_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *StagedSource) GetWorkspaceId() uint64 {
@@ -1349,7 +1420,7 @@ type SequenceGap struct {
 
 func (x *SequenceGap) Reset() {
 	*x = SequenceGap{}
-	mi := &file_tine_catalog_v1_rows_proto_msgTypes[8]
+	mi := &file_tine_catalog_v1_rows_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1361,7 +1432,7 @@ func (x *SequenceGap) String() string {
 func (*SequenceGap) ProtoMessage() {}
 
 func (x *SequenceGap) ProtoReflect() protoreflect.Message {
-	mi := &file_tine_catalog_v1_rows_proto_msgTypes[8]
+	mi := &file_tine_catalog_v1_rows_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1374,7 +1445,7 @@ func (x *SequenceGap) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SequenceGap.ProtoReflect.Descriptor instead.
 func (*SequenceGap) Descriptor() ([]byte, []int) {
-	return file_tine_catalog_v1_rows_proto_rawDescGZIP(), []int{8}
+	return file_tine_catalog_v1_rows_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *SequenceGap) GetPrevious() uint64 {
@@ -1420,7 +1491,7 @@ type Pack struct {
 
 func (x *Pack) Reset() {
 	*x = Pack{}
-	mi := &file_tine_catalog_v1_rows_proto_msgTypes[9]
+	mi := &file_tine_catalog_v1_rows_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1432,7 +1503,7 @@ func (x *Pack) String() string {
 func (*Pack) ProtoMessage() {}
 
 func (x *Pack) ProtoReflect() protoreflect.Message {
-	mi := &file_tine_catalog_v1_rows_proto_msgTypes[9]
+	mi := &file_tine_catalog_v1_rows_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1445,7 +1516,7 @@ func (x *Pack) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Pack.ProtoReflect.Descriptor instead.
 func (*Pack) Descriptor() ([]byte, []int) {
-	return file_tine_catalog_v1_rows_proto_rawDescGZIP(), []int{9}
+	return file_tine_catalog_v1_rows_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Pack) GetSize() uint64 {
@@ -1547,7 +1618,7 @@ type Bundle struct {
 
 func (x *Bundle) Reset() {
 	*x = Bundle{}
-	mi := &file_tine_catalog_v1_rows_proto_msgTypes[10]
+	mi := &file_tine_catalog_v1_rows_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1559,7 +1630,7 @@ func (x *Bundle) String() string {
 func (*Bundle) ProtoMessage() {}
 
 func (x *Bundle) ProtoReflect() protoreflect.Message {
-	mi := &file_tine_catalog_v1_rows_proto_msgTypes[10]
+	mi := &file_tine_catalog_v1_rows_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1572,7 +1643,7 @@ func (x *Bundle) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Bundle.ProtoReflect.Descriptor instead.
 func (*Bundle) Descriptor() ([]byte, []int) {
-	return file_tine_catalog_v1_rows_proto_rawDescGZIP(), []int{10}
+	return file_tine_catalog_v1_rows_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Bundle) GetLastNumber() uint64 {
@@ -1620,7 +1691,7 @@ type BundleObject struct {
 
 func (x *BundleObject) Reset() {
 	*x = BundleObject{}
-	mi := &file_tine_catalog_v1_rows_proto_msgTypes[11]
+	mi := &file_tine_catalog_v1_rows_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1632,7 +1703,7 @@ func (x *BundleObject) String() string {
 func (*BundleObject) ProtoMessage() {}
 
 func (x *BundleObject) ProtoReflect() protoreflect.Message {
-	mi := &file_tine_catalog_v1_rows_proto_msgTypes[11]
+	mi := &file_tine_catalog_v1_rows_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1645,7 +1716,7 @@ func (x *BundleObject) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BundleObject.ProtoReflect.Descriptor instead.
 func (*BundleObject) Descriptor() ([]byte, []int) {
-	return file_tine_catalog_v1_rows_proto_rawDescGZIP(), []int{11}
+	return file_tine_catalog_v1_rows_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *BundleObject) GetNumber() uint64 {
@@ -1732,14 +1803,16 @@ type StagedPack struct {
 	// The certificate name of its host.
 	HostName string `protobuf:"bytes,8,opt,name=host_name,json=hostName,proto3" json:"host_name,omitempty"`
 	// Its position among the staged packs of that command.
-	Ordinal       uint64 `protobuf:"varint,9,opt,name=ordinal,proto3" json:"ordinal,omitempty"`
+	Ordinal uint64 `protobuf:"varint,9,opt,name=ordinal,proto3" json:"ordinal,omitempty"`
+	// The id of its host; empty before format version 5.
+	HostId        string `protobuf:"bytes,10,opt,name=host_id,json=hostId,proto3" json:"host_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *StagedPack) Reset() {
 	*x = StagedPack{}
-	mi := &file_tine_catalog_v1_rows_proto_msgTypes[12]
+	mi := &file_tine_catalog_v1_rows_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1751,7 +1824,7 @@ func (x *StagedPack) String() string {
 func (*StagedPack) ProtoMessage() {}
 
 func (x *StagedPack) ProtoReflect() protoreflect.Message {
-	mi := &file_tine_catalog_v1_rows_proto_msgTypes[12]
+	mi := &file_tine_catalog_v1_rows_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1764,7 +1837,7 @@ func (x *StagedPack) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StagedPack.ProtoReflect.Descriptor instead.
 func (*StagedPack) Descriptor() ([]byte, []int) {
-	return file_tine_catalog_v1_rows_proto_rawDescGZIP(), []int{12}
+	return file_tine_catalog_v1_rows_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *StagedPack) GetIndex() uint64 {
@@ -1830,6 +1903,13 @@ func (x *StagedPack) GetOrdinal() uint64 {
 	return 0
 }
 
+func (x *StagedPack) GetHostId() string {
+	if x != nil {
+		return x.HostId
+	}
+	return ""
+}
+
 // StagingRegistry is the one row that lists the servers' staging files.
 type StagingRegistry struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -1844,7 +1924,7 @@ type StagingRegistry struct {
 
 func (x *StagingRegistry) Reset() {
 	*x = StagingRegistry{}
-	mi := &file_tine_catalog_v1_rows_proto_msgTypes[13]
+	mi := &file_tine_catalog_v1_rows_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1856,7 +1936,7 @@ func (x *StagingRegistry) String() string {
 func (*StagingRegistry) ProtoMessage() {}
 
 func (x *StagingRegistry) ProtoReflect() protoreflect.Message {
-	mi := &file_tine_catalog_v1_rows_proto_msgTypes[13]
+	mi := &file_tine_catalog_v1_rows_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1869,7 +1949,7 @@ func (x *StagingRegistry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StagingRegistry.ProtoReflect.Descriptor instead.
 func (*StagingRegistry) Descriptor() ([]byte, []int) {
-	return file_tine_catalog_v1_rows_proto_rawDescGZIP(), []int{13}
+	return file_tine_catalog_v1_rows_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *StagingRegistry) GetIndex() uint64 {
@@ -1906,7 +1986,7 @@ type StagingRegistration struct {
 
 func (x *StagingRegistration) Reset() {
 	*x = StagingRegistration{}
-	mi := &file_tine_catalog_v1_rows_proto_msgTypes[14]
+	mi := &file_tine_catalog_v1_rows_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1918,7 +1998,7 @@ func (x *StagingRegistration) String() string {
 func (*StagingRegistration) ProtoMessage() {}
 
 func (x *StagingRegistration) ProtoReflect() protoreflect.Message {
-	mi := &file_tine_catalog_v1_rows_proto_msgTypes[14]
+	mi := &file_tine_catalog_v1_rows_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1931,7 +2011,7 @@ func (x *StagingRegistration) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StagingRegistration.ProtoReflect.Descriptor instead.
 func (*StagingRegistration) Descriptor() ([]byte, []int) {
-	return file_tine_catalog_v1_rows_proto_rawDescGZIP(), []int{14}
+	return file_tine_catalog_v1_rows_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *StagingRegistration) GetServerName() string {
@@ -2000,7 +2080,7 @@ type Request struct {
 
 func (x *Request) Reset() {
 	*x = Request{}
-	mi := &file_tine_catalog_v1_rows_proto_msgTypes[15]
+	mi := &file_tine_catalog_v1_rows_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2012,7 +2092,7 @@ func (x *Request) String() string {
 func (*Request) ProtoMessage() {}
 
 func (x *Request) ProtoReflect() protoreflect.Message {
-	mi := &file_tine_catalog_v1_rows_proto_msgTypes[15]
+	mi := &file_tine_catalog_v1_rows_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2025,7 +2105,7 @@ func (x *Request) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Request.ProtoReflect.Descriptor instead.
 func (*Request) Descriptor() ([]byte, []int) {
-	return file_tine_catalog_v1_rows_proto_rawDescGZIP(), []int{15}
+	return file_tine_catalog_v1_rows_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Request) GetKind() string {
@@ -2190,7 +2270,7 @@ type Rejection struct {
 
 func (x *Rejection) Reset() {
 	*x = Rejection{}
-	mi := &file_tine_catalog_v1_rows_proto_msgTypes[16]
+	mi := &file_tine_catalog_v1_rows_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2202,7 +2282,7 @@ func (x *Rejection) String() string {
 func (*Rejection) ProtoMessage() {}
 
 func (x *Rejection) ProtoReflect() protoreflect.Message {
-	mi := &file_tine_catalog_v1_rows_proto_msgTypes[16]
+	mi := &file_tine_catalog_v1_rows_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2215,7 +2295,7 @@ func (x *Rejection) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Rejection.ProtoReflect.Descriptor instead.
 func (*Rejection) Descriptor() ([]byte, []int) {
-	return file_tine_catalog_v1_rows_proto_rawDescGZIP(), []int{16}
+	return file_tine_catalog_v1_rows_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Rejection) GetKind() string {
@@ -2250,7 +2330,7 @@ type Reference struct {
 
 func (x *Reference) Reset() {
 	*x = Reference{}
-	mi := &file_tine_catalog_v1_rows_proto_msgTypes[17]
+	mi := &file_tine_catalog_v1_rows_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2262,7 +2342,7 @@ func (x *Reference) String() string {
 func (*Reference) ProtoMessage() {}
 
 func (x *Reference) ProtoReflect() protoreflect.Message {
-	mi := &file_tine_catalog_v1_rows_proto_msgTypes[17]
+	mi := &file_tine_catalog_v1_rows_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2275,7 +2355,7 @@ func (x *Reference) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Reference.ProtoReflect.Descriptor instead.
 func (*Reference) Descriptor() ([]byte, []int) {
-	return file_tine_catalog_v1_rows_proto_rawDescGZIP(), []int{17}
+	return file_tine_catalog_v1_rows_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *Reference) GetIndex() uint64 {
@@ -2299,7 +2379,7 @@ type Frontier struct {
 
 func (x *Frontier) Reset() {
 	*x = Frontier{}
-	mi := &file_tine_catalog_v1_rows_proto_msgTypes[18]
+	mi := &file_tine_catalog_v1_rows_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2311,7 +2391,7 @@ func (x *Frontier) String() string {
 func (*Frontier) ProtoMessage() {}
 
 func (x *Frontier) ProtoReflect() protoreflect.Message {
-	mi := &file_tine_catalog_v1_rows_proto_msgTypes[18]
+	mi := &file_tine_catalog_v1_rows_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2324,7 +2404,7 @@ func (x *Frontier) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Frontier.ProtoReflect.Descriptor instead.
 func (*Frontier) Descriptor() ([]byte, []int) {
-	return file_tine_catalog_v1_rows_proto_rawDescGZIP(), []int{18}
+	return file_tine_catalog_v1_rows_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *Frontier) GetOwnerId() uint64 {
@@ -2360,7 +2440,7 @@ type PackUse struct {
 
 func (x *PackUse) Reset() {
 	*x = PackUse{}
-	mi := &file_tine_catalog_v1_rows_proto_msgTypes[19]
+	mi := &file_tine_catalog_v1_rows_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2372,7 +2452,7 @@ func (x *PackUse) String() string {
 func (*PackUse) ProtoMessage() {}
 
 func (x *PackUse) ProtoReflect() protoreflect.Message {
-	mi := &file_tine_catalog_v1_rows_proto_msgTypes[19]
+	mi := &file_tine_catalog_v1_rows_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2385,7 +2465,7 @@ func (x *PackUse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PackUse.ProtoReflect.Descriptor instead.
 func (*PackUse) Descriptor() ([]byte, []int) {
-	return file_tine_catalog_v1_rows_proto_rawDescGZIP(), []int{19}
+	return file_tine_catalog_v1_rows_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *PackUse) GetId() *controlv1.PackID {
@@ -2421,7 +2501,7 @@ type Task struct {
 
 func (x *Task) Reset() {
 	*x = Task{}
-	mi := &file_tine_catalog_v1_rows_proto_msgTypes[20]
+	mi := &file_tine_catalog_v1_rows_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2433,7 +2513,7 @@ func (x *Task) String() string {
 func (*Task) ProtoMessage() {}
 
 func (x *Task) ProtoReflect() protoreflect.Message {
-	mi := &file_tine_catalog_v1_rows_proto_msgTypes[20]
+	mi := &file_tine_catalog_v1_rows_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2446,7 +2526,7 @@ func (x *Task) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Task.ProtoReflect.Descriptor instead.
 func (*Task) Descriptor() ([]byte, []int) {
-	return file_tine_catalog_v1_rows_proto_rawDescGZIP(), []int{20}
+	return file_tine_catalog_v1_rows_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *Task) GetWorkspaceId() uint64 {
@@ -2509,7 +2589,7 @@ type TokenUsage struct {
 
 func (x *TokenUsage) Reset() {
 	*x = TokenUsage{}
-	mi := &file_tine_catalog_v1_rows_proto_msgTypes[21]
+	mi := &file_tine_catalog_v1_rows_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2521,7 +2601,7 @@ func (x *TokenUsage) String() string {
 func (*TokenUsage) ProtoMessage() {}
 
 func (x *TokenUsage) ProtoReflect() protoreflect.Message {
-	mi := &file_tine_catalog_v1_rows_proto_msgTypes[21]
+	mi := &file_tine_catalog_v1_rows_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2534,7 +2614,7 @@ func (x *TokenUsage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TokenUsage.ProtoReflect.Descriptor instead.
 func (*TokenUsage) Descriptor() ([]byte, []int) {
-	return file_tine_catalog_v1_rows_proto_rawDescGZIP(), []int{21}
+	return file_tine_catalog_v1_rows_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *TokenUsage) GetMountCount() uint64 {
@@ -2564,7 +2644,7 @@ type StoredPolicy struct {
 
 func (x *StoredPolicy) Reset() {
 	*x = StoredPolicy{}
-	mi := &file_tine_catalog_v1_rows_proto_msgTypes[22]
+	mi := &file_tine_catalog_v1_rows_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2576,7 +2656,7 @@ func (x *StoredPolicy) String() string {
 func (*StoredPolicy) ProtoMessage() {}
 
 func (x *StoredPolicy) ProtoReflect() protoreflect.Message {
-	mi := &file_tine_catalog_v1_rows_proto_msgTypes[22]
+	mi := &file_tine_catalog_v1_rows_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2589,7 +2669,7 @@ func (x *StoredPolicy) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StoredPolicy.ProtoReflect.Descriptor instead.
 func (*StoredPolicy) Descriptor() ([]byte, []int) {
-	return file_tine_catalog_v1_rows_proto_rawDescGZIP(), []int{22}
+	return file_tine_catalog_v1_rows_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *StoredPolicy) GetPolicy() *controlv1.RetentionPolicy {
@@ -2734,7 +2814,7 @@ const file_tine_catalog_v1_rows_proto_rawDesc = "" +
 	"\bmount_id\x18\x02 \x01(\tR\amountId\x122\n" +
 	"\apurpose\x18\x03 \x01(\x0e2\x18.tine.control.v1.PurposeR\apurpose\x12\x14\n" +
 	"\x05index\x18\x04 \x01(\x04R\x05index\x12K\n" +
-	"\x11replaced_settings\x18\x14 \x01(\v2\x1e.tine.control.v1.MountSettingsR\x10replacedSettings\"\xbb\f\n" +
+	"\x11replaced_settings\x18\x14 \x01(\v2\x1e.tine.control.v1.MountSettingsR\x10replacedSettings\"\xfe\f\n" +
 	"\tWorkspace\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x14\n" +
@@ -2773,7 +2853,9 @@ const file_tine_catalog_v1_rows_proto_rawDesc = "" +
 	"\rhas_lost_pack\x18\x1f \x01(\bR\vhasLostPack\x12D\n" +
 	"\x0estaged_sources\x18  \x03(\v2\x1d.tine.catalog.v1.StagedSourceR\rstagedSources\x124\n" +
 	"\x16staged_dependent_count\x18! \x01(\x04R\x14stagedDependentCount\x12)\n" +
-	"\x10keeps_candidates\x18\" \x01(\bR\x0fkeepsCandidates\x12#\n" +
+	"\x10keeps_candidates\x18\" \x01(\bR\x0fkeepsCandidates\x12A\n" +
+	"\vrolled_back\x18# \x01(\v2 .tine.catalog.v1.RolledBackRangeR\n" +
+	"rolledBack\x12#\n" +
 	"\rfork_sequence\x18( \x01(\x04R\fforkSequence\x12%\n" +
 	"\x0estart_sequence\x182 \x01(\x04R\rstartSequence\x125\n" +
 	"\x16last_released_sequence\x18\x8c\x01 \x01(\x04R\x14lastReleasedSequence\x12'\n" +
@@ -2781,7 +2863,11 @@ const file_tine_catalog_v1_rows_proto_rawDesc = "" +
 	"\x17last_uncounted_sequence\x18o \x01(\x04R\x15lastUncountedSequence\x12\x19\n" +
 	"\btoken_id\x18P \x01(\tR\atokenIdB\x10\n" +
 	"\x0e_head_sequenceB\x14\n" +
-	"\x12_complete_sequenceJ\x04\b3\x104J\x04\b4\x105\"t\n" +
+	"\x12_complete_sequenceJ\x04\b3\x104J\x04\b4\x105\"s\n" +
+	"\x0fRolledBackRange\x12%\n" +
+	"\x0efirst_sequence\x18\x01 \x01(\x04R\rfirstSequence\x12#\n" +
+	"\rlast_sequence\x18\x02 \x01(\x04R\flastSequence\x12\x14\n" +
+	"\x05epoch\x18\x03 \x01(\x04R\x05epoch\"t\n" +
 	"\fStagedSource\x12!\n" +
 	"\fworkspace_id\x18\x01 \x01(\x04R\vworkspaceId\x12\x1a\n" +
 	"\bsequence\x18\x02 \x01(\x04R\bsequence\x12%\n" +
@@ -2826,7 +2912,7 @@ const file_tine_catalog_v1_rows_proto_rawDesc = "" +
 	"\rfirst_dead_at\x18\t \x01(\x03R\vfirstDeadAt\x12\x1d\n" +
 	"\n" +
 	"move_index\x18\n" +
-	" \x01(\x04R\tmoveIndex\"\x90\x02\n" +
+	" \x01(\x04R\tmoveIndex\"\xa9\x02\n" +
 	"\n" +
 	"StagedPack\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x12'\n" +
@@ -2837,7 +2923,9 @@ const file_tine_catalog_v1_rows_proto_rawDesc = "" +
 	"\x0fparent_sequence\x18\x06 \x01(\x04R\x0eparentSequence\x12\x1b\n" +
 	"\tstaged_at\x18\a \x01(\x03R\bstagedAt\x12\x1b\n" +
 	"\thost_name\x18\b \x01(\tR\bhostName\x12\x18\n" +
-	"\aordinal\x18\t \x01(\x04R\aordinal\"\x91\x01\n" +
+	"\aordinal\x18\t \x01(\x04R\aordinal\x12\x17\n" +
+	"\ahost_id\x18\n" +
+	" \x01(\tR\x06hostId\"\x91\x01\n" +
 	"\x0fStagingRegistry\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x12>\n" +
 	"\aservers\x18\x02 \x03(\v2$.tine.catalog.v1.StagingRegistrationR\aservers\x12(\n" +
@@ -2923,7 +3011,7 @@ func file_tine_catalog_v1_rows_proto_rawDescGZIP() []byte {
 	return file_tine_catalog_v1_rows_proto_rawDescData
 }
 
-var file_tine_catalog_v1_rows_proto_msgTypes = make([]protoimpl.MessageInfo, 23)
+var file_tine_catalog_v1_rows_proto_msgTypes = make([]protoimpl.MessageInfo, 24)
 var file_tine_catalog_v1_rows_proto_goTypes = []any{
 	(*Cluster)(nil),                          // 0: tine.catalog.v1.Cluster
 	(*Host)(nil),                             // 1: tine.catalog.v1.Host
@@ -2932,62 +3020,64 @@ var file_tine_catalog_v1_rows_proto_goTypes = []any{
 	(*Mount)(nil),                            // 4: tine.catalog.v1.Mount
 	(*Lease)(nil),                            // 5: tine.catalog.v1.Lease
 	(*Workspace)(nil),                        // 6: tine.catalog.v1.Workspace
-	(*StagedSource)(nil),                     // 7: tine.catalog.v1.StagedSource
-	(*SequenceGap)(nil),                      // 8: tine.catalog.v1.SequenceGap
-	(*Pack)(nil),                             // 9: tine.catalog.v1.Pack
-	(*Bundle)(nil),                           // 10: tine.catalog.v1.Bundle
-	(*BundleObject)(nil),                     // 11: tine.catalog.v1.BundleObject
-	(*StagedPack)(nil),                       // 12: tine.catalog.v1.StagedPack
-	(*StagingRegistry)(nil),                  // 13: tine.catalog.v1.StagingRegistry
-	(*StagingRegistration)(nil),              // 14: tine.catalog.v1.StagingRegistration
-	(*Request)(nil),                          // 15: tine.catalog.v1.Request
-	(*Rejection)(nil),                        // 16: tine.catalog.v1.Rejection
-	(*Reference)(nil),                        // 17: tine.catalog.v1.Reference
-	(*Frontier)(nil),                         // 18: tine.catalog.v1.Frontier
-	(*PackUse)(nil),                          // 19: tine.catalog.v1.PackUse
-	(*Task)(nil),                             // 20: tine.catalog.v1.Task
-	(*TokenUsage)(nil),                       // 21: tine.catalog.v1.TokenUsage
-	(*StoredPolicy)(nil),                     // 22: tine.catalog.v1.StoredPolicy
-	(*controlv1.CheckpointID)(nil),           // 23: tine.control.v1.CheckpointID
-	(controlv1.Purpose)(0),                   // 24: tine.control.v1.Purpose
-	(*controlv1.MountSettings)(nil),          // 25: tine.control.v1.MountSettings
-	(*controlv1.WorkspaceOptions)(nil),       // 26: tine.control.v1.WorkspaceOptions
-	(*controlv1.Restore)(nil),                // 27: tine.control.v1.Restore
-	(*controlv1.PackID)(nil),                 // 28: tine.control.v1.PackID
-	(*controlv1.Checkpoint)(nil),             // 29: tine.control.v1.Checkpoint
-	(*controlv1.DeleteMatchingResponse)(nil), // 30: tine.control.v1.DeleteMatchingResponse
-	(*controlv1.Route)(nil),                  // 31: tine.control.v1.Route
-	(*controlv1.RetentionPolicy)(nil),        // 32: tine.control.v1.RetentionPolicy
+	(*RolledBackRange)(nil),                  // 7: tine.catalog.v1.RolledBackRange
+	(*StagedSource)(nil),                     // 8: tine.catalog.v1.StagedSource
+	(*SequenceGap)(nil),                      // 9: tine.catalog.v1.SequenceGap
+	(*Pack)(nil),                             // 10: tine.catalog.v1.Pack
+	(*Bundle)(nil),                           // 11: tine.catalog.v1.Bundle
+	(*BundleObject)(nil),                     // 12: tine.catalog.v1.BundleObject
+	(*StagedPack)(nil),                       // 13: tine.catalog.v1.StagedPack
+	(*StagingRegistry)(nil),                  // 14: tine.catalog.v1.StagingRegistry
+	(*StagingRegistration)(nil),              // 15: tine.catalog.v1.StagingRegistration
+	(*Request)(nil),                          // 16: tine.catalog.v1.Request
+	(*Rejection)(nil),                        // 17: tine.catalog.v1.Rejection
+	(*Reference)(nil),                        // 18: tine.catalog.v1.Reference
+	(*Frontier)(nil),                         // 19: tine.catalog.v1.Frontier
+	(*PackUse)(nil),                          // 20: tine.catalog.v1.PackUse
+	(*Task)(nil),                             // 21: tine.catalog.v1.Task
+	(*TokenUsage)(nil),                       // 22: tine.catalog.v1.TokenUsage
+	(*StoredPolicy)(nil),                     // 23: tine.catalog.v1.StoredPolicy
+	(*controlv1.CheckpointID)(nil),           // 24: tine.control.v1.CheckpointID
+	(controlv1.Purpose)(0),                   // 25: tine.control.v1.Purpose
+	(*controlv1.MountSettings)(nil),          // 26: tine.control.v1.MountSettings
+	(*controlv1.WorkspaceOptions)(nil),       // 27: tine.control.v1.WorkspaceOptions
+	(*controlv1.Restore)(nil),                // 28: tine.control.v1.Restore
+	(*controlv1.PackID)(nil),                 // 29: tine.control.v1.PackID
+	(*controlv1.Checkpoint)(nil),             // 30: tine.control.v1.Checkpoint
+	(*controlv1.DeleteMatchingResponse)(nil), // 31: tine.control.v1.DeleteMatchingResponse
+	(*controlv1.Route)(nil),                  // 32: tine.control.v1.Route
+	(*controlv1.RetentionPolicy)(nil),        // 33: tine.control.v1.RetentionPolicy
 }
 var file_tine_catalog_v1_rows_proto_depIdxs = []int32{
-	23, // 0: tine.catalog.v1.Cluster.audit_cursor:type_name -> tine.control.v1.CheckpointID
-	23, // 1: tine.catalog.v1.Mount.base:type_name -> tine.control.v1.CheckpointID
-	23, // 2: tine.catalog.v1.Mount.published:type_name -> tine.control.v1.CheckpointID
-	23, // 3: tine.catalog.v1.Mount.extra_pins:type_name -> tine.control.v1.CheckpointID
-	24, // 4: tine.catalog.v1.Lease.purpose:type_name -> tine.control.v1.Purpose
-	25, // 5: tine.catalog.v1.Lease.replaced_settings:type_name -> tine.control.v1.MountSettings
+	24, // 0: tine.catalog.v1.Cluster.audit_cursor:type_name -> tine.control.v1.CheckpointID
+	24, // 1: tine.catalog.v1.Mount.base:type_name -> tine.control.v1.CheckpointID
+	24, // 2: tine.catalog.v1.Mount.published:type_name -> tine.control.v1.CheckpointID
+	24, // 3: tine.catalog.v1.Mount.extra_pins:type_name -> tine.control.v1.CheckpointID
+	25, // 4: tine.catalog.v1.Lease.purpose:type_name -> tine.control.v1.Purpose
+	26, // 5: tine.catalog.v1.Lease.replaced_settings:type_name -> tine.control.v1.MountSettings
 	5,  // 6: tine.catalog.v1.Workspace.lease:type_name -> tine.catalog.v1.Lease
-	26, // 7: tine.catalog.v1.Workspace.options:type_name -> tine.control.v1.WorkspaceOptions
-	8,  // 8: tine.catalog.v1.Workspace.gaps:type_name -> tine.catalog.v1.SequenceGap
-	27, // 9: tine.catalog.v1.Workspace.restores:type_name -> tine.control.v1.Restore
+	27, // 7: tine.catalog.v1.Workspace.options:type_name -> tine.control.v1.WorkspaceOptions
+	9,  // 8: tine.catalog.v1.Workspace.gaps:type_name -> tine.catalog.v1.SequenceGap
+	28, // 9: tine.catalog.v1.Workspace.restores:type_name -> tine.control.v1.Restore
 	5,  // 10: tine.catalog.v1.Workspace.discarded_lease:type_name -> tine.catalog.v1.Lease
 	5,  // 11: tine.catalog.v1.Workspace.replaced_lease:type_name -> tine.catalog.v1.Lease
-	7,  // 12: tine.catalog.v1.Workspace.staged_sources:type_name -> tine.catalog.v1.StagedSource
-	11, // 13: tine.catalog.v1.Bundle.objects:type_name -> tine.catalog.v1.BundleObject
-	28, // 14: tine.catalog.v1.StagedPack.id:type_name -> tine.control.v1.PackID
-	14, // 15: tine.catalog.v1.StagingRegistry.servers:type_name -> tine.catalog.v1.StagingRegistration
-	29, // 16: tine.catalog.v1.Request.checkpoint:type_name -> tine.control.v1.Checkpoint
-	30, // 17: tine.catalog.v1.Request.deleted:type_name -> tine.control.v1.DeleteMatchingResponse
-	16, // 18: tine.catalog.v1.Request.rejection:type_name -> tine.catalog.v1.Rejection
-	31, // 19: tine.catalog.v1.Request.route:type_name -> tine.control.v1.Route
-	19, // 20: tine.catalog.v1.Frontier.packs:type_name -> tine.catalog.v1.PackUse
-	28, // 21: tine.catalog.v1.PackUse.id:type_name -> tine.control.v1.PackID
-	32, // 22: tine.catalog.v1.StoredPolicy.policy:type_name -> tine.control.v1.RetentionPolicy
-	23, // [23:23] is the sub-list for method output_type
-	23, // [23:23] is the sub-list for method input_type
-	23, // [23:23] is the sub-list for extension type_name
-	23, // [23:23] is the sub-list for extension extendee
-	0,  // [0:23] is the sub-list for field type_name
+	8,  // 12: tine.catalog.v1.Workspace.staged_sources:type_name -> tine.catalog.v1.StagedSource
+	7,  // 13: tine.catalog.v1.Workspace.rolled_back:type_name -> tine.catalog.v1.RolledBackRange
+	12, // 14: tine.catalog.v1.Bundle.objects:type_name -> tine.catalog.v1.BundleObject
+	29, // 15: tine.catalog.v1.StagedPack.id:type_name -> tine.control.v1.PackID
+	15, // 16: tine.catalog.v1.StagingRegistry.servers:type_name -> tine.catalog.v1.StagingRegistration
+	30, // 17: tine.catalog.v1.Request.checkpoint:type_name -> tine.control.v1.Checkpoint
+	31, // 18: tine.catalog.v1.Request.deleted:type_name -> tine.control.v1.DeleteMatchingResponse
+	17, // 19: tine.catalog.v1.Request.rejection:type_name -> tine.catalog.v1.Rejection
+	32, // 20: tine.catalog.v1.Request.route:type_name -> tine.control.v1.Route
+	20, // 21: tine.catalog.v1.Frontier.packs:type_name -> tine.catalog.v1.PackUse
+	29, // 22: tine.catalog.v1.PackUse.id:type_name -> tine.control.v1.PackID
+	33, // 23: tine.catalog.v1.StoredPolicy.policy:type_name -> tine.control.v1.RetentionPolicy
+	24, // [24:24] is the sub-list for method output_type
+	24, // [24:24] is the sub-list for method input_type
+	24, // [24:24] is the sub-list for extension type_name
+	24, // [24:24] is the sub-list for extension extendee
+	0,  // [0:24] is the sub-list for field type_name
 }
 
 func init() { file_tine_catalog_v1_rows_proto_init() }
@@ -2996,14 +3086,14 @@ func file_tine_catalog_v1_rows_proto_init() {
 		return
 	}
 	file_tine_catalog_v1_rows_proto_msgTypes[6].OneofWrappers = []any{}
-	file_tine_catalog_v1_rows_proto_msgTypes[9].OneofWrappers = []any{}
+	file_tine_catalog_v1_rows_proto_msgTypes[10].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_tine_catalog_v1_rows_proto_rawDesc), len(file_tine_catalog_v1_rows_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   23,
+			NumMessages:   24,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

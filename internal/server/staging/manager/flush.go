@@ -70,6 +70,7 @@ func (m *Manager) RunFlusher(ctx context.Context) {
 	defer poller.Wait()
 	poller.Go(func() { m.newAccessMonitor().run(ctx) }) // Every upload needs the leader's store, with staging off too.
 	m.waitUntilInUse(ctx)
+	poller.Go(func() { m.missing.run(ctx) })
 	poller.Go(func() {
 		for ; ctx.Err() == nil; tick.Sleep(ctx, backlogPollInterval) {
 			m.pollBacklog(ctx)

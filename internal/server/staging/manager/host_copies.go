@@ -79,7 +79,7 @@ func (m *Manager) CheckCopies(
 			response.Unregistered = append(response.Unregistered, id)
 		case unstored == nil:
 			response.Stored = append(response.Stored, id)
-		case m.missing.isMissing(unstored):
+		case m.missing.recordCopy(unstored) && !m.hasCopy(unstored):
 			response.Missing = append(response.Missing, &controlv1.Pack{Id: id, Size: unstored.GetSize()})
 		}
 	}

@@ -21,9 +21,20 @@ func (m *Manager) isInherited(staged *catalogv1.StagedPack) bool {
 // the leader's flusher searches the store for them. It keeps a copy of each that it finds.
 func (m *Manager) readForRepair(ctx context.Context, staged *catalogv1.StagedPack) ([]byte, error) {
 	if m.isInherited(staged) {
-		return m.readFromServers(ctx, staged)
+		return m.readInherited(ctx, staged)
 	}
 	return m.readStaged(ctx, staged)
+}
+
+// readInherited is readFromServers, and asks the hosts for a pack that it cannot read.
+func (m *Manager) readInherited(ctx context.Context, staged *catalogv1.StagedPack) ([]byte, error) {
+	data, err := m.readFromServers(ctx, staged)
+	if err != nil {
+		m.missing.askHosts(staged)
+		return nil, err
+	}
+	m.missing.endSearch(staged)
+	return data, nil
 }
 
 // readForFlush is the flusher's readStaged, which also records the loss of an inherited pack.
@@ -31,18 +42,22 @@ func (m *Manager) readForFlush(ctx context.Context, staged *catalogv1.StagedPack
 	if !m.isInherited(staged) {
 		return m.readStaged(ctx, staged)
 	}
-	data, err := m.readFromServers(ctx, staged)
+	data, err := m.readInherited(ctx, staged)
 	if err == nil {
 		return data, nil
 	}
 	return m.searchInherited(ctx, staged, err)
 }
 
-// searchInherited returns an inherited pack from the store, after readFromServers has failed with serverErr.
-// If every member and then the store confirm that they lack the pack, and its host has not staged it again, it records
-// the loss and returns errNotStaged.
+// searchInherited returns an inherited pack from the store, after readInherited has failed with serverErr.
+// If the search on the hosts has failed, and every member and then the store confirm that they lack the pack, it
+// records the loss and returns errNotStaged.
 func (m *Manager) searchInherited(ctx context.Context, staged *catalogv1.StagedPack, serverErr error) ([]byte, error) {
 	state, err := m.readState()
+	if err != nil {
+		return nil, err
+	}
+	hasFailed, err := m.hasSearchFailed(staged)
 	if err != nil {
 		return nil, err
 	}
@@ -56,11 +71,10 @@ func (m *Manager) searchInherited(ctx context.Context, staged *catalogv1.StagedP
 			return data, nil
 		}
 	}
-	// Each pass repeats this read while the host has time, so only the last one requests every key.
-	hasTimedOut := m.missing.askHost(staged)
-	data, err := m.readFromStore(ctx, staged, !hasTimedOut)
+	// Each pass repeats this read while the hosts are asked, so only the last one requests every key.
+	data, err := m.readFromStore(ctx, staged, !hasFailed)
 	// A copy that does not match its checksum can never be flushed.
-	if code := errcode.Classify(err); !hasTimedOut || (code != errcode.NotFound && code != errcode.Corrupt) {
+	if code := errcode.Classify(err); !hasFailed || (code != errcode.NotFound && code != errcode.Corrupt) {
 		return data, err
 	}
 	lost := &catalogv1.RecordLost{RegistryIndex: state.registry.GetIndex()}
@@ -69,18 +83,20 @@ func (m *Manager) searchInherited(ctx context.Context, staged *catalogv1.StagedP
 	if err != nil {
 		return nil, err
 	}
-	m.config.Logger.Error("the recovery has lost a staged pack", "pack", id.String())
+	m.config.Logger.Error("the recovery has lost a staged pack", "pack", id.String(),
+		"host", staged.GetHostName(), "host_id", staged.GetHostId())
 	return nil, errNotStaged
 }
 
 // FindLostPack returns a pack that searchInherited has given up on, if a server or the store now has it, and otherwise
-// nil. It also asks the pack's host to stage it again, for the next call.
+// nil. It also asks the hosts to stage it again, for the next call.
 func (m *Manager) FindLostPack(ctx context.Context, staged *catalogv1.StagedPack) []byte {
 	data, err := m.readStaged(ctx, staged)
 	if err != nil {
-		m.missing.askHost(staged)
+		m.missing.askHosts(staged)
 		return nil
 	}
+	m.missing.endSearch(staged)
 	return data
 }
 

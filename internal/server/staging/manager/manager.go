@@ -52,8 +52,10 @@ type Config struct {
 	SizeBytes int64
 	// MaxSizeBytes is that of packlog.Config.
 	MaxSizeBytes int64
-	Node         *consensus.Node
-	Store        *storeid.Verifier
+	// Grace is how long the search for a missing pack waits for a silent host.
+	Grace time.Duration
+	Node  *consensus.Node
+	Store *storeid.Verifier
 	// IsStoreSuspect reports a sign that this server may not reach the cluster's store. It must not block.
 	IsStoreSuspect func() bool
 	// IsBackupLate reports whether a change of the catalog should have been backed up by now. It must not block.
