@@ -102,6 +102,9 @@ func (a *application) bindOfflineAction(
 			result["newest_change_at"] = restored.ChangedAt.UTC()
 			result["warnings"] = append([]string{}, restored.Warnings...)
 		}
+		if len(restored.UncertainCalls) > 0 {
+			result["uncertain_calls"] = restored.UncertainCalls
+		}
 		for _, warning := range restored.Warnings {
 			logger.Warn("the restored catalog is not the newest", "reason", warning)
 		}
@@ -109,6 +112,9 @@ func (a *application) bindOfflineAction(
 			if restored.BackupName != "" {
 				a.printLine("Restored the catalog as of %s, from backup %s",
 					restored.ChangedAt.UTC().Format(time.RFC3339), restored.BackupName)
+			}
+			for _, call := range restored.UncertainCalls {
+				a.printLine("Not known to have been accepted: %s", call)
 			}
 			a.printLine("Server %s of cluster %s is ready to start", identity.Name, identity.ClusterID)
 		})

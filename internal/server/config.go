@@ -66,7 +66,7 @@ type Config struct {
 	AssumesStopped bool
 	// StopsAtGap lets Restore return the state before a segment of the backups' log that it cannot use.
 	StopsAtGap bool
-	// ReportRestore, if set, gets the state to which Restore has returned.
+	// ReportRestore, if set, gets the state to which Restore or Recover has returned.
 	ReportRestore func(RestoredState)
 
 	// Grace is how long a host may write without a renewal. All servers must have the same value.

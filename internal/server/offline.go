@@ -31,7 +31,7 @@ func Bootstrap(config Config, members []consensus.Member) error {
 
 // Recover forces a new cluster out of this stopped server, when too few are left to rejoin. The other members start on
 // empty directories. Acknowledged commands may be lost, so it fences every mount and suspends collection.
-func Recover(config Config, members []consensus.Member) error {
+func Recover(config Config, members []consensus.Member) (err error) {
 	if err := config.complete(); err != nil {
 		return err
 	}
@@ -49,6 +49,19 @@ func Recover(config Config, members []consensus.Member) error {
 		}
 		return config.checkRecoveredState(rows)
 	}
+	var recovered RestoredState
+	replica.ResolveUncertain = func(command []byte, apply func([]byte) (any, error)) error {
+		description, err := catalog.ResolveUncertain(command, apply)
+		if description != "" {
+			recovered.UncertainCalls = append(recovered.UncertainCalls, description)
+		}
+		return err
+	}
+	defer func() {
+		if err == nil && config.ReportRestore != nil {
+			config.ReportRestore(recovered)
+		}
+	}()
 	if config.Store == nil {
 		return consensus.Recover(replica, members, fence)
 	}
@@ -106,7 +119,7 @@ func (c *Config) finishRestore(ctx context.Context, reservationKey string, resto
 	return restoreErr
 }
 
-// RestoredState describes the state to which Restore has returned.
+// RestoredState describes the state to which Restore has returned. Recover sets only UncertainCalls.
 type RestoredState struct {
 	// BackupName is that of the backup, or of the base whose log was replayed.
 	BackupName string
@@ -114,6 +127,8 @@ type RestoredState struct {
 	ChangedAt time.Time
 	// Warnings say which later states the store has, or had.
 	Warnings []string
+	// UncertainCalls say what became of each call of which the server cannot tell whether it has committed.
+	UncertainCalls []string
 }
 
 // Restore is Recover from a backup in config.Store, into an empty directory. The empty name selects the newest state,

@@ -19,8 +19,8 @@ type Result struct {
 	// ExpireRequests, ExpireWorkspaces, ApplyRetention and RecordLossSearch, the []uint64 of the workspaces that it
 	// queued for Collect, and otherwise nil.
 	// RetireStaging and BeginBackup have a uint64 index, BeginFlush a map[pack.ID]uint64 of key
-	// numbers, BeginCopy and BeginBundle a uint64 number, RollBack a checkpoint, and IndexWorkspaces a bool
-	// that is true once it is done.
+	// numbers, BeginCopy and BeginBundle a uint64 number, RollBack and an uncertain Publish a checkpoint, and
+	// IndexWorkspaces a bool that is true once it is done.
 	Response  any
 	Rejection error
 }
@@ -124,6 +124,9 @@ func (t *transaction) execute() (any, error) {
 	case *catalogv1.Command_Release:
 		return t.releaseMount(operation.Release)
 	case *catalogv1.Command_Publish:
+		if t.command.GetIsUncertain() {
+			return t.keepUncertain(operation.Publish)
+		}
 		return t.publishCheckpoint(operation.Publish)
 	case *catalogv1.Command_RetainHead:
 		return t.retainHead(operation.RetainHead)

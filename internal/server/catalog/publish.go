@@ -23,21 +23,8 @@ func (t *transaction) publishCheckpoint(request *controlv1.PublishRequest) (*con
 	c.fingerprint = request.GetFingerprint()
 	c.isMountStep = true
 	result, isReplayed, err := t.executeOnce(c, func() (*catalogv1.Request, error) {
-		if _, err := t.checkSession(request.GetMount(), t.command.GetCaller()); err != nil {
-			return nil, err
-		}
-		mount := t.getMount(request.GetMount().GetHostId(), request.GetMount().GetMountId())
-		if mount == nil || workspace == nil || workspace.GetIsDeleted() {
-			return nil, newLostLeaseError(mount)
-		}
-		err := cmp.Or(checkWriter(workspace, mount, request), checkPacks(request), t.checkSources(mount, request))
+		mount, err := t.checkPublication(workspace, request)
 		if err != nil {
-			return nil, err
-		}
-		if err := t.checkStaging(workspace, request); err != nil {
-			return nil, err
-		}
-		if err := t.checkRepair(workspace, mount, request); err != nil {
 			return nil, err
 		}
 		hint = t.takeRewriteHint(workspace)
@@ -55,6 +42,27 @@ func (t *transaction) publishCheckpoint(request *controlv1.PublishRequest) (*con
 		Options:       workspace.GetOptions(),
 		RewriteHint:   hint,
 	}, nil
+}
+
+// checkPublication returns the mount of request, if that may publish to workspace, which may be nil.
+func (t *transaction) checkPublication(
+	workspace *catalogv1.Workspace, request *controlv1.PublishRequest,
+) (*catalogv1.Mount, error) {
+	if _, err := t.checkSession(request.GetMount(), t.command.GetCaller()); err != nil {
+		return nil, err
+	}
+	mount := t.getMount(request.GetMount().GetHostId(), request.GetMount().GetMountId())
+	if mount == nil || workspace == nil || workspace.GetIsDeleted() {
+		return nil, newLostLeaseError(mount)
+	}
+	err := cmp.Or(checkWriter(workspace, mount, request), checkPacks(request), t.checkSources(mount, request))
+	if err != nil {
+		return nil, err
+	}
+	if err := t.checkStaging(workspace, request); err != nil {
+		return nil, err
+	}
+	return mount, t.checkRepair(workspace, mount, request)
 }
 
 // checkWriter keeps the history linear. It runs in the command that moves the head, so no takeover can
@@ -129,35 +137,14 @@ func (t *transaction) appendCheckpoint(
 ) *catalogv1.Request {
 	workspace.ReplacedLease = nil
 	t.advanceHead(workspace)
-	t.markUpdated(workspace)
-	checkpoint := &controlv1.Checkpoint{
-		Digest: request.GetDigest(), Root: request.GetRoot(), Message: request.GetMessage(),
-		GitCommit: request.GetGitCommit(), MountPath: request.GetMountPath(),
-		CheckoutCommit: request.GetCheckoutCommit(), IsRepair: request.GetIsRepair() && t.has(repairCheckpoints),
-		Labels: request.GetLabels(),
-	}
-	t.putHead(workspace, checkpoint)
+	checkpoint, uploadedBytes := t.putPublishedHead(workspace, request)
 	result := &catalogv1.Request{
-		WorkspaceId: workspace.GetId(),
-		Workspace:   workspace.GetName(),
-		Checkpoint:  checkpoint,
-		MountId:     mount.GetId(),
-		Attempt:     request.GetAttempt(),
-	}
-	for _, added := range request.GetPacks() {
-		t.put(newPackKey(contract.DecodePackID(added.GetId())), t.newPackRow(added))
-		result.UploadedBytes += added.GetSize()
-	}
-	t.addStagedPacks(workspace, request)
-	t.addStagedSources(workspace, request.GetSources(), checkpoint.GetSequence())
-	checkpoint.Corrupt = t.inheritLossMark(workspace, request)
-	describeIncomplete(checkpoint, workspace)
-	t.cluster.PackCount += uint64(len(request.GetPacks()))
-	t.cluster.PackBytes += result.UploadedBytes
-	for _, source := range request.GetSources() {
-		if source.GetWorkspaceId() != workspace.GetId() {
-			t.addReference(workspace.GetId(), source)
-		}
+		WorkspaceId:   workspace.GetId(),
+		Workspace:     workspace.GetName(),
+		Checkpoint:    checkpoint,
+		MountId:       mount.GetId(),
+		Attempt:       request.GetAttempt(),
+		UploadedBytes: uploadedBytes,
 	}
 	// The pin leaves the parent, which is retained unless the trim below queues the workspace anyway.
 	mount.Published = contract.GetCheckpointID(checkpoint)
@@ -176,6 +163,37 @@ func (t *transaction) appendCheckpoint(
 	t.trimHistory(workspace)
 	t.putWorkspace(workspace)
 	return result
+}
+
+// putPublishedHead stores the checkpoint and the packs of request at the head sequence of workspace, which the caller
+// stores.
+func (t *transaction) putPublishedHead(
+	workspace *catalogv1.Workspace, request *controlv1.PublishRequest,
+) (checkpoint *controlv1.Checkpoint, uploadedBytes uint64) {
+	t.markUpdated(workspace)
+	checkpoint = &controlv1.Checkpoint{
+		Digest: request.GetDigest(), Root: request.GetRoot(), Message: request.GetMessage(),
+		GitCommit: request.GetGitCommit(), MountPath: request.GetMountPath(),
+		CheckoutCommit: request.GetCheckoutCommit(), IsRepair: request.GetIsRepair() && t.has(repairCheckpoints),
+		Labels: request.GetLabels(),
+	}
+	t.putHead(workspace, checkpoint)
+	for _, added := range request.GetPacks() {
+		t.put(newPackKey(contract.DecodePackID(added.GetId())), t.newPackRow(added))
+		uploadedBytes += added.GetSize()
+	}
+	t.addStagedPacks(workspace, request)
+	t.addStagedSources(workspace, request.GetSources(), checkpoint.GetSequence())
+	checkpoint.Corrupt = t.inheritLossMark(workspace, request)
+	describeIncomplete(checkpoint, workspace)
+	t.cluster.PackCount += uint64(len(request.GetPacks()))
+	t.cluster.PackBytes += uploadedBytes
+	for _, source := range request.GetSources() {
+		if source.GetWorkspaceId() != workspace.GetId() {
+			t.addReference(workspace.GetId(), source)
+		}
+	}
+	return checkpoint, uploadedBytes
 }
 
 func (t *transaction) newPackRow(added *controlv1.Pack) *catalogv1.Pack {

@@ -99,7 +99,8 @@ func (r *Reader) findLostDescendant(id uint64) uint64 {
 func (r *Reader) listCandidates(workspace *catalogv1.Workspace, lastSequence uint64) []*controlv1.Checkpoint {
 	var candidates []*controlv1.Checkpoint
 	for suffix := range r.scan(newKey(checkpointTable, workspace.GetId())) {
-		if sequence := suffix.getNumber(0); sequence <= lastSequence && isRollBackCandidate(workspace, sequence) {
+		sequence := suffix.getNumber(0)
+		if sequence <= lastSequence && isRollBackCandidate(workspace, sequence) && !isUncertain(workspace, sequence) {
 			candidates = append(candidates, r.getCheckpoint(workspace, sequence))
 		}
 	}
@@ -172,7 +173,8 @@ func (t *transaction) rollForward(id *controlv1.CheckpointID) {
 	if passed == nil || sequence < passed.GetFirstSequence() || sequence > passed.GetLastSequence() {
 		return
 	}
-	if workspace.GetEpoch() != passed.GetEpoch() || !t.isRetained(workspace, sequence) {
+	if workspace.GetEpoch() != passed.GetEpoch() || !t.isRetained(workspace, sequence) ||
+		isUncertain(workspace, sequence) {
 		return
 	}
 	formerRef := naming.FormatRef(t.getCheckpoint(workspace, workspace.GetHeadSequence()))

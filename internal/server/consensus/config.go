@@ -92,6 +92,9 @@ type Config struct {
 	LastGenerationIndex uint64
 	// LaterEntries, unless nil, continue the backup of Restore. They may begin with entries that the backup has.
 	LaterEntries EntryBatches
+	// ResolveUncertain, unless nil, gets each command of which Recover cannot tell whether it has committed, in place
+	// of its application. It may call apply once, which executes a command at an index of the new generation.
+	ResolveUncertain func(command []byte, apply func(command []byte) (any, error)) error
 	// CheckFormerState, unless nil, gets the members and the rows of the state that Recover or Restore continues.
 	// An error ends that call.
 	CheckFormerState func(members []Member, rows pebble.Reader) error

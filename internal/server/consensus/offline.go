@@ -51,7 +51,7 @@ func Bootstrap(config Config, members []Member) error {
 }
 
 // Recover forces a new cluster out of one stopped server, when too few are left to rejoin. Commands that only the
-// others held are lost. It applies this server's whole log and then commands, so nothing is served before those.
+// others held are lost. It applies this server's log and then commands, so nothing is served before those.
 //
 // This server becomes the only voter, and leads once another member responds. Those start on empty directories, and
 // each becomes a voter once it has caught up. Servers with data from before the recovery are rejected. A failure or a
@@ -61,10 +61,10 @@ func Recover(config Config, members []Member, commands ...[]byte) error {
 	if err != nil {
 		return err
 	}
-	var log *storage.Log
+	var opened *storage.Directory
 	return replaceState(&config, func(directory *storage.Directory) (*storage.State, error) {
-		log = directory.Log
-		if _, last := log.GetDurableState(); last.Index == 0 {
+		opened = directory
+		if _, last := directory.Log.GetDurableState(); last.Index == 0 {
 			return nil, errcode.FailedPrecondition.Errorf(
 				"data directory %q is empty; recover on a server that has data, or restore a backup", config.Directory,
 			)
@@ -76,17 +76,11 @@ func Recover(config Config, members []Member, commands ...[]byte) error {
 		clone, err := current.Clone()
 		return clone, errors.Join(err, current.Release())
 	}, func(state *storage.State) error {
-		// Entries past the known commit index may have been acknowledged.
-		for _, last := log.GetDurableState(); state.GetApplied().Position.Index < last.Index; {
-			entries, err := log.Entries(state.GetApplied().Position.Index+1, last.Index+1, replayBytes)
-			if err != nil {
-				return err
-			}
-			if _, err := applyEntries(config.StateMachine, state, entries); err != nil {
-				return err
-			}
+		uncertain, err := applyOwnLog(config, opened, state)
+		if err != nil {
+			return err
 		}
-		return startGeneration(config, state, servers, commands)
+		return startGeneration(config, state, servers, uncertain, commands)
 	})
 }
 
@@ -110,7 +104,7 @@ func Restore(config Config, backup io.Reader, members []Member, commands ...[]by
 		if err := replayEntries(config.StateMachine, state, config.LaterEntries); err != nil {
 			return err
 		}
-		return startGeneration(config, state, servers, commands)
+		return startGeneration(config, state, servers, nil, commands)
 	})
 }
 
@@ -133,8 +127,11 @@ func replaceState(
 	return directory.Install(state, &raftpb.HardState{Term: new(state.GetApplied().Position.Term)})
 }
 
-// startGeneration separates state from every history that continued without it, and applies command.
-func startGeneration(config Config, state *storage.State, servers []replica.Server, commands [][]byte) (err error) {
+// startGeneration separates state from every history that continued without it, resolves uncertain, and applies
+// commands.
+func startGeneration(
+	config Config, state *storage.State, servers []replica.Server, uncertain, commands [][]byte,
+) (err error) {
 	if err := checkFormerState(config, state); err != nil {
 		return err
 	}
@@ -153,6 +150,14 @@ func startGeneration(config Config, state *storage.State, servers []replica.Serv
 	batch := state.NewBatch()
 	defer func() { err = errors.Join(err, batch.Close()) }()
 	firstIndex := applied.CommandIndex
+	for offset, command := range uncertain {
+		apply := func(resolved []byte) (any, error) {
+			return config.StateMachine.Apply(batch, firstIndex-uint64(len(uncertain)-offset), resolved)
+		}
+		if err := config.ResolveUncertain(command, apply); err != nil {
+			return err
+		}
+	}
 	for offset, command := range commands {
 		applied.CommandIndex = firstIndex + uint64(offset)
 		if _, err := config.StateMachine.Apply(batch, applied.CommandIndex, command); err != nil {

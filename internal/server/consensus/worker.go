@@ -86,6 +86,7 @@ func (n *Node) applyRound(requests applyWork) ([]appliedEntry, error) {
 		// After a power loss of all servers, the rejoin check would otherwise wait for one that has been removed.
 		err = state.Flush()
 	}
+	n.directory.SaveCommitHint(state.GetApplied().Position) // It precedes the replies to the commands.
 	n.metrics.applySeconds.Add(time.Since(start).Seconds())
 	n.metrics.appliedCommands.Add(float64(state.GetApplied().CommandIndex - firstIndex))
 	return outcomes, errors.Join(err, state.Release())

@@ -52,6 +52,8 @@ type Command struct {
 	Grant *controlv1.Grant `protobuf:"bytes,80,opt,name=grant,proto3" json:"grant,omitempty"`
 	// What a DeleteMatching deletes. Before format version 5 it is absent, and the command scans the names itself.
 	Selection *Selection `protobuf:"bytes,140,opt,name=selection,proto3" json:"selection,omitempty"`
+	// A recovery has found this publication in a log, and cannot tell whether it has committed.
+	IsUncertain bool `protobuf:"varint,63,opt,name=is_uncertain,json=isUncertain,proto3" json:"is_uncertain,omitempty"`
 	// Types that are valid to be assigned to Operation:
 	//
 	//	*Command_Reconcile
@@ -222,6 +224,13 @@ func (x *Command) GetSelection() *Selection {
 		return x.Selection
 	}
 	return nil
+}
+
+func (x *Command) GetIsUncertain() bool {
+	if x != nil {
+		return x.IsUncertain
+	}
+	return false
 }
 
 func (x *Command) GetOperation() isCommand_Operation {
@@ -2572,7 +2581,7 @@ var File_tine_catalog_v1_command_proto protoreflect.FileDescriptor
 
 const file_tine_catalog_v1_command_proto_rawDesc = "" +
 	"\n" +
-	"\x1dtine/catalog/v1/command.proto\x12\x0ftine.catalog.v1\x1a\x1atine/catalog/v1/rows.proto\x1a\x1btine/catalog/v1/scrub.proto\x1a\x1dtine/control/v1/cluster.proto\x1a\x1dtine/control/v1/gateway.proto\x1a\x1btine/control/v1/lease.proto\x1a\x1ftine/control/v1/retention.proto\x1a\x1dtine/control/v1/staging.proto\x1a\x1btine/control/v1/types.proto\x1a\x1ftine/control/v1/workspace.proto\"\xcc\x1b\n" +
+	"\x1dtine/catalog/v1/command.proto\x12\x0ftine.catalog.v1\x1a\x1atine/catalog/v1/rows.proto\x1a\x1btine/catalog/v1/scrub.proto\x1a\x1dtine/control/v1/cluster.proto\x1a\x1dtine/control/v1/gateway.proto\x1a\x1btine/control/v1/lease.proto\x1a\x1ftine/control/v1/retention.proto\x1a\x1dtine/control/v1/staging.proto\x1a\x1btine/control/v1/types.proto\x1a\x1ftine/control/v1/workspace.proto\"\xef\x1b\n" +
 	"\aCommand\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12\x12\n" +
 	"\x04time\x18\x02 \x01(\x03R\x04time\x12\x16\n" +
@@ -2586,7 +2595,8 @@ const file_tine_catalog_v1_command_proto_rawDesc = "" +
 	"\tclient_id\x18< \x01(\x06R\bclientId\x123\n" +
 	"\x16has_private_request_id\x18> \x01(\bR\x13hasPrivateRequestId\x12,\n" +
 	"\x05grant\x18P \x01(\v2\x16.tine.control.v1.GrantR\x05grant\x129\n" +
-	"\tselection\x18\x8c\x01 \x01(\v2\x1a.tine.catalog.v1.SelectionR\tselection\x12A\n" +
+	"\tselection\x18\x8c\x01 \x01(\v2\x1a.tine.catalog.v1.SelectionR\tselection\x12!\n" +
+	"\fis_uncertain\x18? \x01(\bR\visUncertain\x12A\n" +
 	"\treconcile\x18\n" +
 	" \x01(\v2!.tine.control.v1.ReconcileRequestH\x00R\treconcile\x122\n" +
 	"\x04fork\x18\v \x01(\v2\x1c.tine.control.v1.ForkRequestH\x00R\x04fork\x12;\n" +

@@ -972,6 +972,8 @@ type Workspace struct {
 	KeepsCandidates bool `protobuf:"varint,34,opt,name=keeps_candidates,json=keepsCandidates,proto3" json:"keeps_candidates,omitempty"`
 	// The last roll-back, until all of it is undone.
 	RolledBack *RolledBackRange `protobuf:"bytes,35,opt,name=rolled_back,json=rolledBack,proto3" json:"rolled_back,omitempty"`
+	// The checkpoints that recoveries have kept beside the head. No roll-back selects one.
+	UncertainSequences []uint64 `protobuf:"varint,36,rep,packed,name=uncertain_sequences,json=uncertainSequences,proto3" json:"uncertain_sequences,omitempty"`
 	// Formats 3 and 4 only: the sequence that NAME@0 selects in a fork that began above a restore, after collection
 	// was resumed.
 	ForkSequence uint64 `protobuf:"varint,40,opt,name=fork_sequence,json=forkSequence,proto3" json:"fork_sequence,omitempty"`
@@ -1238,6 +1240,13 @@ func (x *Workspace) GetKeepsCandidates() bool {
 func (x *Workspace) GetRolledBack() *RolledBackRange {
 	if x != nil {
 		return x.RolledBack
+	}
+	return nil
+}
+
+func (x *Workspace) GetUncertainSequences() []uint64 {
+	if x != nil {
+		return x.UncertainSequences
 	}
 	return nil
 }
@@ -2814,7 +2823,7 @@ const file_tine_catalog_v1_rows_proto_rawDesc = "" +
 	"\bmount_id\x18\x02 \x01(\tR\amountId\x122\n" +
 	"\apurpose\x18\x03 \x01(\x0e2\x18.tine.control.v1.PurposeR\apurpose\x12\x14\n" +
 	"\x05index\x18\x04 \x01(\x04R\x05index\x12K\n" +
-	"\x11replaced_settings\x18\x14 \x01(\v2\x1e.tine.control.v1.MountSettingsR\x10replacedSettings\"\xfe\f\n" +
+	"\x11replaced_settings\x18\x14 \x01(\v2\x1e.tine.control.v1.MountSettingsR\x10replacedSettings\"\xaf\r\n" +
 	"\tWorkspace\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x14\n" +
@@ -2855,7 +2864,8 @@ const file_tine_catalog_v1_rows_proto_rawDesc = "" +
 	"\x16staged_dependent_count\x18! \x01(\x04R\x14stagedDependentCount\x12)\n" +
 	"\x10keeps_candidates\x18\" \x01(\bR\x0fkeepsCandidates\x12A\n" +
 	"\vrolled_back\x18# \x01(\v2 .tine.catalog.v1.RolledBackRangeR\n" +
-	"rolledBack\x12#\n" +
+	"rolledBack\x12/\n" +
+	"\x13uncertain_sequences\x18$ \x03(\x04R\x12uncertainSequences\x12#\n" +
 	"\rfork_sequence\x18( \x01(\x04R\fforkSequence\x12%\n" +
 	"\x0estart_sequence\x182 \x01(\x04R\rstartSequence\x125\n" +
 	"\x16last_released_sequence\x18\x8c\x01 \x01(\x04R\x14lastReleasedSequence\x12'\n" +

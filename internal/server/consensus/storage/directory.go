@@ -61,6 +61,9 @@ type Directory struct {
 	health context.Context //nolint:containedctx // It is a broadcast of one error, not a request's scope.
 	fail   func(error)
 
+	// commitHint is nil until SaveCommitHint has opened it.
+	commitHint vfs.File
+
 	mutex sync.Mutex
 	state *State // nil after Close
 }
@@ -203,6 +206,9 @@ func (d *Directory) Close() error {
 	}
 	if d.Log != nil {
 		err = errors.Join(err, d.Log.database.Close())
+	}
+	if d.commitHint != nil {
+		_ = d.commitHint.Close() // Nothing depends on the file.
 	}
 	d.cache.Unref()
 	return err
