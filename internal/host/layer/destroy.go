@@ -75,7 +75,7 @@ func (l *Layer) removeFiles(shouldWait bool) error {
 		path = l.imagePath
 		scratchPath = filepath.Join(filepath.Dir(filepath.Dir(path)), scratchDirectory, name+imageSuffix)
 	}
-	if err := m.shared.LendSpace(nil, func() error { return os.Rename(path, scratchPath) }); err != nil {
+	if err := m.shared.LendSpace(0, nil, func() error { return os.Rename(path, scratchPath) }); err != nil {
 		l.closeDescriptors()
 		return err
 	}

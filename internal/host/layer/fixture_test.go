@@ -38,6 +38,7 @@ type fixture struct {
 	reader      *snapshot.Reader
 	base, head  tree.Entry
 	isVolatile  bool
+	hasLinks    bool
 }
 
 // createDirectory returns a temporary directory that other users can enter.
@@ -328,7 +329,10 @@ func newTestConfig(directory string) Config {
 }
 
 func (f *fixture) getLower() Lower {
-	return Lower{Lower: overlay.Lower{Path: f.lower, IsVolatile: f.isVolatile}}
+	return Lower{
+		Lower:     overlay.Lower{Path: f.lower, IsVolatile: f.isVolatile, HasLinks: f.hasLinks},
+		LoadLinks: func(context.Context, []uint64) error { return nil },
+	}
 }
 
 // unmount returns once the overlay's superblock is gone.

@@ -42,6 +42,7 @@ type Layer struct {
 	usage        usage
 	isRestricted atomic.Bool
 	deadline     writeDeadline
+	linkCheck    linkCheck
 	// hasUnflaggedFiles is the result of HasUnflaggedFiles.
 	hasUnflaggedFiles atomic.Bool
 	// hasOwnOverlay is true once Mount has created an overlay. One that Open has adopted may be older than its entry in

@@ -193,6 +193,7 @@ func NewManager(ctx context.Context, config Config) (*Manager, error) {
 	m.loops.Go(func() { repeat(m.lifetime, m.allocator.signal, m.allocator.resizeAll) })
 	m.loops.Go(func() { repeat(m.lifetime, nil, m.usageLimiter.checkLayers) })
 	m.loops.Go(func() { repeat(m.lifetime, nil, m.checkVolumes) })
+	m.loops.Go(func() { repeat(m.lifetime, nil, m.checkLinkCounts) })
 	return m, nil
 }
 

@@ -111,14 +111,15 @@ func (l *Layer) Mount(ctx context.Context, lower Lower, target *os.File, readOnl
 		if err := errors.Join(l.findUnmarkedFlags(ctx), l.clearFlags(ctx), l.endVolatility()); err != nil {
 			return err
 		}
-		if err := l.loadLinks(ctx, lower); err != nil {
+		linkCount, err := l.prepareLinks(ctx, lower)
+		if err != nil {
 			return fmt.Errorf("mount layer %s: %w", l.id, err)
 		}
 		if lower.IsVolatile { // Only the registry keeps the image mounted, and the overlay's marker comes before that.
 			l.recordStop()
 		}
 		// The kernel creates files in the work directory. If it cannot, it silently disables writes and the index.
-		err := l.volume.LendSpace(l.holdNeighbourOpens, func() (err error) {
+		err = l.volume.LendSpace(linkCount*overlay.HeldBytesPerEntry, l.holdNeighbourOpens, func() (err error) {
 			l.mount.Close() // An earlier call may have made a degraded overlay.
 			l.mayHaveOverlay = true
 			l.isReadOnly = readOnly
@@ -233,15 +234,19 @@ func (l *Layer) IsOverlayAlive() (isAlive bool, err error) {
 	return isAlive, err
 }
 
-func (l *Layer) loadLinks(ctx context.Context, lower Lower) error {
+// prepareLinks precedes the creation of an overlay, and returns the number of entries in its index.
+func (l *Layer) prepareLinks(ctx context.Context, lower Lower) (entryCount int64, err error) {
 	if !lower.HasLinks {
-		return nil
+		return 0, nil
 	}
 	nodeIDs, err := overlay.ListIndex(l.root)
-	if err != nil {
-		return err
+	if err == nil {
+		err = lower.LoadLinks(ctx, nodeIDs)
 	}
-	return lower.LoadLinks(ctx, nodeIDs)
+	if err == nil {
+		err = l.repairLinkCounts()
+	}
+	return int64(len(nodeIDs)), err
 }
 
 func (m *Manager) getUpper(opened *volume.Volume, path string) overlay.Upper {

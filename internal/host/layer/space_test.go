@@ -81,7 +81,7 @@ func TestMaxBytesGivesENOSPC(t *testing.T) {
 
 func TestFullHostDiskGivesENOSPCAfterCacheIsReclaimed(t *testing.T) {
 	const cacheBytes = 100 << 20
-	disk := createHostDisk(t, "256M")
+	disk := createHostDisk(t, "260M")
 	cache, err := os.Create(filepath.Join(disk.path, "cache"))
 	require.NoError(t, err)
 	require.NoError(t, errors.Join(fd.Fallocate(int(cache.Fd()), 0, 0, cacheBytes), cache.Close()))

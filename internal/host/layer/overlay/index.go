@@ -6,6 +6,8 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"slices"
+	"strconv"
 
 	"golang.org/x/sys/unix"
 
@@ -36,8 +38,8 @@ func ParseIndexName(name string) (nodeID uint64, ok bool) {
 	return uint64(high)<<32 | uint64(low), true
 }
 
-// ListIndex returns the node ids of the entries of IndexDirectory below root.
-func ListIndex(root int) ([]uint64, error) {
+// listIndexNames returns the names of the entries of IndexDirectory below root, without its temporary files.
+func listIndexNames(root int) ([]string, error) {
 	directory, err := fd.OpenBeneath(root, IndexDirectory)
 	if errors.Is(err, unix.ENOENT) {
 		return nil, nil
@@ -46,21 +48,34 @@ func ListIndex(root int) ([]uint64, error) {
 	}
 	defer fd.Close(directory)
 	names, err := fd.ReadNames(directory)
+	return slices.DeleteFunc(names, func(name string) bool {
+		_, isEntry := ParseIndexName(name)
+		return !isEntry
+	}), err
+}
+
+// ListIndex returns the node ids of the entries of IndexDirectory below root.
+func ListIndex(root int) ([]uint64, error) {
+	names, err := listIndexNames(root)
 	var nodeIDs []uint64
 	for _, name := range names {
-		if nodeID, ok := ParseIndexName(name); ok {
-			nodeIDs = append(nodeIDs, nodeID)
-		}
+		nodeID, _ := ParseIndexName(name)
+		nodeIDs = append(nodeIDs, nodeID)
 	}
 	return nodeIDs, err
 }
 
-// heldDirectory has a second name for entries of IndexDirectory while an overlay is created.
-const heldDirectory = WorkDirectory + "/held"
+const (
+	// heldDirectory has a second name for entries of IndexDirectory while an overlay is created.
+	heldDirectory = WorkDirectory + "/held"
+	// HeldBytesPerEntry bounds the space that Create needs for each entry of IndexDirectory. Its second name takes
+	// 16 bytes, and ext4 keeps a directory's blocks about half full or more.
+	HeldBytesPerEntry = 48
+)
 
 // holdIndex keeps the next mount from deleting a job's writes. The kernel decodes the handle of each index entry with
 // no other name, and deletes the entry if that fails, as it does if the lower filesystem dies during the mount.
-// root ends in "/". On a full disk the remaining entries go without this protection.
+// root ends in "/". After an error no overlay may be created.
 func holdIndex(root string) error {
 	if err := releaseIndex(root); err != nil {
 		return err
@@ -71,7 +86,7 @@ func holdIndex(root string) error {
 	} else if err == nil {
 		err = os.Mkdir(root+heldDirectory, 0o700)
 	}
-	for _, entry := range entries {
+	for index, entry := range entries {
 		if _, isEntry := ParseIndexName(entry.Name()); !isEntry || err != nil {
 			continue
 		}
@@ -79,10 +94,10 @@ func holdIndex(root string) error {
 		var stat unix.Stat_t
 		err = unix.Lstat(path, &stat)
 		if err == nil && stat.Nlink == 1 {
-			err = os.Link(path, root+heldDirectory+"/"+entry.Name())
+			err = os.Link(path, root+heldDirectory+"/"+strconv.Itoa(index))
 		}
 	}
-	if err != nil && !errors.Is(err, unix.ENOSPC) {
+	if err != nil {
 		return fmt.Errorf("hold the entries of the overlay's index: %w", err)
 	}
 	return nil

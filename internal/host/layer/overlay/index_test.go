@@ -27,3 +27,13 @@ func TestIndexEntryHasASecondNameOnlyWhileHeld(t *testing.T) {
 	require.NoError(t, releaseIndex(root))
 	require.Equal(t, 1, countNames())
 }
+
+func TestHoldFailsUnlessEveryEntryGetsASecondName(t *testing.T) {
+	root := t.TempDir() + "/"
+	// On tmpfs each name counts as an inode: the root, three directories and the entry leave none.
+	require.NoError(t, unix.Mount("layer", root, "tmpfs", 0, "nr_inodes=5"))
+	defer func() { require.NoError(t, unix.Unmount(root, 0)) }()
+	require.NoError(t, os.MkdirAll(root+IndexDirectory, 0o700))
+	require.NoError(t, os.WriteFile(root+IndexDirectory+"/"+strings.Repeat("00", handleBytes), nil, 0o600))
+	require.ErrorIs(t, holdIndex(root), unix.ENOSPC)
+}

@@ -2,6 +2,7 @@ package volume
 
 import (
 	"context"
+	"encoding/binary"
 	"errors"
 	"fmt"
 	"os"
@@ -16,8 +17,9 @@ import (
 const (
 	// BlockSize is that of every image.
 	BlockSize = 4096
-	// InodeSize is that of every image.
-	InodeSize = 256
+	// InodeSize is that of a new image. It has room for both attributes that overlayfs gives the copy of a hard link;
+	// see overlay.ListUncountedEntries. The images of earlier releases have inodes of 256 bytes.
+	InodeSize = 512
 
 	// noCopyOnWrite is FS_NOCOW_FL, without which btrfs needs a new block for every write.
 	noCopyOnWrite = 0x00800000
@@ -32,6 +34,19 @@ type Format struct{ CapacityBytes, InodeCount, JournalBytes int64 }
 // GetMetadataBytes estimates the space that the image takes while it is empty.
 func (f Format) GetMetadataBytes() int64 {
 	return f.JournalBytes + f.InodeCount*InodeSize + f.CapacityBytes>>14 + 2*minReserveBytes
+}
+
+// HasLargeInodes reports whether the volume's inodes are known to have at least InodeSize bytes.
+func (v *Volume) HasLargeInodes() bool { return v.hasLargeInodes.Load() }
+
+// readInodeSize returns 0 in a container that has only the device's filesystem.
+func (v *Volume) readInodeSize() int {
+	const inodeSizeOffset = 0x58                 // That of s_inode_size in the superblock.
+	device, _ := os.Open("/dev/" + v.deviceName) // A nil file fails the read.
+	defer device.Close()                         //nolint:errcheck // It is only read.
+	var size [2]byte
+	_, _ = device.ReadAt(size[:], superblockOffset+inodeSizeOffset) // size stays 0 after a failure.
+	return int(binary.LittleEndian.Uint16(size[:]))
 }
 
 // Create replaces the file at path by a new image with almost no free space, and opens it.

@@ -13,26 +13,40 @@ func getSpareName(index int) string { return fmt.Sprint("spare", index) }
 
 func (v *Volume) getSpareCount() int { return max(v.SpareInodeCount, lentInodeCount) }
 
-// LendSpace lets use create a few files and directories, even if jobs have taken every block and every inode.
+// LendSpace lets use create a few files and directories, and allocate extraBytes more, even if jobs have taken every
+// block and every inode.
 //
 // ext4 cannot reserve an inode, so a job can take one that was freed for use. Its process is then paused, and use is
 // repeated while spare ones are left. holdOpens, unless it is nil, also stops jobs that start a process for each file.
-func (v *Volume) LendSpace(holdOpens func() (admit func()), use func() error) error {
+func (v *Volume) LendSpace(extraBytes int64, holdOpens func() (admit func()), use func() error) error {
 	s := v.GetSpace()
 	hasInodes := s.FreeInodeCount > 16*lentInodeCount
-	if s.AvailableBytes > 16*lentBytes && hasInodes {
+	if s.AvailableBytes > 16*lentBytes+extraBytes && hasInodes {
 		return use()
+	}
+	if hasInodes {
+		return v.LendBlocks(extraBytes, use)
 	}
 	v.spaceMutex.Lock()
 	defer v.spaceMutex.Unlock()
-	if holdOpens != nil && !hasInodes {
+	if holdOpens != nil {
 		defer holdOpens()()
 	}
-	err := v.applyReserve(min(v.GetSpace().AvailableBytes, 0) - lentBytes)
-	if err == nil && hasInodes {
+	return v.lowerReserve(extraBytes, func() error { return v.lendInodes(use) })
+}
+
+// LendBlocks is LendSpace for a function that creates no file.
+func (v *Volume) LendBlocks(extraBytes int64, use func() error) error {
+	v.spaceMutex.Lock()
+	defer v.spaceMutex.Unlock()
+	return v.lowerReserve(extraBytes, use)
+}
+
+// lowerReserve makes at least lentBytes and extraBytes available while use runs. The caller holds spaceMutex.
+func (v *Volume) lowerReserve(extraBytes int64, use func() error) error {
+	err := v.applyReserve(min(v.GetSpace().AvailableBytes, 0) - lentBytes - extraBytes)
+	if err == nil {
 		err = use()
-	} else if err == nil {
-		err = v.lendInodes(use)
 	}
 	return errors.Join(err, v.applyReserve(0))
 }

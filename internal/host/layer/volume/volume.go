@@ -43,6 +43,8 @@ type Volume struct {
 	isCommitting atomic.Bool
 	limitBytes   atomic.Int64
 	health       health
+	// hasLargeInodes is set by Configure.
+	hasLargeInodes atomic.Bool
 }
 
 // Open mounts the image at path, or shares and thaws its filesystem if that is already mounted. It uses no sysfs.
@@ -155,6 +157,7 @@ func (v *Volume) Configure(limitBytes int64) (err error) {
 	if err := errors.Join(err, v.disableUnsafeConversion()); err != nil {
 		return err
 	}
+	v.hasLargeInodes.Store(v.readInodeSize() >= InodeSize)
 	v.spaceMutex.Lock()
 	defer v.spaceMutex.Unlock()
 	v.limitBytes.Store(limitBytes)
