@@ -24,7 +24,8 @@ type Access uint8
 const (
 	// UnknownAccess can be any of the others.
 	UnknownAccess Access = iota
-	// BufferedAccess is through system calls that hold the inode lock from the ctime's change to their end.
+	// BufferedAccess is through system calls that hold the inode lock from the ctime's change to their end. A search
+	// can give it for a file with a direct write in flight, whose descriptor is closed or has lost O_DIRECT.
 	BufferedAccess
 	// DirectAccess is direct I/O, whose writes can end long after they set the ctime.
 	DirectAccess
@@ -183,6 +184,10 @@ func (c *Capture) protectOpenFile(_ context.Context, file changedFile, known *op
 	// A large file is read in any case, so that a pause finds it in the page cache and can tell what was overwritten.
 	if err := c.tracker.checkSignature(content.descriptor, file); err != nil && content.size <= smallChangeBytes {
 		return err
+	}
+	// A freeze has waited for direct writes, and would block this wait.
+	if known.isSettled(version) && !c.isFrozen && !c.tracker.waitForDirectWrites(content.descriptor) {
+		known.access = DirectAccess
 	}
 	// SEEK_DATA takes the inode lock, and so waits for a buffered write.
 	// Starting writeback write-protects mapped pages.
