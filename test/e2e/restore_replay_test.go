@@ -64,3 +64,22 @@ func TestUnmountOfAMountThatWasFencedInItsReplayKeepsNoLayer(t *testing.T) {
 	h.waitForUnmountedLayers(0)
 	require.Empty(t, h.listLocalStates())
 }
+
+// No graft can replace the root, so a replay must copy each of its files.
+func TestMountSucceedsIfItsReplayDoesNotFitInTheLayer(t *testing.T) {
+	t.Parallel()
+	h := startHost(t, devcluster.Options{ServerCount: 1})
+	source := h.importScript("main", "head -c 12M < <(yes) | split -b 1M; touch -d @1000 * .")
+	h.runScript(h.runTine("fork", "main", "--name", "job").Path, "rm *")
+	h.runTine("restore", "job", "main")
+	h.runTine("unmount", "job")
+
+	path := h.newDirectory()
+	h.requireWarning("the layer has no room", "mount", "job", path, "--max-bytes", "8MiB")
+	requireEqualTrees(t, source, path)
+	h.runScript(path, "head -c 7M /dev/zero > output")
+	h.runTine("discard", "job")
+
+	path = h.runTine("mount", "job", "--max-bytes", "32MiB").Path
+	require.Equal(t, "12\n", h.runScript(path, "find . -type f -newermt @2000 | wc -l"))
+}

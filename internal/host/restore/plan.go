@@ -116,7 +116,7 @@ type plan struct {
 	skippedPaths []string
 	// graftIndexes has, by path in the target, the index in view.Grafts.
 	graftIndexes map[string]int
-	// staged is the space of the restored entries that no graft provides.
+	// staged is the space of the restored entries that no graft provides, and of the files that a replay edits.
 	staged space
 	// stagedLinkCount is how many of those entries are hard links, whose names may share an inode.
 	stagedLinkCount int64
@@ -173,10 +173,17 @@ func newPlan(ctx context.Context, config Config) (*plan, error) {
 	if err := p.selectGrafts(ctx); err != nil {
 		return nil, err
 	}
+	checkSpace := p.checkInodeCount
+	if config.Replay != nil {
+		checkSpace = p.checkReplaySpace
+		if err := p.addReplayedCopies(); err != nil {
+			return nil, err
+		}
+	}
 	if err := p.assignTimes(ctx); err != nil {
 		return nil, err
 	}
-	if err := p.checkInodeCount(); err != nil {
+	if err := checkSpace(); err != nil {
 		return nil, err
 	}
 	return p, p.checkTimes(ctx)

@@ -2,9 +2,11 @@ package restore
 
 import (
 	"context"
+	"fmt"
 	"slices"
 	"time"
 
+	"github.com/nuvola-labs/tine/internal/base/errcode"
 	"github.com/nuvola-labs/tine/internal/format/tree"
 	"github.com/nuvola-labs/tine/internal/host/restore/view"
 )
@@ -19,6 +21,33 @@ type Replay struct {
 	Abandoned, Restored tree.Entry
 	// StartTime is when the earlier restore was requested. Live mtimes follow it, and so precede those of later builds.
 	StartTime time.Time
+}
+
+// ErrReplayTooLarge rejects a replay before it has changed anything.
+var ErrReplayTooLarge = errcode.NoSpace.Errorf("the replay needs over half of the layer's free space")
+
+// addReplayedCopies adds to p.staged the files of the base that a replay edits, and thereby copies up.
+func (p *plan) addReplayedCopies() error {
+	edited := slices.DeleteFunc(slices.Clone(p.nodes), func(current *node) bool { return current.action != editFile })
+	needsCopy, err := newOrderSearch(p).findCopies(edited)
+	copies := newCopyCounter()
+	for current := range needsCopy {
+		copies.addFile(current.Path, current.New)
+	}
+	p.staged.byteCount += copies.byteCount
+	p.staged.inodeCount += copies.inodeCount
+	return err
+}
+
+// checkReplaySpace leaves the other half of the layer to the job. No rollback can undo a copy-up, and new mtimes for
+// only some files could make a stale output in the mount look fresh.
+func (p *plan) checkReplaySpace() error {
+	freeBytes, freeInodeCount, err := p.config.Layer.GetFreeSpace()
+	if err != nil || p.staged.fitsIn(space{max(freeBytes, 0) / 2, max(freeInodeCount, 0) / 2}) {
+		return err
+	}
+	return fmt.Errorf("%w: %d bytes in %d files, of %d and %d", ErrReplayTooLarge,
+		p.staged.byteCount, p.staged.inodeCount, freeBytes, freeInodeCount)
 }
 
 // planReplayedEntry returns nil unless the earlier restore gave a live mtime to the entry, or to one below it.

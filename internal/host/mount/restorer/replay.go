@@ -20,6 +20,10 @@ import (
 const missedReplayWarning = "the checkpoint before one of the workspace's restores is lost, so the restored files " +
 	"have their stored mtimes: delete any build outputs outside the mount that are older than that restore"
 
+const oversizedReplayWarning = "the layer has no room for the copies that give the files of one of the workspace's " +
+	"restores new mtimes, so they have their stored mtimes: delete any build outputs outside the mount that are " +
+	"older than that restore, or mount with a higher --max-bytes"
+
 // PlanReplays returns the intent that gives a new mount the mtimes of its workspace's earlier restores, or nil.
 // See restore.Replay. The checkpoints need no pins: only this mount can publish, and so make keep_last trim them.
 func PlanReplays(
@@ -132,13 +136,28 @@ func (r *Restorer) applyReplays(ctx context.Context, c *call.Call, config restor
 			config.TimeMode = restore.CurrentTimes
 		}
 		_, err := restore.Apply(ctx, config, func() error { return nil })
-		if errors.Is(err, errcode.Corrupt) && !errors.Is(err, restore.ErrInterrupted) {
-			// The loss of an old checkpoint must not keep the workspace from being mounted.
-			c.AddWarnings(missedReplayWarning)
+		if warning := r.explainSkippedReplay(err); warning != "" {
+			c.AddWarnings(warning)
 			r.Logger.Warn("outputs outside the mount may look fresh", "workspace", r.getName(), "error", err)
 		} else if err != nil {
 			return err
 		}
 	}
 	return r.Git.FinishRestore(ctx, config.To, nil)
+}
+
+// explainSkippedReplay returns a warning if every repetition of a replay would fail with err, and otherwise "".
+// Such a failure must not keep the workspace from being mounted.
+func (r *Restorer) explainSkippedReplay(err error) string {
+	switch {
+	case errors.Is(err, restore.ErrInterrupted):
+		return ""
+	case errors.Is(err, errcode.Corrupt):
+		return missedReplayWarning
+	case errors.Is(err, restore.ErrReplayTooLarge),
+		errcode.Classify(err) == errcode.NoSpace && r.Layer.IsLimitedByQuota():
+		return oversizedReplayWarning
+	default:
+		return ""
+	}
 }
