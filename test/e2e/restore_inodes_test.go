@@ -42,3 +42,28 @@ func TestRestoreOfManyFilesFitsInALimitedLayerWithNoFreeInode(t *testing.T) {
 	}
 	restoreWithNoFreeInode(t, volume.RestoreSpareCount)
 }
+
+// Both versions together have over 1.5 times the layer's limit, at which a job's files make a mount read-only.
+func TestCrashedRestoreEndsInANearlyFullLayer(t *testing.T) {
+	t.Parallel()
+	h := startHost(t, devcluster.Options{ServerCount: 1, HostArguments: []string{"--max-layer-inodes=16384"}})
+	h.importScript("main", "true")
+	h.importScript("target", "mkdir new; cd new; seq 13000 | xargs touch")
+	path := h.runTine("fork", "main", "--name", "job").Path
+	h.runScript(path, "mkdir old; cd old; seq 13000 | xargs touch")
+	staged := h.pauseAt("restore-before-swap")
+	waitForReply := h.startTine("restore", "job", "target", "--request-id", "restore")
+	staged.waitUntilReached()
+	rollback := h.pauseAt("restore-before-rollback")
+	h.killWorker()
+	staged.resume()
+	rollback.waitUntilReached()
+	h.waitUntil("the layer's measurement", func() bool { return h.sumMetric("tine_layer_restrictions") > 0 })
+	require.Equal(t, "writable", h.runTine("status", "job").State)
+	rollback.resume()
+	waitForReply()
+
+	h.runTine("restore", "job", "target", "--request-id", "restore")
+	require.Equal(t, "new\n13000\n", h.runScript(path, "ls -A; ls new | wc -l"))
+	h.runScript(path, "echo data > later; tine checkpoint")
+}

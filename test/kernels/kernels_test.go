@@ -37,6 +37,7 @@ var slowLayerTests = []string{
 	"TestEmptyFilesOnSmallDiskSurviveStalledAllocator",
 	"TestEmptyFilesSurviveFullDiskWithNoManager",
 	"TestFragmentedFilesSurviveAtTheLimit",
+	"TestFullLayerWithManyChangedLinksIsMounted",
 	"TestHintedScansEqualFullScansUnderLoadAndRestarts",
 	"TestLargeGrowingFileIsSavedWithoutCopy",
 	"TestLargeLayerLosesItsUnmarkedFlagsInTheBackground",
@@ -85,6 +86,14 @@ var abortTests = []string{
 
 // xfsTests need a module that the guests lack.
 var xfsTests = []string{"TestHeadroomSurvivesRestartOnXFS"}
+
+// recentKernelTests have been verified only on recent kernels.
+var recentKernelTests = []string{
+	"TestDirectWriteInFlightIsSaved",
+	"TestHardLinkKeepsItsCountAfterACopyUpInAFullLayer",
+	"TestOverrunEndsWithItsUnlinkedFiles",
+	"TestOverrunIsSuspendedDuringARestore",
+}
 
 // testCase is one top-level test of the package whose import path ends in program.
 type testCase struct{ program, name string }
@@ -213,9 +222,10 @@ func TestOldKernels(t *testing.T) {
 		})
 	}
 	startGuest("6.1", "replacement", bpfCoreCount, slices.Concat(placeholderTests, noResendTests, leaseTests))
+	alwaysExcluded := slices.Concat(slowLayerTests, xfsTests, abortTests, errorNumberTests, recentKernelTests)
 	for version, excluded := range map[string][]string{
-		"6.1":  slices.Concat(slowLayerTests, xfsTests, abortTests, errorNumberTests, notificationTests),
-		"6.12": slices.Concat(slowLayerTests, xfsTests, abortTests, errorNumberTests),
+		"6.1":  slices.Concat(alwaysExcluded, notificationTests),
+		"6.12": alwaysExcluded,
 	} {
 		for index, test := range mainJobTests {
 			startGuest(version, fmt.Sprint("main-job", index), bpfCoreCount, []testCase{test})

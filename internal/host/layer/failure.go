@@ -26,7 +26,7 @@ const uncheckedSuffix = ".unchecked"
 func (l *Layer) CheckVolume() error {
 	if err := l.checkStored(); err != nil {
 		return err
-	} else if overrun := l.usage.overrun.Load(); overrun != nil {
+	} else if overrun := l.usage.overrun.Load(); overrun != nil && !l.usage.isRestoring.Load() {
 		return *overrun
 	}
 	return nil

@@ -36,14 +36,17 @@ type usage struct {
 	extraBytes, extraInodes, fairBytes atomic.Int64
 	// isHeld is true while a restriction has flagged the open files.
 	isHeld atomic.Bool
-	// overrun is set once a job has gone far beyond its limit despite the restriction.
-	overrun atomic.Pointer[error]
+	// overrun is set while a job is far beyond its limit despite the restriction. isRestoring suspends it.
+	overrun     atomic.Pointer[error]
+	isRestoring atomic.Bool
 
 	// mutex is held during a walk, and guards the fields below. counts and growth are those at its start.
 	mutex    sync.Mutex
 	measured amount
 	counts   watch.Counts
 	growth   amount
+	// hasUnlinked is true if measured includes unlinked files, which free their space with no event.
+	hasUnlinked bool
 	// measuredAt is zero before the first walk, and the usageLimiter starts none before nextWalkAt.
 	measuredAt, nextWalkAt time.Time
 }
@@ -97,7 +100,9 @@ func (l *Layer) measure(device uint64, since time.Time, isCurrent func(last *usa
 	_ = walker.Walk(l.manager.lifetime, l.root, ".")
 	// An empty layer has five blocks.
 	u.measured = amount{max(byteCount.Load()-5*volume.BlockSize, 0), inodeCount.Load()}
-	u.measured.bytes += measureUnlinked(device, since)
+	unlinkedBytes := measureUnlinked(device, since)
+	u.measured.bytes += unlinkedBytes
+	u.hasUnlinked = unlinkedBytes > 0
 	u.nextWalkAt = time.Now().Add(4 * time.Since(u.measuredAt))
 	return u.measured
 }
@@ -182,6 +187,35 @@ func (l *Layer) WithExtraSpace(extraBytes, extraInodes int64, run func() error) 
 	return run()
 }
 
+// SetRestoring says whether the layer may hold both versions of a restore's files. Only a writable mount can delete
+// one of them, so no usage makes CheckVolume fail meanwhile. A layer over its limit is still restricted.
+func (l *Layer) SetRestoring(isRestoring bool) {
+	if l.usage.isRestoring.Load() != isRestoring {
+		l.usage.overrun.Store(nil)
+		l.usage.isRestoring.Store(isRestoring)
+	}
+}
+
+// isOverrun reports whether a usage of measured must make the mount read-only.
+func (l *Layer) isOverrun(measured amount) bool {
+	limit := l.getLimit()
+	return !l.usage.isRestoring.Load() &&
+		measured.exceeds(amount{max(l.getMaxBytes(), limit.bytes) * 3 / 2, limit.inodes * 3 / 2})
+}
+
+// updateOverrun needs a measurement that began after the last restore had ended.
+func (l *Layer) updateOverrun(measured amount) {
+	if !l.isOverrun(measured) {
+		l.usage.overrun.Store(nil)
+		return
+	}
+	limit := l.getLimit()
+	err := errcode.NoSpace.Errorf("layer %s has %d bytes in %d files, and its limits are %d and %d; "+
+		"`tine unmount --checkpoint` and mount again for an empty layer, or use `tine discard`",
+		l.id, measured.bytes, measured.inodes, limit.bytes, limit.inodes)
+	l.usage.overrun.Store(&err)
+}
+
 // restrict keeps a layer from growing, and lets its job delete files: an open for writing gets ENOSPC, and a write
 // through an earlier descriptor EPERM. Nothing stops mkdir, so at half as much again the layer turns read-only.
 // The caller holds mountMutex.
@@ -230,16 +264,9 @@ func (l *Layer) getMeasured() amount {
 	return l.usage.measured
 }
 
-// enforceLimit acts on a new measurement.
+// enforceLimit restricts a layer whose new measurement is over its limit.
 func (l *Layer) enforceLimit(measured amount) {
-	limit := l.getLimit()
-	if measured.exceeds(amount{max(l.getMaxBytes(), limit.bytes) * 3 / 2, limit.inodes * 3 / 2}) {
-		err := errcode.NoSpace.Errorf("layer %s has %d bytes in %d files, and its limits are %d and %d; "+
-			"`tine unmount --checkpoint` and mount again for an empty layer, or use `tine discard`",
-			l.id, measured.bytes, measured.inodes, limit.bytes, limit.inodes)
-		l.usage.overrun.Store(&err)
-	}
-	if measured.exceeds(limit) && !l.isRestricted.Load() {
+	if measured.exceeds(l.getLimit()) && !l.isRestricted.Load() {
 		l.useOverlay(func(mount *overlay.Mount) {
 			if !l.isReadOnly {
 				l.manager.metrics.restrictions.Inc()

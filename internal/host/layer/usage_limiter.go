@@ -17,6 +17,8 @@ const (
 	idleGrowthInodes = 64 << 10
 	// fullTimeout is for how long the shared volume must be full before its largest layer is restricted.
 	fullTimeout = time.Second
+	// unlinkedCheckInterval is how often a read-only layer is measured while it has unlinked files.
+	unlinkedCheckInterval = time.Second
 )
 
 // usageLimiter keeps one layer from taking the bytes or the inodes of the whole shared volume.
@@ -36,6 +38,8 @@ type usageLimiter struct {
 	startedAt time.Time
 	// topConsumer is the layer that is restricted because it took most of a full volume, or nil.
 	topConsumer *Layer
+	// hasOverrun is true if the last check left a layer with usage.overrun.
+	hasOverrun bool
 }
 
 func (w *usageLimiter) getGrowth() amount { return amount{w.grownBytes.Load(), w.grownInodes.Load()} }
@@ -53,13 +57,15 @@ func (w *usageLimiter) checkLayers() (interval time.Duration) {
 	isFull := time.Since(w.hadSpaceAt) > fullTimeout && w.topConsumer == nil && w.canLendMargin() &&
 		!w.hasFreeDiskSpace()
 	limit := amount{m.config.CapacityBytes, m.config.InodeCount}
-	if !isFull && w.topConsumer == nil && !w.used.exceeds(limit) && w.restrictedCount.Load() == 0 {
+	hasLimitedLayer := w.topConsumer != nil || w.restrictedCount.Load() > 0 || w.hasOverrun
+	if !isFull && !hasLimitedLayer && !w.used.exceeds(limit) {
 		if w.used.exceeds(amount{limit.bytes - idleGrowthBytes, limit.inodes - idleGrowthInodes}) {
 			return usageCheckInterval
 		}
 		return idleInterval
 	}
 	layers := m.listOpenLayers()
+	w.hasOverrun = false
 	for _, l := range layers {
 		if !l.isShared() {
 			continue
@@ -72,6 +78,7 @@ func (w *usageLimiter) checkLayers() (interval time.Duration) {
 			w.blame(l, measured)
 		}
 		l.enforceLimit(measured)
+		w.checkOverrun(l, measured)
 	}
 	if isFull {
 		w.hadSpaceAt = time.Now()
@@ -86,6 +93,28 @@ func (w *usageLimiter) checkLayers() (interval time.Duration) {
 		_ = w.setMargin() // It has succeeded at the start.
 	}
 	return usageCheckInterval
+}
+
+// checkOverrun sets and clears usage.overrun by a walk of its own, because measured may include what a restore has
+// deleted since.
+func (w *usageLimiter) checkOverrun(l *Layer, measured amount) {
+	u := &l.usage
+	wasOverrun := u.overrun.Load() != nil
+	if !wasOverrun && l.isOverrun(measured) || wasOverrun && mayHaveShrunk(l) {
+		l.updateOverrun(w.measure(l))
+	}
+	w.hasOverrun = w.hasOverrun || u.overrun.Load() != nil
+}
+
+// mayHaveShrunk reports whether another walk could end the overrun of l, and is due.
+func mayHaveShrunk(l *Layer) bool {
+	u := &l.usage
+	if !u.mutex.TryLock() {
+		return false
+	}
+	defer u.mutex.Unlock()
+	return !l.isOverrun(u.measured) ||
+		u.hasUnlinked && time.Since(u.measuredAt) > unlinkedCheckInterval && time.Now().After(u.nextWalkAt)
 }
 
 // getBound returns the most that a layer can use. If isKnown, it is the last measurement and no walk is due.

@@ -13,6 +13,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/nuvola-labs/tine/internal/base/errcode"
+	"github.com/nuvola-labs/tine/internal/linux/fd"
 )
 
 // allocateUntilRejected grows a file slowly, and returns the error that stopped it.
@@ -157,4 +158,51 @@ func TestLateAllocatorRestrictsNoLayerOnDiskWithSpace(t *testing.T) {
 	late := usageLimiter{manager: f.manager, hadSpaceAt: time.Now().Add(-2 * fullTimeout)}
 	late.checkLayers()
 	require.Zero(t, testutil.ToFloat64(f.manager.metrics.restrictions))
+}
+
+// startOverrun returns a fixture whose layer has twice its limit in the returned file, and is read-only for that.
+func startOverrun(t *testing.T, isUnlinked bool) (*fixture, *os.File) {
+	f := newFixture(t, nil)
+	f.config.Directory = createHostDisk(t, "8G", "-E", "lazy_journal_init=1").path
+	f.config.CapacityBytes = 1 << 30
+	f.start(CreateOptions{})
+	file := f.openFile("large", os.O_WRONLY|os.O_CREATE)
+	if isUnlinked {
+		require.NoError(t, os.Remove(file.Name()))
+	}
+	require.NoError(t, f.layer.WithExtraSpace(2<<30, 0, func() error {
+		return fd.Fallocate(int(file.Fd()), 0, 0, 2<<30)
+	}))
+	f.waitForOverrun(true)
+	require.NoError(t, f.layer.SetReadOnly(t.Context()))
+	return f, file
+}
+
+func (f *fixture) waitForOverrun(isExpected bool) {
+	require.Eventually(f, func() bool { return errors.Is(f.layer.CheckVolume(), errcode.NoSpace) == isExpected },
+		conditionTimeout, time.Millisecond)
+}
+
+func TestOverrunEndsWithItsUnlinkedFiles(t *testing.T) {
+	f, file := startOverrun(t, true)
+	require.NoError(t, file.Close())
+	f.waitForOverrun(false)
+	require.NoError(t, f.layer.SetWritable(t.Context()))
+	f.writeFile("accepted", "data")
+}
+
+func TestOverrunIsSuspendedDuringARestore(t *testing.T) {
+	f, file := startOverrun(t, false)
+	require.NoError(t, file.Close())
+	f.layer.SetRestoring(true)
+	require.NoError(t, f.layer.CheckVolume())
+	f.layer.SetRestoring(false)
+	f.waitForOverrun(true)
+
+	f.layer.SetRestoring(true)
+	require.NoError(t, f.layer.SetWritable(t.Context()))
+	f.waitUntilRemoved("large")
+	f.layer.SetRestoring(false)
+	f.waitForOverrun(false)
+	f.writeFile("accepted", "data")
 }

@@ -153,6 +153,7 @@ func (m *Mount) createLayer(ctx context.Context) (Layer, error) {
 func (m *Mount) setLayer(opened Layer) {
 	m.layer = opened
 	opened.SetPolicy(m.getCapturePolicy())
+	opened.SetRestoring(m.record.Restore != nil)
 	m.git = m.newGitMonitor()
 	m.lastCopy.Config = lastcopy.Config{
 		Layer: opened, Base: m.record.Base.Checkpoint, BaseRoot: m.base, IsReadOnly: m.record.IsReadOnly,

@@ -57,6 +57,7 @@ type Layer interface {
 	GetSuspectName() string
 	ClearSuspectName() error
 	IsLimitedByQuota() bool
+	SetRestoring(isRestoring bool)
 	UsedBytes() (int64, error)
 	CountCopyUps(ctx context.Context) (layer.CopyUps, error)
 	Close()

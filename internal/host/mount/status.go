@@ -87,6 +87,9 @@ func (m *Mount) buildStatus(ctx context.Context, c *call.Call, page StatusPage) 
 	default:
 		m.addDatabaseWarning(ctx, c)
 	}
+	if m.lease.GetState().Phase != lease.Lost {
+		m.getRestorer().AddPendingWarning(c)
+	}
 	layerBytes, err := m.layer.UsedBytes()
 	if err != nil {
 		return nil, err

@@ -117,6 +117,8 @@ func (r *Restorer) saveRestoreIntent(intent *record.Restore) error {
 	r.Record.Restore = intent
 	r.Record.EndedRestore = updated.EndedRestore
 	r.isRetentionReleased = false
+	r.lastFailure.Store(nil)
+	r.Layer.SetRestoring(intent != nil)
 	return nil
 }
 
@@ -135,6 +137,7 @@ func (r *Restorer) Finish(ctx context.Context, c *call.Call) (checkpoint.Outcome
 	isUnpublished := errors.Is(err, ErrUnpublished) && code != errcode.Fenced
 	if (isTransient || mayBeMixed || isUnpublished) && !isRolledBack ||
 		(isTransient || code == errcode.Fenced) && r.Record.Restore.HasReplays() {
+		r.lastFailure.Store(&err)
 		return checkpoint.Outcome{}, err
 	}
 	r.Record.Restore.HasFailed = err != nil
@@ -160,28 +163,46 @@ func isHostError(err error) bool {
 // ErrUnpublished marks a failure that follows the commit of a restore's files.
 var ErrUnpublished = errors.New("the files are restored, but have no checkpoint yet")
 
+// confirmHead returns the head, and the request id under which the intent can publish. That is empty if the catalog
+// rejects the intent's own for good: it has expired during a downtime, or another call has taken it meanwhile.
+func (r *Restorer) confirmHead(
+	ctx context.Context, c *call.Call,
+) (head checkpoint.Outcome, requestID string, err error) {
+	requestID = r.Record.Restore.RequestID
+	head, err = checkpoint.ConfirmHead(ctx, c, r.Lease, requestID)
+	// A caller that has reused the id must be told so.
+	code := errcode.Classify(err)
+	if code == errcode.FailedPrecondition || code == errcode.InvalidArgument && !r.IsPending(c) {
+		requestID = ""
+		head, err = checkpoint.ConfirmHead(ctx, c, r.Lease, requestID)
+	}
+	return head, requestID, err
+}
+
 // runRestore reports isRolledBack if it failed and the mount's files are known to be as they were.
 func (r *Restorer) runRestore(
 	ctx context.Context, c *call.Call,
 ) (result checkpoint.Outcome, isRolledBack bool, err error) {
 	intent := r.Record.Restore
 	// A head that has moved is the restore's own checkpoint: nothing else is published while the intent exists.
-	head, err := checkpoint.ConfirmHead(ctx, c, r.Lease, intent.RequestID)
+	head, requestID, err := r.confirmHead(ctx, c)
 	if err != nil || !checkpoint.IsSame(head.Checkpoint, intent.From.Checkpoint) {
 		return head, false, err
 	}
 	defer r.Mount.AttachGit()
+	r.Layer.SetRestoring(true)
 	if err := r.restoreFiles(ctx, c); err != nil && r.Record.Restore.IsApplied {
 		return checkpoint.Outcome{}, false, fmt.Errorf("%w: %w", ErrUnpublished, err)
 	} else if err != nil {
 		return checkpoint.Outcome{}, !errors.Is(err, restore.ErrInterrupted), err
 	}
+	r.Layer.SetRestoring(false) // The checkpoint may have to wait for the store.
 	r.Mount.WatchDatabases(intent.To.Checkpoint)
 	if intent.HasReplays() {
 		return head, false, nil
 	}
 	failpoint.Reach("restore-before-checkpoint")
-	options := SaveOptions{RequestID: intent.RequestID, Message: intent.Message, Reference: intent.To.Checkpoint}
+	options := SaveOptions{RequestID: requestID, Message: intent.Message, Reference: intent.To.Checkpoint}
 	result, err = r.Mount.Save(ctx, c, options)
 	if err != nil {
 		return result, false, fmt.Errorf("%w: %w", ErrUnpublished, err)

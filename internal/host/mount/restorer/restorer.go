@@ -13,13 +13,14 @@
 // While an intent exists, nothing but its own checkpoint is published: PrepareSave precedes every other save. So a head
 // that differs from the intent's From proves that step 5 is done, and Finish can repeat steps 4 to 6 after any crash.
 //
-// A Restorer has no lock. Each method needs the mount's operation lock.
+// A Restorer has no lock. Each method but AddPendingWarning needs the mount's operation lock.
 package restorer
 
 import (
 	"context"
 	"log/slog"
 	"os"
+	"sync/atomic"
 
 	"github.com/nuvola-labs/tine/api/controlv1"
 	"github.com/nuvola-labs/tine/internal/format/tree"
@@ -83,6 +84,8 @@ type Layer interface {
 	HasUpperEntry(path string) (bool, error)
 	IsMounted() bool
 	IsLimitedByQuota() bool
+	// SetRestoring keeps the files that a restore has staged or replaced from making the mount read-only.
+	SetRestoring(isRestoring bool)
 }
 
 // Config holds what a Restorer uses.
@@ -112,6 +115,8 @@ type Restorer struct {
 	// isRetentionReleased is true once releaseRetainedHead has succeeded for Record.EndedRestore.
 	isRetentionReleased bool
 	rootTimeRepair      restore.RootTimeRepair
+	// lastFailure is the latest error of Finish that the present intent has outlasted, or nil.
+	lastFailure atomic.Pointer[error]
 }
 
 // New returns a Restorer that continues from config.Record.
@@ -120,6 +125,14 @@ func New(config Config) *Restorer { return &Restorer{Config: config} }
 // IsPending reports whether the mount has the intent of c's request id.
 func (r *Restorer) IsPending(c *call.Call) bool {
 	return r.Record.Restore != nil && r.Record.Restore.RequestID == c.RequestID
+}
+
+// AddPendingWarning tells c why an interrupted operation keeps the mount from being saved, if one does.
+func (r *Restorer) AddPendingWarning(c *call.Call) {
+	if failure := r.lastFailure.Load(); failure != nil {
+		c.AddWarnings("checkpoints wait for an interrupted restore, which the daemon repeats; `tine rescue` saves " +
+			"the mount as another workspace. The last try failed: " + (*failure).Error())
+	}
 }
 
 // PrepareSave finishes an interrupted operation, and what an ended one has left. After an error no save may follow.
