@@ -7,6 +7,7 @@ import (
 	"encoding/binary"
 	"fmt"
 	"strings"
+	"time"
 
 	"github.com/nuvola-labs/tine/internal/base/errcode"
 )
@@ -29,6 +30,14 @@ func NewID(workspace, epoch, attempt uint64) ID {
 			return id
 		}
 	}
+}
+
+// NewProbeID returns the ID of an object that only tests the store. No workspace has the id 0.
+func NewProbeID(createdAt time.Time) ID { return NewID(0, 0, uint64(max(createdAt.Unix(), 0))) }
+
+// GetProbeTime returns the argument of NewProbeID, to the second.
+func (id ID) GetProbeTime() (createdAt time.Time, isProbe bool) {
+	return time.Unix(int64(id.Attempt), 0), id.Workspace == 0
 }
 
 // GetKeyPrefix returns the prefix of the store keys of all packs of a cluster.

@@ -23,7 +23,7 @@ func TestStoreThatFailsEveryGetUsesNoKeyNumber(t *testing.T) {
 		switch {
 		case operation == store.OperationGet:
 			return errcode.Unavailable
-		case operation == store.OperationPut && strings.Contains(key, "/0-0-0-"):
+		case operation == store.OperationPut && strings.Contains(key, "/0-0-"):
 			probeCount.Add(1)
 		case operation == store.OperationPut:
 			flushCount.Add(1)

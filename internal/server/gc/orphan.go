@@ -20,6 +20,7 @@ const (
 	// listedKeysPerOperation counts a listed key against the rate.
 	listedKeysPerOperation = 10
 	minAbortedUploadAge    = time.Minute
+	minDeletedProbeAge     = 10 * time.Minute
 )
 
 // collectOrphans deletes the packs of failed attempts. The listing only proposes candidates; the catalog decides.
@@ -114,7 +115,7 @@ func (c *cycle) deleteOrphans(ctx context.Context, objects []store.Object) error
 		reader := v.newReader()
 		for _, object := range objects {
 			id, number, err := pack.ParseNumberedKey(c.config.ClusterID, object.Key)
-			if err != nil {
+			if err != nil || c.isProbeInUse(id) {
 				continue
 			}
 			isDeferred, _ := reader.IsDeferred(id) // The error stays in reader.
@@ -135,6 +136,12 @@ func (c *cycle) deleteOrphans(ctx context.Context, objects []store.Object) error
 	deletedCount, err := c.deleteDeadPacks(ctx, orphans)
 	c.totals.OrphanPackCount += deletedCount
 	return err
+}
+
+// isProbeInUse reports whether a scheduled cycle must leave id to the server that is reading it back.
+func (c *cycle) isProbeInUse(id pack.ID) bool {
+	createdAt, isProbe := id.GetProbeTime()
+	return isProbe && c.interval != 0 && time.Since(createdAt).Abs() < minDeletedProbeAge
 }
 
 // abortUploads frees the incomplete uploads that can no longer be published or recorded.

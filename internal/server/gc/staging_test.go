@@ -111,7 +111,7 @@ func TestStoreThatFailsMostPutsDoesNotUseUpTheKeyNumbers(t *testing.T) {
 		switch {
 		case operation != store.OperationPut || !strings.HasPrefix(key, pack.GetKeyPrefix(f.cluster.ClusterID)):
 			return proceed()
-		case !strings.Contains(key, "/0-0-0-"):
+		case !strings.Contains(key, "/0-0-"):
 			flushCount.Add(1)
 		case probeCount.Add(1)%3 != 0:
 			return proceed()

@@ -35,7 +35,7 @@ func (m *Manager) putAndConfirm(ctx context.Context, key string, data []byte) er
 
 // putProbe writes and deletes an object of size.
 func (m *Manager) putProbe(ctx context.Context, size int, put putFunc) error {
-	key := pack.NewID(0, 0, 0).Key(m.config.ClusterID)
+	key := pack.NewProbeID(time.Now()).Key(m.config.ClusterID)
 	data := make([]byte, size)
 	_, _ = rand.Read(data) // It never fails. A store that deduplicates would write no block for known data.
 	if err := put(ctx, key, data); err != nil {
@@ -43,6 +43,6 @@ func (m *Manager) putProbe(ctx context.Context, size int, put putFunc) error {
 	}
 	ctx, cancel := context.WithTimeout(ctx, probeValidity)
 	defer cancel()
-	_ = m.config.Store.Delete(ctx, []string{key}) // No workspace has the id 0, so the collector deletes what remains.
+	_ = m.config.Store.Delete(ctx, []string{key}) // The collector deletes what remains.
 	return nil
 }
