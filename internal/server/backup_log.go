@@ -117,7 +117,7 @@ func (s *server) flushLogForDeletion(ctx context.Context) error {
 	return fmt.Errorf("%w, which is the backup of the catalog's last changes: %w", gc.ErrDeletionUnrecorded, err)
 }
 
-func (s *server) discardLog(ctx context.Context) error { return s.shipper.Discard(ctx) }
+func (s *server) closeDeletedLog(ctx context.Context) error { return s.shipper.CloseDeletedLog(ctx) }
 
 // describeBackups returns nil if this server ships no log.
 func (s *server) describeBackups(ctx context.Context) *controlv1.BackupStatus {

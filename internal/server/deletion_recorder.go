@@ -52,9 +52,9 @@ type deletionRecorder struct {
 type earlierStates interface {
 	// waitForMembers returns nil once every member has the leader's whole log.
 	waitForMembers(context.Context) error
-	// flushLogForDeletion precedes a recorded deletion, and discardLog one that has no record.
+	// flushLogForDeletion precedes a recorded deletion, and closeDeletedLog one that has no record.
 	flushLogForDeletion(context.Context) error
-	discardLog(context.Context) error
+	closeDeletedLog(context.Context) error
 }
 
 func newDeletionRecorder(
@@ -156,8 +156,9 @@ func (r *deletionRecorder) deleteUnrecorded(ctx context.Context, keys []string, 
 		return fmt.Errorf("%w, which a recovery from a server that lags would need: %s: %w",
 			gc.ErrDeletionUnrecorded, err.Error(), recordErr)
 	}
-	if err := r.states.discardLog(ctx); err != nil {
-		return fmt.Errorf("%w, which a restore of the backups' log would need: %w", gc.ErrDeletionUnrecorded, err)
+	if err := r.states.closeDeletedLog(ctx); err != nil {
+		return fmt.Errorf("%w, which a restore of the backups' log would need: %s: %w",
+			gc.ErrDeletionUnrecorded, err.Error(), recordErr)
 	}
 	r.logger.Warn("the store accepts no write, so packs are deleted without a record", "error", recordErr)
 	return r.Store.Delete(ctx, keys)

@@ -4,7 +4,7 @@ This bug is open. It is what [the records of deletions](late-delete-after-restor
 
 **How it shows.** All of these must hold:
 
-1. The store accepts no write, even without its reserve, so the collector sends a DELETE with no record.
+1. The store accepts no write, even without its reserve, and an operator has deleted the backups' log, so the collector sends a DELETE with no record.
 2. An operator runs `cluster recover` on a copy of a server's disk that is newer than the newest backup, and still needs those packs.
 3. The DELETE is delayed until the recovered catalog's audit has passed them.
 

@@ -195,16 +195,20 @@ func (s *Shipper) closeLog(ctx context.Context, cleanUp func() error) error {
 	return cleanUp()
 }
 
-// Discard deletes the manifests of all bases. A restore then gets no further than the newest backup, until the log has
-// started again.
-func (s *Shipper) Discard(ctx context.Context) error {
-	bases := s.config.GetRepository().GetBases()
-	return s.closeLog(ctx, func() error {
-		names, err := bases.ListNames(store.WithConfirmedListing(ctx))
+// CloseDeletedLog returns nil once no restore can reach the end of a log, until the log has started again. It fails
+// while the store has a base: that may be the only copy of the catalog, so only an operator deletes it.
+func (s *Shipper) CloseDeletedLog(ctx context.Context) error {
+	repository := s.config.GetRepository()
+	checkNoBase := func() error {
+		names, err := repository.GetBases().ListNames(store.WithConfirmedListing(ctx))
 		if len(names) == 0 {
 			return err
 		}
-		s.config.Logger.Warn("the store accepts no write, so changes after the newest backup can no longer be restored")
-		return bases.deleteManifests(ctx, names)
-	})
+		return errcode.FailedPrecondition.Errorf("if the store is full and cannot grow, delete %s/backups/log/ by "+
+			"hand, which leaves a restore only the newest full backup, and run `tine gc`", repository.ClusterID)
+	}
+	if err := checkNoBase(); err != nil {
+		return err
+	}
+	return s.closeLog(ctx, checkNoBase) // A base may have been written meanwhile.
 }

@@ -23,7 +23,7 @@
 //     starts a new log with a new base, so neither commits nor truncation ever wait for the store.
 //  4. The end of the log has its packs. A DELETE of packs follows Shipper.Flush, so the end has the commands that made
 //     them garbage. The exception is a store that rejects the segments, and the audit of a restore covers that.
-//     Before a DELETE that has no record either, Shipper.Discard makes the end unreachable.
+//     A DELETE that has no record either waits until an operator has deleted the log.
 //  5. PruneLog keeps the parts and segments that any manifest needs.
 //
 // The end of the log may show packs as staged that the store never got. A restored catalog rolls their workspaces back,

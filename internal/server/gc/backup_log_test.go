@@ -99,8 +99,23 @@ func TestStoreThatIsTooFullForTheLogIsCollectedAndTheAuditSaysSo(t *testing.T) {
 	require.Equal(t, []string{"main@1"}, f.waitForAudit().GetCorruptCheckpoints())
 }
 
-func TestUnrecordedDeletionMakesTheEndOfTheLogUnreachable(t *testing.T) {
+func TestStoreThatAcceptsNoWriteKeepsTheLogAndItsPacks(t *testing.T) {
+	for name, putErr := range map[string]error{"full": errcode.NoSpace, "throttled": errcode.Unavailable} {
+		t.Run(name, func(t *testing.T) {
+			f := trimShippedHead(t, "", putErr)
+			_, err := f.host.Collect(t.Context(), &controlv1.CollectRequest{})
+			require.ErrorContains(t, err, "/backups/log/ by hand")
+			f.cluster.Stop(0)
+			f.interceptor.Store(nil)
+			f.requireRestoredHead("main", generateContents(1, 20, 500))
+		})
+	}
+}
+
+func TestStoreThatAcceptsNoWriteIsCollectedOnceItsLogIsDeleted(t *testing.T) {
 	f := trimShippedHead(t, "", errcode.Unavailable)
+	logKeys, _ := f.listObjects(f.cluster.ClusterID + "/backups/log/")
+	require.NoError(t, f.store.Delete(t.Context(), logKeys))
 	require.NotZero(t, f.collect().GetDeletedPackCount())
 	_, err := f.getBackups().PlanReplay(t.Context(), "")
 	require.ErrorIs(t, err, errcode.NotFound)
