@@ -49,7 +49,7 @@ type Checkpoint struct {
 	// is shown there. Checkpoint 0 of a fork has that of its origin. An import has one only if a file mentions it.
 	MountPath *string `protobuf:"bytes,15,opt,name=mount_path,json=mountPath,proto3,oneof" json:"mount_path,omitempty"`
 	// Present if the checkpoint is durable on the servers, and not known to be wholly in the object store.
-	// A fork, mount or restore of it waits for that.
+	// A fork, mount or restore of it with no_staging waits for that.
 	Staged *bool `protobuf:"varint,16,opt,name=staged,proto3,oneof" json:"staged,omitempty"`
 	// As in CreateCheckpointRequest. A fork does not inherit them.
 	Labels        map[string]string `protobuf:"bytes,17,rep,name=labels,proto3" json:"labels,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`

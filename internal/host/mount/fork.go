@@ -52,7 +52,7 @@ func (g *Manager) tryFork(
 	if err != nil {
 		return Info{}, err
 	}
-	fork.CopiesStaged = true
+	fork.CopiesStaged = !message.GetMountOptions().GetNoStaging()
 	if message.GetNoMount() {
 		return g.forkWithoutMount(ctx, c, fork, message.GetPath())
 	}
@@ -143,7 +143,7 @@ func (g *Manager) MountWorkspace(
 		return existingWorkspace, taken.Acquire(ctx, &controlv1.AcquireRequest{
 			RequestId: message.GetRequestId(), Name: message.GetRef(), Force: message.GetForce(),
 			Purpose: controlv1.Purpose_PURPOSE_MOUNT, Options: &controlv1.WorkspaceOptions{MountSettings: settings},
-			CopiesStaged: true,
+			CopiesStaged: !options.GetNoStaging(),
 		})
 	}
 	if err := g.endEarlierTries(ctx, c); err != nil {

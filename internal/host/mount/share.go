@@ -65,6 +65,9 @@ func (r *recentUploads) listReferences(m *Mount, contentBytes int64) []*controlv
 	defer r.mutex.Unlock()
 	var references []*controlv1.Checkpoint
 	for _, upload := range r.uploads {
+		if m.record.NoStaging && upload.checkpoint.GetIncomplete() {
+			continue // A checkpoint that shares a staged pack is staged too.
+		}
 		if upload.owner == getUploadOwner(m.record) &&
 			upload.checkpoint.GetWorkspaceId() != m.record.Base.GetWorkspaceId() &&
 			len(references) < maxSharedSourceCount {

@@ -68,7 +68,7 @@ func (r *Restorer) pinRestoreTarget(
 	ctx context.Context, c *call.Call, ref string,
 ) (target *controlv1.Checkpoint, err error) {
 	request := &controlv1.PinRequest{
-		Ref: ref, RestoreStep: controlv1.RestoreStep_RESTORE_STEP_BEGIN, CopiesStaged: true,
+		Ref: ref, RestoreStep: controlv1.RestoreStep_RESTORE_STEP_BEGIN, CopiesStaged: !r.Record.NoStaging,
 	}
 	err = r.Catalog.RetryUntilStored(ctx, c, ref, func() (err error) {
 		target, err = call.Control(ctx, c, r.Lease.PinRestoreTarget, request)

@@ -32,7 +32,7 @@ class Checkpoint:
     """
     staged: bool | None = None
     """Present if the checkpoint is durable on the servers, and not known to be wholly in the object store.
-    A fork, mount or restore of it waits for that.
+    A fork, mount or restore of it with no_staging waits for that.
     """
     labels: dict[str, str] = field(default_factory=dict)
     """As in CreateCheckpointRequest. A fork does not inherit them.

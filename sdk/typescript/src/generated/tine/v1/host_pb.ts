@@ -88,7 +88,7 @@ export type Checkpoint = Message<"tine.v1.Checkpoint"> & {
 
   /**
    * Present if the checkpoint is durable on the servers, and not known to be wholly in the object store.
-   * A fork, mount or restore of it waits for that.
+   * A fork, mount or restore of it with no_staging waits for that.
    *
    * @generated from field: optional bool staged = 16;
    */
