@@ -171,8 +171,10 @@ type Checkpoint struct {
 	Labels map[string]string `protobuf:"bytes,90,rep,name=labels,proto3" json:"labels,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
 	// ConfirmLease has returned this autosave as the result of a request id, so no policy thins it.
 	IsConfirmedAutosave bool `protobuf:"varint,91,opt,name=is_confirmed_autosave,json=isConfirmedAutosave,proto3" json:"is_confirmed_autosave,omitempty"`
-	unknownFields       protoimpl.UnknownFields
-	sizeCache           protoimpl.SizeCache
+	// Set if the checkpoint only repeats the snapshot of another workspace, as a fork's first one does.
+	Author        *SnapshotAuthor `protobuf:"bytes,92,opt,name=author,proto3" json:"author,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Checkpoint) Reset() {
@@ -338,6 +340,86 @@ func (x *Checkpoint) GetIsConfirmedAutosave() bool {
 	return false
 }
 
+func (x *Checkpoint) GetAuthor() *SnapshotAuthor {
+	if x != nil {
+		return x.Author
+	}
+	return nil
+}
+
+// SnapshotAuthor is the workspace that first saved a snapshot. A fork by digest inherits from it, and not from the
+// workspace that retains the snapshot.
+type SnapshotAuthor struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Both are absent if the workspace was deleted, or if the caller's token may not read it.
+	WorkspaceId uint64 `protobuf:"varint,1,opt,name=workspace_id,json=workspaceId,proto3" json:"workspace_id,omitempty"`
+	Workspace   string `protobuf:"bytes,2,opt,name=workspace,proto3" json:"workspace,omitempty"`
+	// The patterns that a fork of the workspace inherited when this message was made.
+	ExcludePatterns []string `protobuf:"bytes,3,rep,name=exclude_patterns,json=excludePatterns,proto3" json:"exclude_patterns,omitempty"`
+	// The mount_path of its checkpoint.
+	MountPath     string `protobuf:"bytes,4,opt,name=mount_path,json=mountPath,proto3" json:"mount_path,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SnapshotAuthor) Reset() {
+	*x = SnapshotAuthor{}
+	mi := &file_tine_control_v1_types_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SnapshotAuthor) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SnapshotAuthor) ProtoMessage() {}
+
+func (x *SnapshotAuthor) ProtoReflect() protoreflect.Message {
+	mi := &file_tine_control_v1_types_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SnapshotAuthor.ProtoReflect.Descriptor instead.
+func (*SnapshotAuthor) Descriptor() ([]byte, []int) {
+	return file_tine_control_v1_types_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *SnapshotAuthor) GetWorkspaceId() uint64 {
+	if x != nil {
+		return x.WorkspaceId
+	}
+	return 0
+}
+
+func (x *SnapshotAuthor) GetWorkspace() string {
+	if x != nil {
+		return x.Workspace
+	}
+	return ""
+}
+
+func (x *SnapshotAuthor) GetExcludePatterns() []string {
+	if x != nil {
+		return x.ExcludePatterns
+	}
+	return nil
+}
+
+func (x *SnapshotAuthor) GetMountPath() string {
+	if x != nil {
+		return x.MountPath
+	}
+	return ""
+}
+
 // WorkspaceOptions are stored with a workspace. A fork inherits exclude_patterns and nothing else.
 type WorkspaceOptions struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
@@ -357,7 +439,7 @@ type WorkspaceOptions struct {
 
 func (x *WorkspaceOptions) Reset() {
 	*x = WorkspaceOptions{}
-	mi := &file_tine_control_v1_types_proto_msgTypes[2]
+	mi := &file_tine_control_v1_types_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -369,7 +451,7 @@ func (x *WorkspaceOptions) String() string {
 func (*WorkspaceOptions) ProtoMessage() {}
 
 func (x *WorkspaceOptions) ProtoReflect() protoreflect.Message {
-	mi := &file_tine_control_v1_types_proto_msgTypes[2]
+	mi := &file_tine_control_v1_types_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -382,7 +464,7 @@ func (x *WorkspaceOptions) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WorkspaceOptions.ProtoReflect.Descriptor instead.
 func (*WorkspaceOptions) Descriptor() ([]byte, []int) {
-	return file_tine_control_v1_types_proto_rawDescGZIP(), []int{2}
+	return file_tine_control_v1_types_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *WorkspaceOptions) GetLabels() map[string]string {
@@ -445,7 +527,7 @@ type MountSettings struct {
 
 func (x *MountSettings) Reset() {
 	*x = MountSettings{}
-	mi := &file_tine_control_v1_types_proto_msgTypes[3]
+	mi := &file_tine_control_v1_types_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -457,7 +539,7 @@ func (x *MountSettings) String() string {
 func (*MountSettings) ProtoMessage() {}
 
 func (x *MountSettings) ProtoReflect() protoreflect.Message {
-	mi := &file_tine_control_v1_types_proto_msgTypes[3]
+	mi := &file_tine_control_v1_types_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -470,7 +552,7 @@ func (x *MountSettings) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MountSettings.ProtoReflect.Descriptor instead.
 func (*MountSettings) Descriptor() ([]byte, []int) {
-	return file_tine_control_v1_types_proto_rawDescGZIP(), []int{3}
+	return file_tine_control_v1_types_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *MountSettings) GetOwner() *MountOwner {
@@ -534,7 +616,7 @@ type MountOwner struct {
 
 func (x *MountOwner) Reset() {
 	*x = MountOwner{}
-	mi := &file_tine_control_v1_types_proto_msgTypes[4]
+	mi := &file_tine_control_v1_types_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -546,7 +628,7 @@ func (x *MountOwner) String() string {
 func (*MountOwner) ProtoMessage() {}
 
 func (x *MountOwner) ProtoReflect() protoreflect.Message {
-	mi := &file_tine_control_v1_types_proto_msgTypes[4]
+	mi := &file_tine_control_v1_types_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -559,7 +641,7 @@ func (x *MountOwner) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MountOwner.ProtoReflect.Descriptor instead.
 func (*MountOwner) Descriptor() ([]byte, []int) {
-	return file_tine_control_v1_types_proto_rawDescGZIP(), []int{4}
+	return file_tine_control_v1_types_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *MountOwner) GetUid() uint32 {
@@ -607,7 +689,7 @@ type Workspace struct {
 
 func (x *Workspace) Reset() {
 	*x = Workspace{}
-	mi := &file_tine_control_v1_types_proto_msgTypes[5]
+	mi := &file_tine_control_v1_types_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -619,7 +701,7 @@ func (x *Workspace) String() string {
 func (*Workspace) ProtoMessage() {}
 
 func (x *Workspace) ProtoReflect() protoreflect.Message {
-	mi := &file_tine_control_v1_types_proto_msgTypes[5]
+	mi := &file_tine_control_v1_types_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -632,7 +714,7 @@ func (x *Workspace) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Workspace.ProtoReflect.Descriptor instead.
 func (*Workspace) Descriptor() ([]byte, []int) {
-	return file_tine_control_v1_types_proto_rawDescGZIP(), []int{5}
+	return file_tine_control_v1_types_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Workspace) GetId() uint64 {
@@ -727,7 +809,7 @@ type Restore struct {
 
 func (x *Restore) Reset() {
 	*x = Restore{}
-	mi := &file_tine_control_v1_types_proto_msgTypes[6]
+	mi := &file_tine_control_v1_types_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -739,7 +821,7 @@ func (x *Restore) String() string {
 func (*Restore) ProtoMessage() {}
 
 func (x *Restore) ProtoReflect() protoreflect.Message {
-	mi := &file_tine_control_v1_types_proto_msgTypes[6]
+	mi := &file_tine_control_v1_types_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -752,7 +834,7 @@ func (x *Restore) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Restore.ProtoReflect.Descriptor instead.
 func (*Restore) Descriptor() ([]byte, []int) {
-	return file_tine_control_v1_types_proto_rawDescGZIP(), []int{6}
+	return file_tine_control_v1_types_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Restore) GetSequence() uint64 {
@@ -788,7 +870,7 @@ type LeaseHolder struct {
 
 func (x *LeaseHolder) Reset() {
 	*x = LeaseHolder{}
-	mi := &file_tine_control_v1_types_proto_msgTypes[7]
+	mi := &file_tine_control_v1_types_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -800,7 +882,7 @@ func (x *LeaseHolder) String() string {
 func (*LeaseHolder) ProtoMessage() {}
 
 func (x *LeaseHolder) ProtoReflect() protoreflect.Message {
-	mi := &file_tine_control_v1_types_proto_msgTypes[7]
+	mi := &file_tine_control_v1_types_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -813,7 +895,7 @@ func (x *LeaseHolder) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LeaseHolder.ProtoReflect.Descriptor instead.
 func (*LeaseHolder) Descriptor() ([]byte, []int) {
-	return file_tine_control_v1_types_proto_rawDescGZIP(), []int{7}
+	return file_tine_control_v1_types_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *LeaseHolder) GetHostId() string {
@@ -861,7 +943,7 @@ type MountIdentity struct {
 
 func (x *MountIdentity) Reset() {
 	*x = MountIdentity{}
-	mi := &file_tine_control_v1_types_proto_msgTypes[8]
+	mi := &file_tine_control_v1_types_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -873,7 +955,7 @@ func (x *MountIdentity) String() string {
 func (*MountIdentity) ProtoMessage() {}
 
 func (x *MountIdentity) ProtoReflect() protoreflect.Message {
-	mi := &file_tine_control_v1_types_proto_msgTypes[8]
+	mi := &file_tine_control_v1_types_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -886,7 +968,7 @@ func (x *MountIdentity) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MountIdentity.ProtoReflect.Descriptor instead.
 func (*MountIdentity) Descriptor() ([]byte, []int) {
-	return file_tine_control_v1_types_proto_rawDescGZIP(), []int{8}
+	return file_tine_control_v1_types_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *MountIdentity) GetHostId() string {
@@ -929,7 +1011,7 @@ type PackID struct {
 
 func (x *PackID) Reset() {
 	*x = PackID{}
-	mi := &file_tine_control_v1_types_proto_msgTypes[9]
+	mi := &file_tine_control_v1_types_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -941,7 +1023,7 @@ func (x *PackID) String() string {
 func (*PackID) ProtoMessage() {}
 
 func (x *PackID) ProtoReflect() protoreflect.Message {
-	mi := &file_tine_control_v1_types_proto_msgTypes[9]
+	mi := &file_tine_control_v1_types_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -954,7 +1036,7 @@ func (x *PackID) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PackID.ProtoReflect.Descriptor instead.
 func (*PackID) Descriptor() ([]byte, []int) {
-	return file_tine_control_v1_types_proto_rawDescGZIP(), []int{9}
+	return file_tine_control_v1_types_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *PackID) GetWorkspaceId() uint64 {
@@ -997,7 +1079,7 @@ type Pack struct {
 
 func (x *Pack) Reset() {
 	*x = Pack{}
-	mi := &file_tine_control_v1_types_proto_msgTypes[10]
+	mi := &file_tine_control_v1_types_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1009,7 +1091,7 @@ func (x *Pack) String() string {
 func (*Pack) ProtoMessage() {}
 
 func (x *Pack) ProtoReflect() protoreflect.Message {
-	mi := &file_tine_control_v1_types_proto_msgTypes[10]
+	mi := &file_tine_control_v1_types_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1022,7 +1104,7 @@ func (x *Pack) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Pack.ProtoReflect.Descriptor instead.
 func (*Pack) Descriptor() ([]byte, []int) {
-	return file_tine_control_v1_types_proto_rawDescGZIP(), []int{10}
+	return file_tine_control_v1_types_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Pack) GetId() *PackID {
@@ -1059,7 +1141,7 @@ type RewriteHint struct {
 
 func (x *RewriteHint) Reset() {
 	*x = RewriteHint{}
-	mi := &file_tine_control_v1_types_proto_msgTypes[11]
+	mi := &file_tine_control_v1_types_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1071,7 +1153,7 @@ func (x *RewriteHint) String() string {
 func (*RewriteHint) ProtoMessage() {}
 
 func (x *RewriteHint) ProtoReflect() protoreflect.Message {
-	mi := &file_tine_control_v1_types_proto_msgTypes[11]
+	mi := &file_tine_control_v1_types_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1084,7 +1166,7 @@ func (x *RewriteHint) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RewriteHint.ProtoReflect.Descriptor instead.
 func (*RewriteHint) Descriptor() ([]byte, []int) {
-	return file_tine_control_v1_types_proto_rawDescGZIP(), []int{11}
+	return file_tine_control_v1_types_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *RewriteHint) GetPacks() []*PackID {
@@ -1113,7 +1195,7 @@ type Peer struct {
 
 func (x *Peer) Reset() {
 	*x = Peer{}
-	mi := &file_tine_control_v1_types_proto_msgTypes[12]
+	mi := &file_tine_control_v1_types_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1125,7 +1207,7 @@ func (x *Peer) String() string {
 func (*Peer) ProtoMessage() {}
 
 func (x *Peer) ProtoReflect() protoreflect.Message {
-	mi := &file_tine_control_v1_types_proto_msgTypes[12]
+	mi := &file_tine_control_v1_types_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1138,7 +1220,7 @@ func (x *Peer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Peer.ProtoReflect.Descriptor instead.
 func (*Peer) Descriptor() ([]byte, []int) {
-	return file_tine_control_v1_types_proto_rawDescGZIP(), []int{12}
+	return file_tine_control_v1_types_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Peer) GetHostId() string {
@@ -1170,7 +1252,7 @@ const file_tine_control_v1_types_proto_rawDesc = "" +
 	"\fCheckpointID\x12!\n" +
 	"\fworkspace_id\x18\x01 \x01(\x04R\vworkspaceId\x12\x1a\n" +
 	"\bsequence\x18\x02 \x01(\x04R\bsequence\x12\x14\n" +
-	"\x05epoch\x18\x03 \x01(\x04R\x05epoch\"\x83\x06\n" +
+	"\x05epoch\x18\x03 \x01(\x04R\x05epoch\"\xbc\x06\n" +
 	"\n" +
 	"Checkpoint\x12!\n" +
 	"\fworkspace_id\x18\x01 \x01(\x04R\vworkspaceId\x12\x1c\n" +
@@ -1198,11 +1280,18 @@ const file_tine_control_v1_types_proto_rawDesc = "" +
 	"\x11staged_source_ids\x18\x13 \x03(\x04R\x0fstagedSourceIds\x12\x1b\n" +
 	"\tis_repair\x18\x12 \x01(\bR\bisRepair\x12?\n" +
 	"\x06labels\x18Z \x03(\v2'.tine.control.v1.Checkpoint.LabelsEntryR\x06labels\x122\n" +
-	"\x15is_confirmed_autosave\x18[ \x01(\bR\x13isConfirmedAutosave\x1a9\n" +
+	"\x15is_confirmed_autosave\x18[ \x01(\bR\x13isConfirmedAutosave\x127\n" +
+	"\x06author\x18\\ \x01(\v2\x1f.tine.control.v1.SnapshotAuthorR\x06author\x1a9\n" +
 	"\vLabelsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01B\x14\n" +
-	"\x12_previous_sequence\"\xea\x02\n" +
+	"\x12_previous_sequence\"\x9b\x01\n" +
+	"\x0eSnapshotAuthor\x12!\n" +
+	"\fworkspace_id\x18\x01 \x01(\x04R\vworkspaceId\x12\x1c\n" +
+	"\tworkspace\x18\x02 \x01(\tR\tworkspace\x12)\n" +
+	"\x10exclude_patterns\x18\x03 \x03(\tR\x0fexcludePatterns\x12\x1d\n" +
+	"\n" +
+	"mount_path\x18\x04 \x01(\tR\tmountPath\"\xea\x02\n" +
 	"\x10WorkspaceOptions\x12E\n" +
 	"\x06labels\x18\x01 \x03(\v2-.tine.control.v1.WorkspaceOptions.LabelsEntryR\x06labels\x12\x1b\n" +
 	"\tkeep_last\x18\x02 \x01(\x04R\bkeepLast\x12+\n" +
@@ -1296,50 +1385,52 @@ func file_tine_control_v1_types_proto_rawDescGZIP() []byte {
 }
 
 var file_tine_control_v1_types_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_tine_control_v1_types_proto_msgTypes = make([]protoimpl.MessageInfo, 15)
+var file_tine_control_v1_types_proto_msgTypes = make([]protoimpl.MessageInfo, 16)
 var file_tine_control_v1_types_proto_goTypes = []any{
 	(Purpose)(0),                  // 0: tine.control.v1.Purpose
 	(*CheckpointID)(nil),          // 1: tine.control.v1.CheckpointID
 	(*Checkpoint)(nil),            // 2: tine.control.v1.Checkpoint
-	(*WorkspaceOptions)(nil),      // 3: tine.control.v1.WorkspaceOptions
-	(*MountSettings)(nil),         // 4: tine.control.v1.MountSettings
-	(*MountOwner)(nil),            // 5: tine.control.v1.MountOwner
-	(*Workspace)(nil),             // 6: tine.control.v1.Workspace
-	(*Restore)(nil),               // 7: tine.control.v1.Restore
-	(*LeaseHolder)(nil),           // 8: tine.control.v1.LeaseHolder
-	(*MountIdentity)(nil),         // 9: tine.control.v1.MountIdentity
-	(*PackID)(nil),                // 10: tine.control.v1.PackID
-	(*Pack)(nil),                  // 11: tine.control.v1.Pack
-	(*RewriteHint)(nil),           // 12: tine.control.v1.RewriteHint
-	(*Peer)(nil),                  // 13: tine.control.v1.Peer
-	nil,                           // 14: tine.control.v1.Checkpoint.LabelsEntry
-	nil,                           // 15: tine.control.v1.WorkspaceOptions.LabelsEntry
-	(*timestamppb.Timestamp)(nil), // 16: google.protobuf.Timestamp
-	(*durationpb.Duration)(nil),   // 17: google.protobuf.Duration
+	(*SnapshotAuthor)(nil),        // 3: tine.control.v1.SnapshotAuthor
+	(*WorkspaceOptions)(nil),      // 4: tine.control.v1.WorkspaceOptions
+	(*MountSettings)(nil),         // 5: tine.control.v1.MountSettings
+	(*MountOwner)(nil),            // 6: tine.control.v1.MountOwner
+	(*Workspace)(nil),             // 7: tine.control.v1.Workspace
+	(*Restore)(nil),               // 8: tine.control.v1.Restore
+	(*LeaseHolder)(nil),           // 9: tine.control.v1.LeaseHolder
+	(*MountIdentity)(nil),         // 10: tine.control.v1.MountIdentity
+	(*PackID)(nil),                // 11: tine.control.v1.PackID
+	(*Pack)(nil),                  // 12: tine.control.v1.Pack
+	(*RewriteHint)(nil),           // 13: tine.control.v1.RewriteHint
+	(*Peer)(nil),                  // 14: tine.control.v1.Peer
+	nil,                           // 15: tine.control.v1.Checkpoint.LabelsEntry
+	nil,                           // 16: tine.control.v1.WorkspaceOptions.LabelsEntry
+	(*timestamppb.Timestamp)(nil), // 17: google.protobuf.Timestamp
+	(*durationpb.Duration)(nil),   // 18: google.protobuf.Duration
 }
 var file_tine_control_v1_types_proto_depIdxs = []int32{
-	16, // 0: tine.control.v1.Checkpoint.created_at:type_name -> google.protobuf.Timestamp
-	14, // 1: tine.control.v1.Checkpoint.labels:type_name -> tine.control.v1.Checkpoint.LabelsEntry
-	15, // 2: tine.control.v1.WorkspaceOptions.labels:type_name -> tine.control.v1.WorkspaceOptions.LabelsEntry
-	17, // 3: tine.control.v1.WorkspaceOptions.ttl:type_name -> google.protobuf.Duration
-	4,  // 4: tine.control.v1.WorkspaceOptions.mount_settings:type_name -> tine.control.v1.MountSettings
-	5,  // 5: tine.control.v1.MountSettings.owner:type_name -> tine.control.v1.MountOwner
-	17, // 6: tine.control.v1.MountSettings.autosave:type_name -> google.protobuf.Duration
-	2,  // 7: tine.control.v1.Workspace.head:type_name -> tine.control.v1.Checkpoint
-	3,  // 8: tine.control.v1.Workspace.options:type_name -> tine.control.v1.WorkspaceOptions
-	16, // 9: tine.control.v1.Workspace.created_at:type_name -> google.protobuf.Timestamp
-	16, // 10: tine.control.v1.Workspace.updated_at:type_name -> google.protobuf.Timestamp
-	8,  // 11: tine.control.v1.Workspace.holder:type_name -> tine.control.v1.LeaseHolder
-	7,  // 12: tine.control.v1.Workspace.restores:type_name -> tine.control.v1.Restore
-	16, // 13: tine.control.v1.Restore.start_time:type_name -> google.protobuf.Timestamp
-	0,  // 14: tine.control.v1.LeaseHolder.purpose:type_name -> tine.control.v1.Purpose
-	10, // 15: tine.control.v1.Pack.id:type_name -> tine.control.v1.PackID
-	10, // 16: tine.control.v1.RewriteHint.packs:type_name -> tine.control.v1.PackID
-	17, // [17:17] is the sub-list for method output_type
-	17, // [17:17] is the sub-list for method input_type
-	17, // [17:17] is the sub-list for extension type_name
-	17, // [17:17] is the sub-list for extension extendee
-	0,  // [0:17] is the sub-list for field type_name
+	17, // 0: tine.control.v1.Checkpoint.created_at:type_name -> google.protobuf.Timestamp
+	15, // 1: tine.control.v1.Checkpoint.labels:type_name -> tine.control.v1.Checkpoint.LabelsEntry
+	3,  // 2: tine.control.v1.Checkpoint.author:type_name -> tine.control.v1.SnapshotAuthor
+	16, // 3: tine.control.v1.WorkspaceOptions.labels:type_name -> tine.control.v1.WorkspaceOptions.LabelsEntry
+	18, // 4: tine.control.v1.WorkspaceOptions.ttl:type_name -> google.protobuf.Duration
+	5,  // 5: tine.control.v1.WorkspaceOptions.mount_settings:type_name -> tine.control.v1.MountSettings
+	6,  // 6: tine.control.v1.MountSettings.owner:type_name -> tine.control.v1.MountOwner
+	18, // 7: tine.control.v1.MountSettings.autosave:type_name -> google.protobuf.Duration
+	2,  // 8: tine.control.v1.Workspace.head:type_name -> tine.control.v1.Checkpoint
+	4,  // 9: tine.control.v1.Workspace.options:type_name -> tine.control.v1.WorkspaceOptions
+	17, // 10: tine.control.v1.Workspace.created_at:type_name -> google.protobuf.Timestamp
+	17, // 11: tine.control.v1.Workspace.updated_at:type_name -> google.protobuf.Timestamp
+	9,  // 12: tine.control.v1.Workspace.holder:type_name -> tine.control.v1.LeaseHolder
+	8,  // 13: tine.control.v1.Workspace.restores:type_name -> tine.control.v1.Restore
+	17, // 14: tine.control.v1.Restore.start_time:type_name -> google.protobuf.Timestamp
+	0,  // 15: tine.control.v1.LeaseHolder.purpose:type_name -> tine.control.v1.Purpose
+	11, // 16: tine.control.v1.Pack.id:type_name -> tine.control.v1.PackID
+	11, // 17: tine.control.v1.RewriteHint.packs:type_name -> tine.control.v1.PackID
+	18, // [18:18] is the sub-list for method output_type
+	18, // [18:18] is the sub-list for method input_type
+	18, // [18:18] is the sub-list for extension type_name
+	18, // [18:18] is the sub-list for extension extendee
+	0,  // [0:18] is the sub-list for field type_name
 }
 
 func init() { file_tine_control_v1_types_proto_init() }
@@ -1348,15 +1439,15 @@ func file_tine_control_v1_types_proto_init() {
 		return
 	}
 	file_tine_control_v1_types_proto_msgTypes[1].OneofWrappers = []any{}
-	file_tine_control_v1_types_proto_msgTypes[5].OneofWrappers = []any{}
-	file_tine_control_v1_types_proto_msgTypes[10].OneofWrappers = []any{}
+	file_tine_control_v1_types_proto_msgTypes[6].OneofWrappers = []any{}
+	file_tine_control_v1_types_proto_msgTypes[11].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_tine_control_v1_types_proto_rawDesc), len(file_tine_control_v1_types_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   15,
+			NumMessages:   16,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -68,9 +68,11 @@ func (x *ResolveRequest) GetRef() string {
 }
 
 type ResolveResponse struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Checkpoint    *Checkpoint            `protobuf:"bytes,1,opt,name=checkpoint,proto3" json:"checkpoint,omitempty"`
-	Workspace     *Workspace             `protobuf:"bytes,2,opt,name=workspace,proto3" json:"workspace,omitempty"`
+	state      protoimpl.MessageState `protogen:"open.v1"`
+	Checkpoint *Checkpoint            `protobuf:"bytes,1,opt,name=checkpoint,proto3" json:"checkpoint,omitempty"`
+	Workspace  *Workspace             `protobuf:"bytes,2,opt,name=workspace,proto3" json:"workspace,omitempty"`
+	// Set if the ref is a digest.
+	Author        *SnapshotAuthor `protobuf:"bytes,3,opt,name=author,proto3" json:"author,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -115,6 +117,13 @@ func (x *ResolveResponse) GetCheckpoint() *Checkpoint {
 func (x *ResolveResponse) GetWorkspace() *Workspace {
 	if x != nil {
 		return x.Workspace
+	}
+	return nil
+}
+
+func (x *ResolveResponse) GetAuthor() *SnapshotAuthor {
+	if x != nil {
+		return x.Author
 	}
 	return nil
 }
@@ -922,12 +931,13 @@ const file_tine_control_v1_workspace_proto_rawDesc = "" +
 	"\n" +
 	"\x1ftine/control/v1/workspace.proto\x12\x0ftine.control.v1\x1a\x1egoogle/protobuf/duration.proto\x1a\x1btine/control/v1/types.proto\"\"\n" +
 	"\x0eResolveRequest\x12\x10\n" +
-	"\x03ref\x18\x01 \x01(\tR\x03ref\"\x88\x01\n" +
+	"\x03ref\x18\x01 \x01(\tR\x03ref\"\xc1\x01\n" +
 	"\x0fResolveResponse\x12;\n" +
 	"\n" +
 	"checkpoint\x18\x01 \x01(\v2\x1b.tine.control.v1.CheckpointR\n" +
 	"checkpoint\x128\n" +
-	"\tworkspace\x18\x02 \x01(\v2\x1a.tine.control.v1.WorkspaceR\tworkspace\"\x84\x01\n" +
+	"\tworkspace\x18\x02 \x01(\v2\x1a.tine.control.v1.WorkspaceR\tworkspace\x127\n" +
+	"\x06author\x18\x03 \x01(\v2\x1f.tine.control.v1.SnapshotAuthorR\x06author\"\x84\x01\n" +
 	"\x16ListCheckpointsRequest\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1b\n" +
 	"\tpage_size\x18\x02 \x01(\rR\bpageSize\x12\x1d\n" +
@@ -1032,25 +1042,27 @@ var file_tine_control_v1_workspace_proto_goTypes = []any{
 	nil,                             // 15: tine.control.v1.SetOptionsRequest.SetLabelsEntry
 	(*Checkpoint)(nil),              // 16: tine.control.v1.Checkpoint
 	(*Workspace)(nil),               // 17: tine.control.v1.Workspace
-	(*durationpb.Duration)(nil),     // 18: google.protobuf.Duration
+	(*SnapshotAuthor)(nil),          // 18: tine.control.v1.SnapshotAuthor
+	(*durationpb.Duration)(nil),     // 19: google.protobuf.Duration
 }
 var file_tine_control_v1_workspace_proto_depIdxs = []int32{
 	16, // 0: tine.control.v1.ResolveResponse.checkpoint:type_name -> tine.control.v1.Checkpoint
 	17, // 1: tine.control.v1.ResolveResponse.workspace:type_name -> tine.control.v1.Workspace
-	16, // 2: tine.control.v1.ListCheckpointsResponse.checkpoints:type_name -> tine.control.v1.Checkpoint
-	18, // 3: tine.control.v1.WorkspaceFilter.older_than:type_name -> google.protobuf.Duration
-	4,  // 4: tine.control.v1.ListWorkspacesRequest.filter:type_name -> tine.control.v1.WorkspaceFilter
-	17, // 5: tine.control.v1.ListWorkspacesResponse.workspaces:type_name -> tine.control.v1.Workspace
-	16, // 6: tine.control.v1.ListRetainedResponse.checkpoints:type_name -> tine.control.v1.Checkpoint
-	4,  // 7: tine.control.v1.DeleteMatchingRequest.filter:type_name -> tine.control.v1.WorkspaceFilter
-	15, // 8: tine.control.v1.SetOptionsRequest.set_labels:type_name -> tine.control.v1.SetOptionsRequest.SetLabelsEntry
-	18, // 9: tine.control.v1.SetOptionsRequest.ttl:type_name -> google.protobuf.Duration
-	17, // 10: tine.control.v1.SetOptionsResponse.workspace:type_name -> tine.control.v1.Workspace
-	11, // [11:11] is the sub-list for method output_type
-	11, // [11:11] is the sub-list for method input_type
-	11, // [11:11] is the sub-list for extension type_name
-	11, // [11:11] is the sub-list for extension extendee
-	0,  // [0:11] is the sub-list for field type_name
+	18, // 2: tine.control.v1.ResolveResponse.author:type_name -> tine.control.v1.SnapshotAuthor
+	16, // 3: tine.control.v1.ListCheckpointsResponse.checkpoints:type_name -> tine.control.v1.Checkpoint
+	19, // 4: tine.control.v1.WorkspaceFilter.older_than:type_name -> google.protobuf.Duration
+	4,  // 5: tine.control.v1.ListWorkspacesRequest.filter:type_name -> tine.control.v1.WorkspaceFilter
+	17, // 6: tine.control.v1.ListWorkspacesResponse.workspaces:type_name -> tine.control.v1.Workspace
+	16, // 7: tine.control.v1.ListRetainedResponse.checkpoints:type_name -> tine.control.v1.Checkpoint
+	4,  // 8: tine.control.v1.DeleteMatchingRequest.filter:type_name -> tine.control.v1.WorkspaceFilter
+	15, // 9: tine.control.v1.SetOptionsRequest.set_labels:type_name -> tine.control.v1.SetOptionsRequest.SetLabelsEntry
+	19, // 10: tine.control.v1.SetOptionsRequest.ttl:type_name -> google.protobuf.Duration
+	17, // 11: tine.control.v1.SetOptionsResponse.workspace:type_name -> tine.control.v1.Workspace
+	12, // [12:12] is the sub-list for method output_type
+	12, // [12:12] is the sub-list for method input_type
+	12, // [12:12] is the sub-list for extension type_name
+	12, // [12:12] is the sub-list for extension extendee
+	0,  // [0:12] is the sub-list for field type_name
 }
 
 func init() { file_tine_control_v1_workspace_proto_init() }

@@ -193,3 +193,22 @@ func TestControlSocketInsideItsMountAllowsUnmountAfterBindMount(t *testing.T) {
 	unbind()
 	h.runTine("unmount", "job", "--checkpoint")
 }
+
+func TestControlSocketOfAMountByDigestReachesNoWorkspace(t *testing.T) {
+	t.Parallel()
+	h := startHost(t, devcluster.Options{ServerCount: 1})
+	h.importScript("main", "echo public > file")
+	other := h.runTine("fork", "main", "--name", "other-job")
+	h.runTine("delete", "main")
+	socket := h.newDirectory() + "/socket"
+	h.runTine("mount", other.Digest, h.newDirectory(), "--read-only", "--control-socket", socket)
+	h.runScript(other.Path, "echo private > secret")
+	h.runTine("checkpoint", "other-job")
+	reader := h.withSocket(socket)
+	for _, arguments := range [][]string{
+		{"log"}, {"diff", "other-job@0", "other-job"}, {"ls", "other-job"}, {"ls", "@1"},
+	} {
+		require.Equal(t, "permission_denied", reader.startTine(arguments...)().Error.Code, arguments)
+	}
+	reader.runTine("ls", other.Digest)
+}

@@ -16,6 +16,7 @@ import (
 	"github.com/nuvola-labs/tine/internal/git/patch"
 	"github.com/nuvola-labs/tine/internal/host/call"
 	"github.com/nuvola-labs/tine/internal/host/checkpoint"
+	"github.com/nuvola-labs/tine/internal/protocol/naming"
 	"github.com/nuvola-labs/tine/internal/snapshot"
 )
 
@@ -38,6 +39,9 @@ func (s *Service) comparePinned(
 		}
 		if oldRef != "" {
 			return s.Catalog.ReadPinned(ctx, c, oldRef, compareWith)
+		}
+		if ref, _ := naming.ParseRef(newRef); ref.Digest != nil && newer.GetAuthor() != nil {
+			return errcode.NotFound.Errorf("the workspace that saved %s no longer retains it: give two refs", newRef)
 		}
 		// A fork's first checkpoint equals its source.
 		if newer.GetForkedFrom() != "" {

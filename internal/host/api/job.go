@@ -34,6 +34,9 @@ func (s *Service) ServeJob(scope mount.Scope, listener net.Listener) (stop func(
 
 // restrictToMount rewrites a job's request so that it names scope and nothing else, or rejects it.
 func (s *Service) restrictToMount(ctx context.Context, scope mount.Scope, message any) error {
+	if scope.DigestRef != "" {
+		return restrictToSnapshot(scope, message)
+	}
 	// Request ids are global, so each job gets its own range of them.
 	idSuffix := "/" + scope.MountID
 	switch request := message.(type) {
@@ -70,6 +73,30 @@ func (s *Service) restrictToMount(ctx context.Context, scope mount.Scope, messag
 			"this socket allows only status, checkpoint, log, diff, ls, cat, rg and restore of workspace %q",
 			scope.Name)
 	}
+}
+
+// restrictToSnapshot is restrictToMount for a mount by digest. The workspace that retains the snapshot may be another
+// job's, so no request reaches its history, and no reply describes it.
+func restrictToSnapshot(scope mount.Scope, message any) error {
+	var ref *string
+	switch request := message.(type) {
+	case *tinev1.GetProgressRequest:
+		request.RequestId += "/" + scope.MountID
+		return nil
+	case *tinev1.FindSearchCandidatesRequest:
+		request.Mount = scope.MountID
+		return nil
+	case *tinev1.ListDirectoryRequest:
+		ref = &request.Ref
+	case *tinev1.StreamFileRequest:
+		ref = &request.Ref
+	}
+	if ref == nil || (*ref != "" && *ref != scope.DigestRef) {
+		return errcode.PermissionDenied.Errorf(
+			"this socket belongs to a mount by digest, and allows only ls, cat and rg of %s", scope.DigestRef)
+	}
+	*ref = scope.DigestRef
+	return nil
 }
 
 func newForeignError(scope mount.Scope, name string) error {

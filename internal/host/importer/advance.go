@@ -27,6 +27,8 @@ const advancedTTL = time.Hour
 // Advance asks for a snapshot with the tracked files of Target and the other files of Checkout.
 type Advance struct {
 	Checkout, Target *controlv1.Checkpoint
+	// Author is set if a digest has named Checkout. The result then derives from it, not from Checkout's workspace.
+	Author *controlv1.SnapshotAuthor
 	// Force and IsExcluded are those of gitrepo.AdvanceRequest.
 	Force      bool
 	IsExcluded func(path string) bool
@@ -43,6 +45,13 @@ func (a Advance) getSettings() gitconfig.Settings {
 	}
 }
 
+func (a Advance) getMountPath() string {
+	if a.Author != nil {
+		return a.Author.GetMountPath()
+	}
+	return a.Checkout.GetMountPath()
+}
+
 // CheckTarget fails unless target, which ref names, is an import from git.
 func CheckTarget(ref string, target *controlv1.Checkpoint) error {
 	if target.GetGitCommit() == "" {
@@ -54,13 +63,17 @@ func CheckTarget(ref string, target *controlv1.Checkpoint) error {
 
 // FindCheckout returns the checkpoint from which a fork of ref advances to target. For a bare name it is the newest
 // that was advanced to target's commit or to an ancestor. If there is none, any checkpoint gives the right files:
-// the oldest advanced one is probably the nearest, or else the head.
+// the oldest advanced one is probably the nearest, or else the head. The author is nil unless ref is a digest.
 func (i *Importer) FindCheckout(
 	ctx context.Context, c *call.Call, ref string, target *controlv1.Checkpoint,
-) (*controlv1.Checkpoint, error) {
+) (*controlv1.Checkpoint, *controlv1.SnapshotAuthor, error) {
+	if parsed, _ := naming.ParseRef(ref); parsed.Digest != nil {
+		response, err := call.Control(ctx, c, i.Catalog.Control.Resolve, &controlv1.ResolveRequest{Ref: ref})
+		return response.GetCheckpoint(), response.GetAuthor(), err
+	}
 	named, err := i.Resolve(ctx, c, ref)
 	if err != nil || limits.CheckName(ref) != nil {
-		return named, err
+		return named, nil, err
 	}
 	var history gitrepo.History
 	err = i.Catalog.ReadPinned(ctx, c, checkpoint.FormatRef(target),
@@ -69,7 +82,7 @@ func (i *Importer) FindCheckout(
 			return err
 		})
 	if err != nil {
-		return nil, err
+		return nil, nil, err
 	}
 	var oldest *controlv1.Checkpoint
 	found, err := i.findCheckpoint(ctx, c, ref, func(candidate *controlv1.Checkpoint) bool {
@@ -78,13 +91,26 @@ func (i *Importer) FindCheckout(
 		}
 		return history.Contains(candidate.GetCheckoutCommit())
 	})
-	return cmp.Or(found, oldest, named), err
+	return cmp.Or(found, oldest, named), nil, err
 }
 
 // PublishAdvance returns the checkpoint that request asks for, in a workspace that expires.
 func (i *Importer) PublishAdvance(ctx context.Context, c *call.Call, request Advance) (*controlv1.Checkpoint, error) {
 	checkout := request.Checkout
-	key := fmt.Sprintf("%x %x %q", checkout.GetDigest(), request.Target.GetDigest(), checkout.GetMountPath())
+	key := fmt.Sprintf("%x %x %q", checkout.GetDigest(), request.Target.GetDigest(), request.getMountPath())
+	source := checkout.GetWorkspace()
+	var options *controlv1.WorkspaceOptions
+	if request.Author != nil {
+		source = naming.GetAuthorName(request.Author)
+		if request.Author.GetWorkspace() == "" { // No workspace can pass the patterns on, so the result keeps them.
+			digestRef := naming.Ref{Digest: checkout.GetDigest()}.String()
+			options = &controlv1.WorkspaceOptions{
+				ExcludePatterns: request.Author.GetExcludePatterns(),
+				Labels:          map[string]string{naming.DerivedFromLabel: digestRef},
+			}
+			key += fmt.Sprintf(" %q", options.GetExcludePatterns())
+		}
+	}
 	// A caller must not get a result that its own settings would reject.
 	if settings := request.getSettings(); !settings.IsEmpty() {
 		key += fmt.Sprintf(" %q", settings)
@@ -94,7 +120,7 @@ func (i *Importer) PublishAdvance(ctx context.Context, c *call.Call, request Adv
 	}
 	digest := sha256.Sum256([]byte(key))
 	w := &sharedWorkspace{
-		source: checkout.GetWorkspace(), suffix: naming.FormatAdvanceSuffix(digest[:]),
+		source: source, options: options, suffix: naming.FormatAdvanceSuffix(digest[:]),
 		commit: request.Target.GetGitCommit(), ttl: advancedTTL,
 		listPins: func() ([]*controlv1.Checkpoint, error) {
 			return []*controlv1.Checkpoint{checkout, request.Target}, nil
@@ -135,7 +161,7 @@ func (i *Importer) buildAdvance(
 	}
 	p.Changes = changes
 	p.CheckoutCommit = p.Base.GetGitCommit()
-	p.GetMountPath = p.Parent.GetMountPath
+	p.GetMountPath = request.getMountPath
 	p.Message = "advance of " + checkpoint.FormatRef(p.Parent)
 	return i.Publisher.Publish(ctx, p)
 }

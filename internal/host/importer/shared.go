@@ -34,6 +34,8 @@ type sharedWorkspace struct {
 	source, suffix string
 	commit         string
 	ttl            time.Duration
+	// options, if not nil, replaces the label that names source.
+	options *controlv1.WorkspaceOptions
 	// sourceID may be the id of source. A workspace with a lower id derives from an earlier one of that name.
 	sourceID uint64
 	// listPins returns the checkpoints that publish gets, in that order, as the publication's References.
@@ -48,9 +50,10 @@ func (w *sharedWorkspace) getName() string {
 func (w *sharedWorkspace) getRef() string { return w.getName() + "@git:" + w.commit }
 
 func (w *sharedWorkspace) getOptions() *controlv1.WorkspaceOptions {
-	return &controlv1.WorkspaceOptions{
-		Labels: map[string]string{naming.DerivedFromLabel: w.source}, Ttl: durationpb.New(w.ttl),
-	}
+	options := cmp.Or(w.options,
+		&controlv1.WorkspaceOptions{Labels: map[string]string{naming.DerivedFromLabel: w.source}})
+	options.Ttl = durationpb.New(w.ttl)
+	return options
 }
 
 // resolveShared returns the checkpoint of w. If that has lost packs, or precedes w.sourceID,

@@ -15,6 +15,7 @@ import (
 	"github.com/nuvola-labs/tine/internal/host/socket"
 	"github.com/nuvola-labs/tine/internal/host/supervisor"
 	"github.com/nuvola-labs/tine/internal/linux/caller"
+	"github.com/nuvola-labs/tine/internal/protocol/naming"
 	"github.com/nuvola-labs/tine/internal/snapshot/localdir"
 )
 
@@ -117,10 +118,16 @@ type Scope struct {
 	MountID, Name string
 	WorkspaceID   uint64
 	Owner         caller.Identity
+	// DigestRef is set for a read-only mount by digest. Its socket reaches that snapshot, and no workspace.
+	DigestRef string
 }
 
 func (m *Mount) getScope() Scope {
-	return Scope{
+	scope := Scope{
 		MountID: m.record.ID, Name: m.getName(), WorkspaceID: m.record.Base.GetWorkspaceId(), Owner: m.record.Owner,
 	}
+	if m.record.IsReadOnly && m.record.IsByDigest() {
+		scope.DigestRef = naming.Ref{Digest: m.record.Base.GetDigest()}.String()
+	}
+	return scope
 }

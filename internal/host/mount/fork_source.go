@@ -55,11 +55,16 @@ func (g *Manager) selectSource(
 	named, err := call.Control(ctx, c, g.Catalog.Control.Resolve, &controlv1.ResolveRequest{Ref: ref.String()})
 	fork = proto.CloneOf(fork)
 	fork.Ref = source
-	if fork.GetName() == "" { // The control service would name the fork after the shared workspace.
-		fork.Name = generateForkName(named.GetWorkspace().GetName(), c.RequestID)
+	parentName := named.GetWorkspace().GetName()
+	patterns := named.GetWorkspace().GetOptions().GetExcludePatterns()
+	if author := named.GetAuthor(); author != nil {
+		parentName = naming.GetAuthorName(author)
+		patterns = author.GetExcludePatterns()
 	}
-	fork.Options.ExcludePatterns = slices.Concat(
-		named.GetWorkspace().GetOptions().GetExcludePatterns(), fork.GetOptions().GetExcludePatterns())
+	if fork.GetName() == "" { // The control service would name the fork after the shared workspace.
+		fork.Name = generateForkName(parentName, c.RequestID)
+	}
+	fork.Options.ExcludePatterns = slices.Concat(patterns, fork.GetOptions().GetExcludePatterns())
 	return fork, err
 }
 
@@ -95,13 +100,13 @@ func (g *Manager) findSource(ctx context.Context, c *call.Call, message *tinev1.
 	if err != nil {
 		return "", err
 	}
-	source, err = g.Importer.FindCheckout(ctx, c, message.GetRef(), target)
+	source, author, err := g.Importer.FindCheckout(ctx, c, message.GetRef(), target)
 	if err != nil {
 		return "", err
 	}
 	// The source keeps its own changes to tracked files, so a new fork has none to lose.
 	advanced, err := g.Importer.PublishAdvance(ctx, c, importer.Advance{
-		Checkout: source, Target: target, Force: true, Settings: message.GetGitSettings(),
+		Checkout: source, Author: author, Target: target, Force: true, Settings: message.GetGitSettings(),
 	})
 	return checkpoint.FormatRef(advanced), err
 }

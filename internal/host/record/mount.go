@@ -2,6 +2,7 @@ package record
 
 import (
 	"encoding/base64"
+	"strings"
 	"time"
 
 	"google.golang.org/protobuf/proto"
@@ -17,7 +18,7 @@ type Mount struct {
 	// ID names the record, the layer and the lease.
 	ID        string `json:"id"`
 	RequestID string `json:"request_id"`
-	// RequestSubject holds the arguments that a repetition of the request must share.
+	// RequestSubject holds the arguments that a repetition of the request must share. The first is the quoted ref.
 	RequestSubject string `json:"request_subject"`
 	// RequestedName is the workspace that the call has named, if any. Only the stage Requested has it.
 	RequestedName string `json:"requested_name,omitempty"`
@@ -68,6 +69,13 @@ type Mount struct {
 
 // HasBase is false for a nil record, and for that of a mount which got no further than the stage Requested.
 func (m *Mount) HasBase() bool { return m != nil && m.Base.Checkpoint != nil }
+
+// IsByDigest reports whether the fork or the mount was requested with a digest as its ref. The workspace that the
+// digest has resolved to is then an arbitrary one.
+func (m *Mount) IsByDigest() bool {
+	_, arguments, _ := strings.Cut(m.RequestSubject, " ")
+	return strings.HasPrefix(arguments, `"sha256:`)
+}
 
 // GetWorkspaceName returns "" for a nil record, and for a request that names no workspace.
 func (m *Mount) GetWorkspaceName() string {

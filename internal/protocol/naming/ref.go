@@ -92,3 +92,8 @@ func GetCommit(checkpoint *controlv1.Checkpoint) string {
 
 // DerivedFromLabel marks a workspace that a host has computed from another, which it names.
 const DerivedFromLabel = "tine/derived-from"
+
+// GetAuthorName returns the name after which the forks of a digest with that author are named.
+func GetAuthorName(author *controlv1.SnapshotAuthor) string {
+	return cmp.Or(author.GetWorkspace(), "snapshot")
+}

@@ -39,8 +39,15 @@ func (r *Registry) Choose(
 	path := ""
 	if options.GetInheritJobPath() {
 		path = saved.Base.GetMountPath()
+		parentRef := saved.Base.GetForkedFrom()
+		if saved.IsByDigest() {
+			parentRef = saved.Base.GetAuthor().GetWorkspace()
+			if author := saved.Base.GetAuthor(); author != nil {
+				path = author.GetMountPath()
+			}
+		}
 		if path == "" {
-			path = findParentPath(saved.Base.GetForkedFrom())
+			path = findParentPath(parentRef)
 		}
 		path = resolveJobPath(saved, options, path)
 	}
