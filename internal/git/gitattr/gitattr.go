@@ -23,11 +23,20 @@ const (
 	// Unset is the value of "-name".
 	Unset = "unset"
 
-	// maxStackBytes bounds the attribute files that apply to one path. Their compiled patterns are 40 times as large.
-	maxStackBytes = 4 << 20
+	// maxStackBytes bounds the attribute files that apply to one path, and maxParsedBytes the memory of their rules.
+	maxStackBytes  = 4 << 20
+	maxParsedBytes = 24 << 20
+	// These are the memory of a rule, a macro and a state, besides their text and pattern. That of a macro covers the
+	// stack of its expansion.
+	ruleOverhead  = 64
+	macroOverhead = 512
+	stateOverhead = 16
 	// maxLineLength is the length from which git ignores a line.
 	maxLineLength = 2048
 )
+
+// conversionNames has the attributes of a Conversion.
+var conversionNames = []string{"text", "crlf", "eol", "ident", "filter", "working-tree-encoding"}
 
 // Conversion has the attributes that make a checked-out file differ from its blob.
 type Conversion struct{ Text, CRLF, EOL, Ident, Filter, Encoding string }
@@ -64,8 +73,9 @@ type attributeFile struct {
 	name      string
 	rules     []rule
 	macros    map[string][]string
-	// stackBytes is the size of this file and of those above it.
-	stackBytes uint64
+	// stackBytes is the size of this file and of those above it, and parsedBytes that of their rules and macros.
+	stackBytes  uint64
+	parsedBytes int
 }
 
 // Matcher is for one goroutine, and is fastest for paths in sorted order.
@@ -96,8 +106,7 @@ func (m *Matcher) SetDefaults(text []byte) error {
 		return errcode.LimitExceeded.Errorf(
 			"git's global attribute files have %d bytes; the limit is %d", len(text), maxStackBytes)
 	}
-	m.defaults.parseText(string(text))
-	return nil
+	return m.defaults.parseText(string(text))
 }
 
 // FindConversion returns the attributes of the file at path, which need not exist.
@@ -107,22 +116,27 @@ func (m *Matcher) FindConversion(ctx context.Context, path string) (Conversion, 
 		return Conversion{}, err
 	}
 	values := map[string]string{}
-	m.applyRules(values, m.override.rules, names)
+	m.applyRules(ctx, values, m.override.rules, names)
 	for depth, file := range slices.Backward(m.stack) {
-		m.applyRules(values, file.rules, names[depth:])
+		m.applyRules(ctx, values, file.rules, names[depth:])
 	}
-	m.applyRules(values, m.defaults.rules, names)
+	m.applyRules(ctx, values, m.defaults.rules, names)
 	maps.DeleteFunc(values, func(name, value string) bool {
 		return (name == "filter" || name == "working-tree-encoding") && (value == Set || value == Unset)
 	})
 	return Conversion{
 		Text: values["text"], CRLF: values["crlf"], EOL: values["eol"], Ident: values["ident"],
 		Filter: values["filter"], Encoding: values["working-tree-encoding"],
-	}, nil
+	}, ctx.Err()
 }
 
-func (m *Matcher) applyRules(values map[string]string, rules []rule, names []string) {
-	for _, current := range slices.Backward(rules) {
+// applyRules stops early if ctx ends.
+func (m *Matcher) applyRules(ctx context.Context, values map[string]string, rules []rule, names []string) {
+	const checkInterval = 64
+	for index, current := range slices.Backward(rules) {
+		if index%checkInterval == 0 && ctx.Err() != nil {
+			return
+		}
 		if current.pattern.MatchPath(names) {
 			m.applyStates(values, current.states)
 		}
@@ -136,9 +150,13 @@ func (m *Matcher) applyStates(values map[string]string, states []string) {
 		if _, isDecided := values[name]; isDecided {
 			continue
 		}
+		macro := m.findMacro(name)
+		if len(macro) == 0 && !slices.Contains(conversionNames, name) {
+			continue
+		}
 		values[name] = value
 		if value == Set {
-			m.applyStates(values, m.findMacro(name))
+			m.applyStates(values, macro)
 		}
 	}
 }
@@ -175,10 +193,11 @@ func (m *Matcher) loadStack(ctx context.Context, names []string) (err error) {
 		if depth < len(m.stack) && m.stack[depth].name == name {
 			continue
 		}
+		m.truncateStack(depth)
 		file := attributeFile{directory: &m.root}
 		if depth > 0 {
 			parent := m.stack[depth-1]
-			file = attributeFile{name: name, stackBytes: parent.stackBytes}
+			file = attributeFile{name: name, stackBytes: parent.stackBytes, parsedBytes: parent.parsedBytes}
 			if parent.directory != nil {
 				file.directory, err = m.reader.ResolvePath(ctx, *parent.directory, name)
 			}
@@ -196,11 +215,14 @@ func (m *Matcher) loadStack(ctx context.Context, names []string) (err error) {
 		if err != nil {
 			return err
 		}
-		m.stack = append(m.stack[:depth], file)
+		m.stack = append(m.stack, file)
 	}
-	m.stack = m.stack[:len(names)+1]
+	m.truncateStack(len(names) + 1)
 	return nil
 }
+
+// truncateStack frees the deeper files, which the limits no longer count.
+func (m *Matcher) truncateStack(length int) { m.stack = slices.Delete(m.stack, length, len(m.stack)) }
 
 // loadFile parses entry, which may be nil, into file. git follows no symlink there.
 func (m *Matcher) loadFile(ctx context.Context, file *attributeFile, entry *tree.Entry) error {
@@ -217,17 +239,24 @@ func (m *Matcher) loadFile(ctx context.Context, file *attributeFile, entry *tree
 		text.Write(data)
 		return nil
 	})
-	file.parseText(text.String())
-	return err
+	if err != nil {
+		return err
+	}
+	return file.parseText(text.String())
 }
 
-func (f *attributeFile) parseText(text string) {
+func (f *attributeFile) parseText(text string) error {
 	f.macros = map[string][]string{}
 	for line := range strings.Lines(strings.TrimPrefix(text, "\uFEFF")) {
 		if len(line) <= maxLineLength {
 			f.parseLine(strings.TrimFunc(line, isBlank))
 		}
+		if f.parsedBytes > maxParsedBytes {
+			return errcode.LimitExceeded.Errorf(
+				"the rules of git's attribute files for one path expand to more than %d bytes", maxParsedBytes)
+		}
 	}
+	return nil
 }
 
 func isBlank(character rune) bool { return strings.ContainsRune(" \t\r\n", character) }
@@ -245,7 +274,14 @@ func (f *attributeFile) parseLine(line string) {
 	}
 	if name, isMacro := strings.CutPrefix(pattern, "[attr]"); isMacro {
 		f.macros[name] = states
-	} else if parsed, isValid := exclude.ParseFilePattern(pattern); isValid {
+		f.parsedBytes += macroOverhead + len(name) + stateOverhead*cap(states)
+		return
+	}
+	if len(states) == 0 {
+		return
+	}
+	if parsed, isValid := exclude.ParseFilePattern(pattern); isValid {
 		f.rules = append(f.rules, rule{parsed, states})
+		f.parsedBytes += ruleOverhead + parsed.GetSize() + stateOverhead*cap(states)
 	}
 }

@@ -5,6 +5,8 @@ package gitconfig
 import (
 	"slices"
 	"strings"
+
+	"github.com/nuvola-labs/tine/internal/base/errcode"
 )
 
 // MaxFileSize bounds what callers read of one file.
@@ -32,15 +34,58 @@ func IsFalse(value string) bool {
 }
 
 // Parse follows no include. A variable with no value gets "true". Text that git rejects gives arbitrary variables.
-func Parse(text string) File {
-	var file File
+// The result can be 300 times as large as text, so a job's file goes through a Budget.
+func Parse(text string) (file File) {
+	_ = visitVariables(text, func(variable Variable) error { // The visitor returns no error.
+		file = append(file, variable)
+		return nil
+	})
+	return file
+}
+
+const (
+	// maxExpandedSize bounds the files of one Budget, together with their variables.
+	maxExpandedSize = 8 << 20
+	// variableOverhead is the memory of a Variable besides its bytes.
+	variableOverhead = 48
+)
+
+// GetSize returns about how many bytes of memory v takes.
+func (v Variable) GetSize() int { return len(v.Key) + len(v.Value) + variableOverhead }
+
+// Budget bounds the expanded size of one configuration, over all of its files. The zero value is ready.
+type Budget struct{ usedBytes int }
+
+// VisitVariables calls visit for each variable that Parse gives, until visit fails or b is exhausted.
+// visit may call it again for an included file.
+func (b *Budget) VisitVariables(text string, visit func(Variable) error) error {
+	if err := b.charge(len(text)); err != nil {
+		return err
+	}
+	return visitVariables(text, func(variable Variable) error {
+		if err := b.charge(variable.GetSize()); err != nil {
+			return err
+		}
+		return visit(variable)
+	})
+}
+
+func (b *Budget) charge(byteCount int) error {
+	if b.usedBytes += byteCount; b.usedBytes > maxExpandedSize {
+		return errcode.LimitExceeded.Errorf(
+			"git's configuration files expand to more than %d bytes, with their includes", maxExpandedSize)
+	}
+	return nil
+}
+
+func visitVariables(text string, visit func(Variable) error) error {
 	var section string
 	text = strings.ReplaceAll(strings.TrimPrefix(text, "\uFEFF"), "\r\n", "\n")
 	for {
 		text = strings.TrimLeft(text, " \t\r\n")
 		switch {
 		case text == "":
-			return file
+			return nil
 		case text[0] == '#' || text[0] == ';':
 			_, text, _ = strings.Cut(text, "\n")
 		case text[0] == '[':
@@ -52,7 +97,9 @@ func Parse(text string) File {
 			if rest, hasValue := strings.CutPrefix(strings.TrimLeft(text, " \t"), "="); hasValue {
 				variable.Value, text = parseValue(rest, "\n#;")
 			}
-			file = append(file, variable)
+			if err := visit(variable); err != nil {
+				return err
+			}
 		}
 	}
 }

@@ -47,7 +47,23 @@ func appendCacheTree(buffer []byte, directory *Directory) []byte {
 	return buffer
 }
 
+// ReadTreeID returns the ID at the root of the cache tree. It fails if git has invalidated a part of that tree, which
+// invalidates the root too.
+func (f *File) ReadTreeID() (string, error) {
+	const maxRootSize = 128
+	data, err := f.readPrefix(cacheTreeExtension, maxRootSize)
+	if err != nil {
+		return "", err
+	}
+	root, _, _, err := parseNode(string(data), f.Format.Size)
+	if err != nil {
+		return "", err
+	}
+	return root.ObjectID, nil
+}
+
 // ReadCacheTree returns the root of the cache tree. It fails if git has invalidated a part of it.
+// It reads the whole extension into memory, so it is only for an index that an import has written.
 func (f *File) ReadCacheTree() (*Directory, error) {
 	data, err := f.readPrefix(cacheTreeExtension, maxIndexSize)
 	if err != nil {
@@ -57,17 +73,25 @@ func (f *File) ReadCacheTree() (*Directory, error) {
 	return root, err
 }
 
-func parseDirectory(data string, hashSize, depth int) (directory *Directory, rest string, err error) {
+// parseNode returns the first directory of data, without its children.
+func parseNode(data string, hashSize int) (directory *Directory, childCount uint64, rest string, err error) {
 	name, rest, _ := strings.Cut(data, "\x00")
 	counts, rest, _ := strings.Cut(rest, "\n")
 	entryText, childText, _ := strings.Cut(counts, " ")
 	entryCount, entryErr := strconv.ParseUint(entryText, 10, 31)
 	childCount, childErr := strconv.ParseUint(childText, 10, 31)
-	if entryErr != nil || childErr != nil || len(rest) < hashSize || depth > tree.MaxDepth {
-		return nil, "", ErrUnsupported
+	if entryErr != nil || childErr != nil || len(rest) < hashSize {
+		return nil, 0, "", ErrUnsupported
 	}
 	directory = &Directory{Name: name, ObjectID: rest[:hashSize], EntryCount: int(entryCount)}
-	rest = rest[hashSize:]
+	return directory, childCount, rest[hashSize:], nil
+}
+
+func parseDirectory(data string, hashSize, depth int) (directory *Directory, rest string, err error) {
+	directory, childCount, rest, err := parseNode(data, hashSize)
+	if err != nil || depth > tree.MaxDepth {
+		return nil, "", ErrUnsupported
+	}
 	for range childCount {
 		var child *Directory
 		child, rest, err = parseDirectory(rest, hashSize, depth+1)

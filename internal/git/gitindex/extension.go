@@ -48,13 +48,16 @@ func Open(content io.ReaderAt, size int64) (*File, error) {
 			file := &File{Format: format, content: content, size: size}
 			if err := locate(file); err == nil {
 				return file, nil
-			} else if !errors.Is(err, ErrUnsupported) {
+			} else if !errors.Is(err, ErrUnsupported) || errors.Is(err, errPathsTooLong) {
 				return nil, err
 			}
 		}
 	}
 	return nil, ErrUnsupported
 }
+
+// GetSize returns the size of the file.
+func (f *File) GetSize() int64 { return f.size }
 
 // locateFromEnd finds the extensions through the last one.
 func (f *File) locateFromEnd() error {

@@ -5,13 +5,23 @@ import (
 	"encoding/binary"
 	"errors"
 	"io"
+
+	"github.com/nuvola-labs/tine/internal/base/errcode"
 )
 
 const (
 	// maxEntrySize exceeds the entry of the longest path that a snapshot can hold.
 	maxEntrySize   = 1 << 20
 	scanBufferSize = 4 * maxEntrySize
+	// Paths share their prefixes, so a small file can stand for terabytes. Their total is at most pathAllowance, and
+	// maxPathExpansion times the bytes that they are stored in.
+	pathAllowance    = 128 << 20
+	maxPathExpansion = 10
 )
+
+// errPathsTooLong is an ErrUnsupported too, so that a caller with a fallback takes that.
+var errPathsTooLong = errcode.LimitExceeded.Errorf("%w: its paths expand to more than %d bytes and %d times its size",
+	ErrUnsupported, pathAllowance, maxPathExpansion)
 
 // Scanner iterates over the entries of an index. The zero value has none.
 type Scanner struct {
@@ -26,6 +36,7 @@ type Scanner struct {
 	version        uint32
 	hashSize       int
 	remainingCount uint32
+	pathBytes      int64
 	err            error
 }
 
@@ -120,6 +131,9 @@ func (s *Scanner) parseEntry() error {
 	s.encoded = s.data[:size]
 	s.data = s.data[size:]
 	s.end += int64(size)
+	if s.pathBytes += int64(len(s.Entry.Path)); s.pathBytes > pathAllowance+maxPathExpansion*s.end {
+		return errPathsTooLong
+	}
 	return nil
 }
 

@@ -52,7 +52,8 @@ type advance struct {
 	newRefs map[string]string
 
 	// removed has the paths that only the old index lists, and each directory above one with a final slash.
-	removed map[string]bool
+	removed      map[string]bool
+	removedBytes int64
 	// changedBlobs has the paths that both indexes list, with different objects or modes.
 	changedBlobs map[string]bool
 	// replaced has the checkout's entry, which may be nil, for each file that is written or deleted.
@@ -63,8 +64,9 @@ type advance struct {
 	kept map[string]*tree.Entry
 	// untracked lists what stays besides the commit's files. A directory has a final slash.
 	untracked []string
-	// conflicts describes the local changes that only Force may replace.
-	conflicts []string
+	// conflicts describes the first of the conflictCount local changes that only Force may replace, in sorted order.
+	conflicts     []string
+	conflictCount int
 }
 
 // PrepareAdvance returns the input of a snapshot.Build with Checkout as its head and Target as its base. The result is
@@ -79,7 +81,7 @@ func PrepareAdvance(ctx context.Context, request AdvanceRequest) (snapshot.Chang
 		written: map[string]*tree.Entry{}, kept: map[string]*tree.Entry{}, changedBlobs: map[string]bool{},
 	}
 	err := a.computeEdits()
-	if errors.Is(err, gitindex.ErrUnsupported) {
+	if errors.Is(err, gitindex.ErrUnsupported) && !errors.Is(err, errcode.LimitExceeded) {
 		err = errcode.FailedPrecondition.Errorf(
 			"cannot tell which files are tracked, because .git/index is missing, corrupt or split; " +
 				"`git -c core.splitIndex=false reset` writes it again")
@@ -168,6 +170,9 @@ func (a *advance) checkExcludedFiles() error {
 
 func (a *advance) addConflict(path, problem string) {
 	a.conflicts = append(a.conflicts, fmt.Sprintf("%.300q %s", path, problem))
+	slices.Sort(a.conflicts)
+	a.conflicts = a.conflicts[:min(len(a.conflicts), maxListedConflictCount)]
+	a.conflictCount++
 }
 
 func (a *advance) checkLocalChanges() error {
@@ -181,9 +186,8 @@ func (a *advance) checkLocalChanges() error {
 	if err := errors.Join(a.findBranchConflict(), a.findFileConflicts()); err != nil || len(a.conflicts) == 0 {
 		return err
 	}
-	slices.Sort(a.conflicts)
-	listed := strings.Join(a.conflicts[:min(len(a.conflicts), maxListedConflictCount)], ", ")
-	if count := len(a.conflicts) - maxListedConflictCount; count > 0 {
+	listed := strings.Join(a.conflicts, ", ")
+	if count := a.conflictCount - maxListedConflictCount; count > 0 {
 		listed += fmt.Sprintf(", and %d more", count)
 	}
 	return errcode.FailedPrecondition.Errorf("local changes would be replaced: %s; stash or revert them, "+

@@ -21,15 +21,13 @@ var knownExtensions = []string{
 
 // checkConfig sets a.config.
 func (a *advance) checkConfig() error {
-	var own gitconfig.File
-	fileCount := 0
+	reader := configReader{advance: a}
 	for _, filePath := range []string{".git/config", ".git/config.worktree"} {
-		variables, err := a.readConfigFile(filePath, &fileCount)
-		if err != nil {
+		if err := reader.readFile(filePath); err != nil {
 			return err
 		}
-		own = append(own, variables...)
 	}
+	own := reader.variables
 	a.config = slices.Concat(listVariables(a.Settings.Defaults), own, listVariables(a.Settings.Overrides))
 	patterns, err := a.checkout.findEntry(a.ctx, "info/sparse-checkout")
 	if err != nil {
@@ -59,31 +57,33 @@ func listVariables(values map[string]string) (variables gitconfig.File) {
 	return variables
 }
 
-// readConfigFile returns the variables of the checkout's file at filePath, and of those that it includes from the
-// checkout. Only the caller can resolve another include. It adds each file to fileCount.
-func (a *advance) readConfigFile(filePath string, fileCount *int) (variables gitconfig.File, _ error) {
-	if *fileCount++; *fileCount > maxConfigFileCount {
-		return nil, errcode.LimitExceeded.Errorf(
-			"the repository includes over %d configuration files", maxConfigFileCount)
+// configReader collects the variables of a checkout's configuration.
+type configReader struct {
+	*advance
+	budget    gitconfig.Budget
+	fileCount int
+	variables gitconfig.File
+}
+
+// readFile adds the variables of the checkout's file at filePath, and of those that it includes from the checkout.
+// Only the caller can resolve another include.
+func (r *configReader) readFile(filePath string) error {
+	if r.fileCount++; r.fileCount > maxConfigFileCount {
+		return errcode.LimitExceeded.Errorf("the repository includes over %d configuration files", maxConfigFileCount)
 	}
-	text, err := a.checkout.readLimitedFile(a.ctx, filePath, gitconfig.MaxFileSize)
+	text, err := r.checkout.readLimitedFile(r.ctx, filePath, gitconfig.MaxFileSize)
 	if err != nil {
-		return nil, err
+		return err
 	}
-	for _, variable := range gitconfig.Parse(text) {
-		variables = append(variables, variable)
+	return r.budget.VisitVariables(text, func(variable gitconfig.Variable) error {
+		r.variables = append(r.variables, variable)
 		includedPath := path.Join(path.Dir(filePath), variable.Value)
 		if variable.Key != "include.path" || path.IsAbs(variable.Value) || strings.HasPrefix(variable.Value, "~") ||
 			!fs.ValidPath(includedPath) {
-			continue
+			return nil
 		}
-		included, err := a.readConfigFile(includedPath, fileCount)
-		if err != nil {
-			return nil, err
-		}
-		variables = append(variables, included...)
-	}
-	return variables, nil
+		return r.readFile(includedPath)
+	})
 }
 
 func isSupportedSetting(variable gitconfig.Variable) bool {

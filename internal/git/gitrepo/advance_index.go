@@ -10,10 +10,20 @@ import (
 	"path"
 	"time"
 
+	"github.com/nuvola-labs/tine/internal/base/errcode"
 	"github.com/nuvola-labs/tine/internal/format/tree"
 	"github.com/nuvola-labs/tine/internal/git/gitindex"
 	"github.com/nuvola-labs/tine/internal/git/gitmount"
 	"github.com/nuvola-labs/tine/internal/snapshot"
+)
+
+// A job writes the old index, so the entries that the target lacks are bounded by their expanded size: at most
+// removedAllowance and maxRemovedExpansion times the size of that index, up to maxRemovedBytes.
+const (
+	removedAllowance    = 32 << 20
+	maxRemovedExpansion = 10
+	maxRemovedBytes     = 1 << 30
+	removedPathOverhead = 64
 )
 
 // compareIndexes fills a.removed and a.changedBlobs, and reports whether both indexes have the same entries.
@@ -43,20 +53,37 @@ func (a *advance) compareIndexes() (isSame bool, err error) {
 		if oldEntry.Mode == gitindex.ModeTree { // A sparse index.
 			return false, gitindex.ErrUnsupported
 		}
-		if !bytes.Equal(matchedPath, oldEntry.Path) {
-			a.markRemoved(string(oldEntry.Path))
+		err := a.chargeRemoved(len(oldEntry.Path))
+		if err == nil && !bytes.Equal(matchedPath, oldEntry.Path) {
+			err = a.markRemoved(string(oldEntry.Path))
+		}
+		if err != nil {
+			return false, err
 		}
 	}
 	return isSame && !hasNewEntry, cmp.Or(oldEntries.Err(), newEntries.Err())
 }
 
-func (a *advance) markRemoved(entryPath string) {
+func (a *advance) chargeRemoved(pathLength int) error {
+	limit := min(removedAllowance+maxRemovedExpansion*a.oldIndex.GetSize(), maxRemovedBytes)
+	if a.removedBytes += int64(pathLength) + removedPathOverhead; a.removedBytes > limit {
+		return errcode.LimitExceeded.Errorf("the paths of .git/index that the commit lacks expand to more than %d "+
+			"bytes; move the checkout with git", limit)
+	}
+	return nil
+}
+
+func (a *advance) markRemoved(entryPath string) error {
 	a.removed[entryPath] = true
 	prefix, _ := path.Split(entryPath)
 	for prefix != "" && !a.removed[prefix] {
+		if err := a.chargeRemoved(len(prefix)); err != nil {
+			return err
+		}
 		a.removed[prefix] = true
 		prefix, _ = path.Split(prefix[:len(prefix)-1])
 	}
+	return nil
 }
 
 // findFileConflicts adds a conflict for each replaced file that is not what the old commit has.
@@ -134,8 +161,8 @@ func (a *advance) visitCleanFiles(visit func(stored *tree.Entry, listed *gitinde
 }
 
 func (a *advance) hasCacheTree(treeID string) bool {
-	root, err := a.oldIndex.ReadCacheTree()
-	return err == nil && hex.EncodeToString([]byte(root.ObjectID)) == treeID
+	rootID, err := a.oldIndex.ReadTreeID()
+	return err == nil && hex.EncodeToString([]byte(rootID)) == treeID
 }
 
 // hasBlob reports whether `git add` of stored, with no conversion, would give listed.

@@ -13,7 +13,11 @@ import (
 	"github.com/nuvola-labs/tine/internal/snapshot"
 )
 
-const maxTextFileSize = 64 << 20
+const (
+	maxTextFileSize = 64 << 20
+	// maxRefFileSize bounds HEAD and a loose ref, which each checkpoint may read.
+	maxRefFileSize = 64 << 10
+)
 
 // storedRepository reads the .git of a snapshot without git. A job may have written any of it.
 type storedRepository struct {
@@ -81,7 +85,7 @@ func (r storedRepository) readState(ctx context.Context) (importState, error) {
 
 // resolveHead returns "" if HEAD is on a branch with no commit.
 func (r storedRepository) resolveHead(ctx context.Context) (string, error) {
-	text, err := r.readText(ctx, "HEAD")
+	text, err := r.readLimitedFile(ctx, ".git/HEAD", maxRefFileSize)
 	name, isSymbolic := strings.CutPrefix(strings.TrimSpace(text), "ref: ")
 	if err != nil || !isSymbolic {
 		return name, err
@@ -91,7 +95,7 @@ func (r storedRepository) resolveHead(ctx context.Context) (string, error) {
 
 // resolveRef returns "" if there is no such ref.
 func (r storedRepository) resolveRef(ctx context.Context, name string) (string, error) {
-	loose, err := r.readText(ctx, name)
+	loose, err := r.readLimitedFile(ctx, ".git/"+name, maxRefFileSize)
 	if err != nil || loose != "" {
 		return strings.TrimSpace(loose), err
 	}

@@ -4,93 +4,121 @@ import (
 	"errors"
 	"fmt"
 	"math/bits"
+	"slices"
 	"strings"
 )
 
-// glob matches one path component.
-type glob []term
+// glob matches one path component. It is a series of terms, each a literal byte, or opcodePrefix and an opcode.
+// Jobs write the patterns of attribute files, so a glob is about as large as its text.
+type glob []byte
 
-// term matches one byte of a set, or any run of bytes if it is a star.
-type term struct {
-	isStar bool
-	set    [4]uint64
+const (
+	// opcodePrefix is NUL, which no pattern has.
+	opcodePrefix = 0
+	// starOpcode matches any run of bytes, and anyOpcode one byte.
+	starOpcode = '*'
+	anyOpcode  = '?'
+	// setOpcode matches one byte of the byteSet that follows it.
+	setOpcode = '['
+)
+
+// byteSet is a bitmap.
+type byteSet [32]byte
+
+func (s *byteSet) addRange(first, last byte) {
+	for value := int(first); value <= int(last); value++ {
+		s[value/8] |= 1 << (value % 8)
+	}
 }
 
-func (t *term) addRange(first, last byte) {
-	for value := int(first); value <= int(last); value++ {
-		t.set[value/64] |= 1 << (value % 64)
+// appendSet appends a literal for a set of one byte.
+func (g glob) appendSet(set byteSet) glob {
+	memberCount := 0
+	var member byte
+	for index, word := range set {
+		if word != 0 {
+			memberCount += bits.OnesCount8(word)
+			member = byte(8*index + bits.TrailingZeros8(word))
+		}
+	}
+	if memberCount == 1 && member != opcodePrefix {
+		return append(g, member)
+	}
+	return append(append(g, opcodePrefix, setOpcode), set[:]...)
+}
+
+func (g glob) hasStar(termOffset int) bool {
+	return termOffset < len(g) && g[termOffset] == opcodePrefix && g[termOffset+1] == starOpcode
+}
+
+// matchByte reports whether the term at termOffset, which is no star, matches value. end is the offset after that term.
+func (g glob) matchByte(termOffset int, value byte) (end int, isMatch bool) {
+	switch {
+	case termOffset == len(g):
+		return termOffset, false
+	case g[termOffset] != opcodePrefix:
+		return termOffset + 1, g[termOffset] == value
+	case g[termOffset+1] == anyOpcode:
+		return termOffset + 2, true
+	default:
+		return termOffset + 2 + len(byteSet{}), g[termOffset+2+int(value/8)]&(1<<(value%8)) != 0
 	}
 }
 
 // matchName needs no backtracking beyond the latest star, because every other term consumes exactly one byte.
 func (g glob) matchName(name string) bool {
-	var termIndex, offset, starEnd int
-	starIndex := -1
+	var termOffset, offset, starEnd int
+	afterStar := -1
 	for offset < len(name) {
-		switch {
-		case termIndex < len(g) && g[termIndex].isStar:
-			starIndex = termIndex
+		if g.hasStar(termOffset) {
+			termOffset += 2
+			afterStar = termOffset
 			starEnd = offset
-			termIndex++
-		case termIndex < len(g) && g[termIndex].set[name[offset]/64]&(1<<(name[offset]%64)) != 0:
-			termIndex++
+		} else if end, isMatch := g.matchByte(termOffset, name[offset]); isMatch {
+			termOffset = end
 			offset++
-		case starIndex >= 0:
+		} else if afterStar >= 0 {
 			starEnd++
-			termIndex = starIndex + 1
+			termOffset = afterStar
 			offset = starEnd
-		default:
+		} else {
 			return false
 		}
 	}
-	for termIndex < len(g) && g[termIndex].isStar {
-		termIndex++
+	for g.hasStar(termOffset) {
+		termOffset += 2
 	}
-	return termIndex == len(g)
+	return termOffset == len(g)
 }
 
 // isLiteral reports whether the glob matches exactly one name.
-func (g glob) isLiteral() bool {
-	for _, current := range g {
-		byteCount := 0
-		for _, word := range current.set {
-			byteCount += bits.OnesCount64(word)
-		}
-		if current.isStar || byteCount != 1 {
-			return false
-		}
-	}
-	return g != nil
-}
+func (g glob) isLiteral() bool { return g != nil && !slices.Contains(g, opcodePrefix) }
 
 // parseGlob parses text up to its first separator, and returns the number of bytes that it used.
 func parseGlob(text string) (glob, int, error) {
 	var parsed glob
 	rest := text
 	for rest != "" && rest[0] != '/' {
-		var next term
 		var err error
 		switch rest[0] {
-		case '*':
-			next.isStar = true
+		case starOpcode, anyOpcode:
+			parsed = append(parsed, opcodePrefix, rest[0])
 			rest = rest[1:]
-		case '?':
-			next.addRange(0, 0xff)
-			rest = rest[1:]
-		case '[':
-			next, rest, err = parseBracket(rest[1:])
+		case setOpcode:
+			var set byteSet
+			set, rest, err = parseBracket(rest[1:])
+			parsed = parsed.appendSet(set)
 		default:
 			var literal byte
 			literal, rest, err = parseLiteral(rest)
 			if literal == '/' {
 				err = errors.New(`escapes "/"; remove the backslash`)
 			}
-			next.addRange(literal, literal)
+			parsed = append(parsed, literal)
 		}
 		if err != nil {
 			return nil, 0, err
 		}
-		parsed = append(parsed, next)
 	}
 	return parsed, len(text) - len(rest), nil
 }
@@ -112,37 +140,37 @@ var namedClasses = map[string]string{
 }
 
 // parseBracket parses what follows a "[".
-func parseBracket(text string) (parsed term, rest string, err error) {
+func parseBracket(text string) (parsed byteSet, rest string, err error) {
 	negated := strings.HasPrefix(text, "!") || strings.HasPrefix(text, "^")
 	if negated {
 		text = text[1:]
 	}
 	for first := true; first || !strings.HasPrefix(text, "]"); first = false {
 		if text == "" {
-			return term{}, "", errors.New(`has a "[" with no "]"; write "\[" to match a bracket`)
+			return byteSet{}, "", errors.New(`has a "[" with no "]"; write "\[" to match a bracket`)
 		}
 		text, err = parsed.addBracketItem(text)
 		if err != nil {
-			return term{}, "", err
+			return byteSet{}, "", err
 		}
 	}
 	if negated {
-		for index := range parsed.set {
-			parsed.set[index] = ^parsed.set[index]
+		for index := range parsed {
+			parsed[index] = ^parsed[index]
 		}
 	}
 	return parsed, text[1:], nil
 }
 
 // addBracketItem adds the named class, range or single byte at the start of text.
-func (t *term) addBracketItem(text string) (rest string, err error) {
+func (s *byteSet) addBracketItem(text string) (rest string, err error) {
 	if end := strings.IndexByte(text, ']'); strings.HasPrefix(text, "[:") && end > 2 && text[end-1] == ':' {
 		ranges, known := namedClasses[text[2:end-1]]
 		if !known {
 			return "", fmt.Errorf("has the unknown character class %q", text[:end+1])
 		}
 		for ; ranges != ""; ranges = ranges[2:] {
-			t.addRange(ranges[0], ranges[1])
+			s.addRange(ranges[0], ranges[1])
 		}
 		return text[end+1:], nil
 	}
@@ -151,6 +179,6 @@ func (t *term) addBracketItem(text string) (rest string, err error) {
 	if len(rest) >= 2 && rest[0] == '-' && rest[1] != ']' {
 		last, rest, err = parseLiteral(rest[1:])
 	}
-	t.addRange(first, max(first, last))
+	s.addRange(first, max(first, last))
 	return rest, err
 }

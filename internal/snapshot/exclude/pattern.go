@@ -10,6 +10,16 @@ func ParseFilePattern(text string) (FilePattern, bool) {
 	return FilePattern{parsed.components}, err == nil && !parsed.negated && !parsed.directoryOnly
 }
 
+// GetSize returns about how many bytes of memory p refers to.
+func (p FilePattern) GetSize() int {
+	const sliceHeaderSize = 24
+	size := sliceHeaderSize * cap(p.components)
+	for _, component := range p.components {
+		size += cap(component)
+	}
+	return size
+}
+
 // MatchPath matches the components of a path that is relative to the directory of the pattern's file.
 func (p FilePattern) MatchPath(names []string) bool {
 	var componentIndex, nameIndex, wildcardEnd int
