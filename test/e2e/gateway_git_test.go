@@ -29,7 +29,7 @@ func TestUploadedCommitHasTheRepositoryAndBranchOfALocalImport(t *testing.T) {
 	for prefix, caller := range map[string]host{"local": h, "remote": remote} {
 		require.Equal(t, expected, caller.runScript(work, "prefix="+prefix+"; "+script), prefix)
 		origin := caller.runScript(work, "tine cat "+prefix+"-head .git/config | git config -f - remote.origin.url")
-		require.Equal(t, work+"/source\n", origin, prefix)
+		require.Equal(t, work+"/other\n", origin, prefix)
 		for _, path := range []string{"/source/directory", "/bare/objects"} {
 			caller.requireError("not_found", "top of a worktree", "import", "--git", work+path, "rejected")
 		}

@@ -43,7 +43,7 @@ func CreateFromPack(ctx context.Context, request Request, pack Pack) (revision s
 	if err != nil {
 		return "", err
 	}
-	originURL := cmp.Or(removeCredentials(pack.OriginURL), pack.SourcePath, ".")
+	originURL := cmp.Or(chooseOrigin(pack.OriginURL, cmp.Or(pack.SourcePath, ".")), droppedOrigin)
 	if _, err := git.run(ctx, "", "config", "--", "remote.origin.url", originURL); err != nil {
 		return "", err
 	}

@@ -20,8 +20,7 @@ const cloneSettings = `[core]
 	bare = false
 	logAllRefUpdates = true
 [remote "origin"]
-	url = %s
-	fetch = +refs/heads/*:refs/remotes/origin/*
+%s	fetch = +refs/heads/*:refs/remotes/origin/*
 `
 
 const branchSettings = `[branch %s]
@@ -45,8 +44,12 @@ func (m *importer) buildGitDirectory(
 
 	branchRef := "refs/heads/" + state.Branch
 	trackingRef := "refs/remotes/origin/" + state.Branch
+	urlSetting := ""
+	if m.source.originURL != "" {
+		urlSetting = "\turl = " + quoteConfigValue(m.source.originURL) + "\n"
+	}
 	config := includeSettings + formatRepositorySettings(m.source.format) +
-		fmt.Sprintf(cloneSettings, quoteConfigValue(m.source.originURL)) +
+		fmt.Sprintf(cloneSettings, urlSetting) +
 		fmt.Sprintf(branchSettings, quoteConfigValue(state.Branch), quoteConfigValue(branchRef))
 	head := "ref: " + branchRef
 	if m.request.IsDetached {

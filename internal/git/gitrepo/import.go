@@ -60,6 +60,8 @@ type Import struct {
 	Changes snapshot.Change
 	// UnappliedFilters names, in order, the external filters that `git checkout` would run on files in Changes.
 	UnappliedFilters []string
+	// LacksOrigin says that the remote "origin" has no URL, because that of the source may hold a secret.
+	LacksOrigin bool
 
 	scratchDirectory string
 	objects          *objectPool
@@ -96,6 +98,7 @@ func (i *Import) prepare(ctx context.Context, request Request) error {
 		return err
 	}
 	i.Commit = source.commit
+	i.LacksOrigin = source.originURL == ""
 	if source.commit == request.HeadCommit && !request.IsBase && !request.IsHeadCorrupt {
 		i.IsNoOp = true
 		return nil

@@ -4,9 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
-	"net/url"
 	"path/filepath"
-	"regexp"
 	"slices"
 	"strings"
 
@@ -27,7 +25,8 @@ type source struct {
 	commit          string
 	// revisionRef is the ref that the revision names, if it names one, and headRef the one that HEAD points to.
 	revisionRef, headRef string
-	originURL            string
+	// originURL is empty if the source has one that cannot be stored.
+	originURL string
 }
 
 func inspectSource(ctx context.Context, request Request) (*source, error) {
@@ -70,7 +69,7 @@ func inspectSource(ctx context.Context, request Request) (*source, error) {
 			"revision %q does not name a commit; give a branch, tag or commit ID with --rev", revision,
 		)
 	}
-	result.originURL = cmp.Or(removeCredentials(result.originURL), path)
+	result.originURL = chooseOrigin(result.originURL, path)
 	return result, nil
 }
 
@@ -124,29 +123,4 @@ func getBranchName(ref string) string {
 		}
 	}
 	return ""
-}
-
-// scpAddress matches [user@]host:path.
-var scpAddress = regexp.MustCompile(`^([\w.-]+@)?\w[\w.-]*:[\w.~/][\w.~/+-]*$`)
-
-// removeCredentials returns address without the parts that can hold a secret, or "" if its form is unknown.
-func removeCredentials(address string) string {
-	if !strings.Contains(address, "://") {
-		if scpAddress.MatchString(address) || filepath.IsAbs(address) {
-			return address
-		}
-		return ""
-	}
-	parsed, err := url.Parse(address)
-	// An "@" in the path can be the end of a password that has a slash in it.
-	if err != nil || !slices.Contains([]string{"http", "https", "ssh", "git", "file"}, parsed.Scheme) ||
-		strings.Contains(parsed.Path+parsed.RawQuery+parsed.Fragment, "@") || parsed.Path == "" {
-		return ""
-	}
-	cleaned := url.URL{Scheme: parsed.Scheme, Host: parsed.Host, Path: parsed.Path, RawPath: parsed.RawPath}
-	// An SSH user is an account. An HTTP user is often a token.
-	if parsed.Scheme == "ssh" && parsed.User != nil {
-		cleaned.User = url.User(parsed.User.Username())
-	}
-	return cleaned.String()
 }

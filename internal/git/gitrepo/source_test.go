@@ -23,15 +23,22 @@ func TestNoSecretOfTheSourceIsImported(t *testing.T) {
 		"https://example.com/a.git?key=SECRET":  "https://example.com/a.git",
 		"ssh://git:SECRET@example.com:22/a.git": "ssh://git@example.com:22/a.git",
 		"git@example.com:team/a.git":            "git@example.com:team/a.git",
-		"https://SECRET/more@example.com/a.git": trunk.source,
-		"user:SECRET@example.com:a.git":         trunk.source,
-		"ext::helper --key SECRET":              trunk.source,
-		"helper::https://SECRET@example.com/a":  trunk.source,
+		"git@example.com:v3/My%20Project/a b":   "git@example.com:v3/My%20Project/a b",
+		"git@[::1]:a.git":                       "git@[::1]:a.git",
+		"git+ssh://git:SECRET@example.com/a":    "git+ssh://git@example.com/a",
+		"helper::https://SECRET@example.com/a":  "helper::https://example.com/a",
+		"../a.git":                              filepath.Join(trunk.source, "../a.git"),
+		"https://SECRET/more@example.com/a.git": "",
+		"user:SECRET@example.com:a.git":         "",
+		"a@b.com:SECRET@example.com/a.git":      "",
+		"ext::helper --key SECRET":              "",
+		"helper::SECRET":                        "",
 	} {
 		trunk.importRevision(trunk.commit("git config remote.origin.url '"+address+"'"), false)
 		require.Equal(
 			t, expected,
-			trunk.shell.Run(t, trunk.export(), "if grep -rq SECRET .; then exit 1; fi; git remote get-url origin"),
+			trunk.shell.Run(t, trunk.export(),
+				"if grep -rq SECRET .; then exit 1; fi; git config --default '' remote.origin.url"),
 			address,
 		)
 	}

@@ -64,6 +64,10 @@ func (i *Importer) publishCommit(
 		}
 		return checkpoint.Outcome{Checkpoint: p.Attempt.Head}, err
 	}
+	if prepared.LacksOrigin {
+		p.Call.AddWarnings("the source's origin URL has a form that may hold a secret, so the import's origin has no " +
+			"URL; set a plain one in the source, or run `git remote set-url origin URL` in each fork")
+	}
 	p.Changes = prepared.Changes
 	p.GitCommit = prepared.Commit
 	outcome, err := i.Publisher.Publish(ctx, p)
