@@ -12,6 +12,7 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
+	"sync"
 	"time"
 
 	"github.com/nuvola-labs/tine/api/tinev1"
@@ -26,7 +27,7 @@ const (
 	importedFileName = "tine-imported-1"
 	// maxInitialAge keeps a new follower from importing every pull request that was ever opened.
 	maxInitialAge = 24 * time.Hour
-	// maxDetachedCount bounds a round's detached imports, so that a backlog does not delay the branch.
+	// maxDetachedCount bounds a round's detached imports, so that a backlog does not delay a new commit.
 	maxDetachedCount = 16
 	maxRetryInterval = 30 * time.Second
 )
@@ -55,6 +56,9 @@ type Follower struct {
 	imported map[string]bool
 	// failures counts the failed imports of each commit, which then waits behind the others.
 	failures map[string]int
+	// batch is nil unless Run has started one that it has not stopped.
+	batch       *batch
+	reportMutex sync.Mutex
 }
 
 // Open checks config and locks the mirror. It uses no network.
@@ -102,57 +106,101 @@ func (f *Follower) checkRefs(ctx context.Context) error {
 }
 
 // Run polls until ctx ends. It passes each failure to reportError, and tries again after a growing delay.
+// The other refs are imported in the background, so no commit of theirs delays the branch.
 func (f *Follower) Run(ctx context.Context, interval time.Duration, reportError func(error)) {
+	defer f.stopBatch()
 	retryInterval := interval
-	for {
+	for ctx.Err() == nil {
 		delay := interval
-		if err := f.Poll(ctx); err == nil {
+		if tips, err := f.pollBranch(ctx); err == nil {
 			retryInterval = interval
+			f.startBatch(ctx, tips)
 		} else if ctx.Err() == nil {
 			reportError(err)
-			// One commit that cannot be imported must not slow down the branch.
-			if !errors.As(err, &detachedError{}) {
-				delay = retryInterval
-				retryInterval = max(interval, min(2*retryInterval, maxRetryInterval))
-			}
+			delay = retryInterval
+			retryInterval = max(interval, min(2*retryInterval, maxRetryInterval))
 		}
-		select {
-		case <-ctx.Done():
-			return
-		case <-time.After(delay):
-		}
+		f.waitForNextRound(ctx, delay, reportError)
 	}
 }
 
-// detachedError is the failure of a round in which the branch has been imported.
-type detachedError struct{ error }
+// batch is a running call of importOtherRefs. Until done is closed, it owns the Follower's imported and failures.
+type batch struct {
+	cancel  context.CancelFunc
+	done    chan struct{}
+	hasMore bool
+	err     error
+}
 
-func (e detachedError) Unwrap() error { return e.error }
+// startBatch does nothing while an earlier batch runs.
+func (f *Follower) startBatch(ctx context.Context, tips []tip) {
+	if f.batch != nil {
+		return
+	}
+	ctx, cancel := context.WithCancel(ctx)
+	started := &batch{cancel: cancel, done: make(chan struct{})}
+	f.batch = started
+	go func() {
+		defer close(started.done)
+		started.hasMore, started.err = f.importOtherRefs(ctx, tips)
+	}()
+}
+
+func (f *Follower) stopBatch() {
+	if f.batch != nil {
+		f.batch.cancel()
+		<-f.batch.done
+		f.batch = nil
+	}
+}
+
+// waitForNextRound waits for delay, or until a batch succeeds that has left refs for the next one.
+func (f *Follower) waitForNextRound(ctx context.Context, delay time.Duration, reportError func(error)) {
+	ctx, cancel := context.WithTimeout(ctx, delay)
+	defer cancel()
+	if running := f.batch; running != nil {
+		select {
+		case <-ctx.Done():
+			return
+		case <-running.done:
+		}
+		f.stopBatch()
+		if running.err == nil && running.hasMore {
+			return
+		}
+		if running.err != nil && !errors.Is(ctx.Err(), context.Canceled) {
+			reportError(running.err)
+		}
+	}
+	<-ctx.Done()
+}
 
 // Poll brings the workspace and the other refs up to date.
 func (f *Follower) Poll(ctx context.Context) error {
 	for {
-		if !f.isInitialized {
-			if err := f.mirror.initialize(ctx, f.URL, f.getBranchRef(), f.IdleTimeout); err != nil {
-				return err
-			}
-		}
-		tips, err := f.mirror.fetchTips(ctx, append([]string{f.getBranchRef()}, f.Patterns...), f.IdleTimeout)
-		f.isInitialized = err == nil
+		tips, err := f.pollBranch(ctx)
 		if err != nil {
 			return err
 		}
-		if err := f.importBranch(ctx, tips); err != nil {
+		if hasMore, err := f.importOtherRefs(ctx, tips); err != nil || !hasMore {
 			return err
-		}
-		hasMore, err := f.importOtherRefs(ctx, tips)
-		if err != nil {
-			return detachedError{err}
-		}
-		if !hasMore {
-			return nil
 		}
 	}
+}
+
+// pollBranch fetches all refs, and brings the workspace up to date.
+func (f *Follower) pollBranch(ctx context.Context) ([]tip, error) {
+	if !f.isInitialized {
+		if err := f.mirror.initialize(ctx, f.URL, f.getBranchRef(), f.IdleTimeout); err != nil {
+			return nil, err
+		}
+	}
+	tips, err := f.mirror.fetchTips(ctx, append([]string{f.getBranchRef()}, f.Patterns...), f.IdleTimeout)
+	f.isInitialized = err == nil
+	if err != nil {
+		return nil, err
+	}
+	return tips, f.importBranch(ctx, tips)
 }
 
 // importBranch follows a forced push too, and repairs a workspace that something else has moved or deleted.
@@ -187,6 +235,8 @@ func (f *Follower) importRef(ctx context.Context, ref string, request *tinev1.Im
 	if err != nil {
 		return fmt.Errorf("import %s: %w", ref, err)
 	}
+	f.reportMutex.Lock()
+	defer f.reportMutex.Unlock()
 	f.ReportImport(ref, response)
 	return nil
 }
@@ -232,6 +282,7 @@ func (f *Follower) loadImported() error {
 
 // resetImported starts over as with a new mirror, because the detached imports of a deleted workspace no longer count.
 func (f *Follower) resetImported() error {
+	f.stopBatch()
 	f.imported = nil
 	return os.RemoveAll(filepath.Join(f.MirrorDirectory, importedFileName))
 }

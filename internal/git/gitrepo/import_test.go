@@ -190,3 +190,18 @@ func TestLargeIndexLoadsInBlocks(t *testing.T) {
 }
 
 const blockBoundaryContent = "119132"
+
+func TestRepeatedEmptyTreesAreBounded(t *testing.T) {
+	trunk := newTrunk(t, gittest.Shell{}, "")
+	const functions = `
+		# repeat_tree prints a tree with $2 names for the tree $1, and with the entry $3.
+		repeat_tree() { { seq -f "040000 tree $1	%g" $2; [ -z "$3" ] || echo "$3"; } | git mktree; }
+		tree=$(git mktree </dev/null); file="100644 blob $(echo 1 | git hash-object -w --stdin)	file"
+	`
+	trunk.importRevision(trunk.run(functions+`for level in $(seq 9); do tree=$(repeat_tree $tree 10 ''); done
+		git commit-tree -m empty $(repeat_tree $tree 10 "$file")`), false)
+	require.Equal(t, "1\n", trunk.readFiles()["file"].Data)
+	_, err := trunk.tryImport(trunk.run(functions+
+		`git commit-tree -m wide $(repeat_tree $(repeat_tree $tree 2000 "$file") 2000 '')`), true)
+	require.ErrorIs(t, err, errcode.LimitExceeded)
+}

@@ -26,7 +26,13 @@ type walker struct {
 	// requestSize is called for each element of delta.blobs.
 	requestSize func(objectID []byte)
 	predictor   gitmount.StatPredictor
+	// emptyTrees has the IDs of the trees with no file at any depth, and emptyTreeCount counts the paths to them.
+	emptyTrees     map[string]bool
+	emptyTreeCount int
 }
+
+// maxEmptyTreeCount bounds the directories that the size of the index does not bound. git itself commits none.
+const maxEmptyTreeCount = 1 << 20
 
 // position is a directory of the walk.
 type position struct {
@@ -54,6 +60,7 @@ func (m *importer) walkCommit(
 	}
 	w := &walker{
 		importer: m, ctx: ctx, previous: previous, oldEntries: &gitindex.Scanner{}, newEntries: index, delta: delta,
+		emptyTrees: map[string]bool{},
 	}
 	var oldRoot *gitindex.Directory
 	if previous.Commit != "" {
@@ -206,6 +213,9 @@ func (w *walker) readEntries(treeID []byte, depth int) ([]treeEntry, error) {
 func (w *walker) addSubtree(
 	at position, entry treeEntry, old, parent *gitindex.Directory, parentDelta *directoryDelta,
 ) error {
+	if old == nil && w.emptyTrees[string(entry.objectID)] {
+		return w.skipEmptyTree(entry, parentDelta)
+	}
 	child := old
 	if old != nil && old.ObjectID == string(entry.objectID) && !at.isStale {
 		if err := w.copyEntries(old.EntryCount); err != nil {
@@ -219,14 +229,23 @@ func (w *walker) addSubtree(
 		if err != nil {
 			return err
 		}
-		if child.EntryCount == 0 { // git does not check out an empty tree.
-			parentDelta.deletedNames = append(parentDelta.deletedNames, entry.getName())
-			return nil
+		if child.EntryCount == 0 {
+			w.emptyTrees[string(entry.objectID)] = true
+			return w.skipEmptyTree(entry, parentDelta)
 		}
 		parentDelta.children = append(parentDelta.children, delta)
 	}
 	parent.Children = append(parent.Children, child)
 	parent.EntryCount += child.EntryCount
+	return nil
+}
+
+// skipEmptyTree leaves out a tree with no file, which git does not check out.
+func (w *walker) skipEmptyTree(entry treeEntry, parentDelta *directoryDelta) error {
+	if w.emptyTreeCount++; w.emptyTreeCount > maxEmptyTreeCount {
+		return errcode.LimitExceeded.Errorf("the commit has more than %d directories with no file", maxEmptyTreeCount)
+	}
+	parentDelta.deletedNames = append(parentDelta.deletedNames, entry.getName())
 	return nil
 }
 
