@@ -23,3 +23,16 @@ func TestFollowerImportsTheBranchWhileAnotherRefIsStuck(t *testing.T) {
 		second=$(push 'echo 2 >d1/f1'); wait_until '[ $(get_commit main) = $second ]'
 		expect 0 $(grep -c refs/pull log)`)
 }
+
+func TestFollowerImportsANewRefOfASkippedCommit(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t, gittest.Shell{})
+	f.run(setupScript)
+	f.runCommits(`
+		follow() { tine follow --once author followed --also 'refs/heads/*' --also 'refs/pull/*/head' --mirror mirror; }
+		commit=$(GIT_COMMITTER_DATE='2001-01-01 00:00 +0000' git -C author commit-tree -p HEAD -m old HEAD^{tree})
+		git -C author branch old $commit; follow
+		expect_error not_found 'no checkpoint of git commit' fork followed@git:$commit --no-mount
+		git -C author update-ref refs/pull/1/head $commit; follow
+		tine fork followed@git:$commit --no-mount; expect '' "$(follow)"`)
+}

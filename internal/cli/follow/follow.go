@@ -23,7 +23,8 @@ import (
 )
 
 const (
-	// importedFileName lists the commits of the other refs that need no import any more.
+	// importedFileName has a line of tip.getKey for each other ref that needs no import any more.
+	// Release 0.3.0 wrote only the commit.
 	importedFileName = "tine-imported-1"
 	// maxInitialAge keeps a new follower from importing every pull request that was ever opened.
 	maxInitialAge = 24 * time.Hour
@@ -248,8 +249,8 @@ func (f *Follower) importOtherRefs(ctx context.Context, tips []tip) (hasMore boo
 	var pending []tip
 	for _, current := range tips {
 		isOld := f.imported == nil && time.Since(current.commitTime) > maxInitialAge
-		if f.imported[current.commit] || isOld {
-			imported[current.commit] = true
+		if f.imported[current.getKey()] || f.imported[current.commit] || isOld {
+			imported[current.getKey()] = true
 		} else if current.ref != f.getBranchRef() { // Its import may be trimmed, so it counts for no other ref.
 			pending = append(pending, current)
 			failures[current.commit] = f.failures[current.commit]
@@ -263,7 +264,7 @@ func (f *Follower) importOtherRefs(ctx context.Context, tips []tip) (hasMore boo
 			failures[current.commit]++
 			break
 		}
-		imported[current.commit] = true
+		imported[current.getKey()] = true
 	}
 	return len(pending) > maxDetachedCount, errors.Join(err, f.saveImported(imported))
 }
@@ -274,8 +275,8 @@ func (f *Follower) loadImported() error {
 		return nil
 	}
 	f.imported = map[string]bool{}
-	for commit := range strings.FieldsSeq(string(data)) {
-		f.imported[commit] = true
+	for line := range strings.Lines(string(data)) {
+		f.imported[strings.TrimSuffix(line, "\n")] = true
 	}
 	return err
 }

@@ -46,6 +46,10 @@ type tip struct {
 	commitTime  time.Time
 }
 
+// getKey includes the ref, because a new ref needs an import even if another one has its commit. That one may have been
+// skipped for its age, or its import may have expired.
+func (t tip) getKey() string { return t.commit + " " + t.ref }
+
 // openMirror locks directory, which must be missing, empty or an earlier follower's.
 func openMirror(directory string) (*mirror, error) {
 	if err := os.MkdirAll(directory, 0o700); err != nil {
