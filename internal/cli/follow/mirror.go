@@ -12,6 +12,7 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+	"sync"
 	"syscall"
 	"time"
 
@@ -171,6 +172,13 @@ func (m *mirror) runGit(ctx context.Context, idleTimeout time.Duration, argument
 	command.SysProcAttr = &syscall.SysProcAttr{Setsid: true, Pdeathsig: syscall.SIGTERM}
 	command.Cancel = func() error { return syscall.Kill(-command.Process.Pid, syscall.SIGTERM) }
 	command.WaitDelay = killTimeout
+	if idleTimeout > 0 {
+		stop, err := watchPackData(command, errorOutput.reportProgress)
+		if err != nil {
+			return "", err
+		}
+		defer stop()
+	}
 	output, err := command.Output()
 	switch {
 	case err == nil:
@@ -183,6 +191,30 @@ func (m *mirror) runGit(ctx context.Context, idleTimeout time.Duration, argument
 	return "", errcode.Unavailable.Errorf(
 		"git %s: %s: %q", arguments[0], err.Error(), bytes.TrimSpace(errorOutput.tail),
 	)
+}
+
+// watchPackData calls reportProgress whenever the git of command receives a part of a pack, until stop returns.
+// git prints no progress for a pack with fewer objects than fetch.unpackLimit, however large those are.
+func watchPackData(command *exec.Cmd, reportProgress func()) (stop func(), err error) {
+	reader, writer, err := os.Pipe()
+	if err != nil {
+		return nil, err
+	}
+	command.ExtraFiles = []*os.File{writer}
+	command.Env = append(command.Env, "GIT_TRACE_PACKFILE=3")
+	var reading sync.WaitGroup
+	reading.Go(func() {
+		for buffer := make([]byte, 64<<10); ; reportProgress() {
+			if _, err := reader.Read(buffer); err != nil {
+				return
+			}
+		}
+	})
+	// A process that outlives git, such as an SSH master, may keep the pipe open.
+	return func() {
+		_ = errors.Join(writer.Close(), reader.Close()) // The data is not needed.
+		reading.Wait()
+	}, nil
 }
 
 // progressWriter keeps the end of git's error output, after its last progress line.
