@@ -106,3 +106,10 @@ func TestBadRequestsAreRejected(t *testing.T) {
 		require.ErrorContains(t, err, path)
 	}
 }
+
+func TestSymlinkTargetWithANulByteIsRejected(t *testing.T) {
+	trunk := newTrunk(t, gittest.Shell{}, "")
+	_, err := trunk.tryImport(trunk.run(`blob=$(printf 'a\0b' | git hash-object -w --stdin)
+		git commit-tree -m bad $(echo "120000 blob $blob	link" | git mktree)`), false)
+	require.ErrorIs(t, err, errcode.InvalidArgument)
+}

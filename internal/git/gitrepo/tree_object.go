@@ -7,6 +7,7 @@ import (
 	"strings"
 
 	"github.com/nuvola-labs/tine/internal/base/errcode"
+	"github.com/nuvola-labs/tine/internal/base/lazyregexp"
 	"github.com/nuvola-labs/tine/internal/format/tree"
 	"github.com/nuvola-labs/tine/internal/git/gitindex"
 )
@@ -38,6 +39,20 @@ func findEntry(entries []treeEntry, key string) treeEntry {
 	return entries[index]
 }
 
+// These match what NTFS reads as .git and .gitmodules. git rejects those on every system, by core.protectNTFS.
+var (
+	gitDirectoryAlias = lazyregexp.New(`(?i)(^|\\)(\.git|git~1)[. ]*($|[\\:])`)
+	gitModulesAlias   = lazyregexp.New(`(?i)(^|\\)(\.gitmodules|gitmod~[1-4]|gi7eba~[1-9])[. ]*($|:)`)
+)
+
+// isReservedName reports whether git refuses to check out an entry with that name and mode.
+func isReservedName(name string, mode uint32) bool {
+	if name[0] != '.' && !strings.ContainsAny(name, `~\`) {
+		return false
+	}
+	return gitDirectoryAlias.MatchString(name) || (mode == gitindex.ModeSymlink && gitModulesAlias.MatchString(name))
+}
+
 // parseTree decodes a tree object, and rejects one that git would not check out.
 func parseTree(data []byte, hashSize int) ([]treeEntry, error) {
 	var entries []treeEntry
@@ -52,7 +67,7 @@ func parseTree(data []byte, hashSize int) ([]treeEntry, error) {
 		if err := tree.CheckName(name); err != nil {
 			return nil, err
 		}
-		if strings.EqualFold(name, ".git") {
+		if isReservedName(name, entry.mode) {
 			return nil, errcode.InvalidArgument.Errorf(
 				"the commit has an entry named %q, which git never checks out", name,
 			)

@@ -3,10 +3,13 @@ package gitrepo
 import (
 	"context"
 	"encoding/hex"
+	"errors"
+	"io"
 	"os"
 	"slices"
 	"time"
 
+	"github.com/nuvola-labs/tine/internal/base/errcode"
 	"github.com/nuvola-labs/tine/internal/format/tree"
 	"github.com/nuvola-labs/tine/internal/git/gitindex"
 	"github.com/nuvola-labs/tine/internal/git/gitmount"
@@ -112,6 +115,7 @@ func (c *checkout) convertFile(prefix string, file deltaFile, blobs *blobOpener)
 	if file.mode == gitindex.ModeSymlink {
 		change.Type = tree.Symlink
 		change.Mode = 0o777
+		change.Open = checkSymlinkTarget(prefix+file.key, change.Size, change.Open)
 	}
 	change.ReportEntry = func(entry *tree.Entry) error {
 		stat := c.predictor.Predict(prefix, entry)
@@ -119,6 +123,26 @@ func (c *checkout) convertFile(prefix string, file deltaFile, blobs *blobOpener)
 		return c.index.SetStat(file.indexOffset, stat, file.mode)
 	}
 	return change, err
+}
+
+// checkSymlinkTarget returns open, which then fails for a target with a NUL byte. No filesystem can return that one.
+func checkSymlinkTarget(
+	path string, size int64, open func() (snapshot.Content, error),
+) func() (snapshot.Content, error) {
+	return func() (snapshot.Content, error) {
+		content, err := open()
+		if err != nil {
+			return nil, err
+		}
+		target, err := io.ReadAll(io.NewSectionReader(content, 0, min(size, tree.MaxSymlinkLength)))
+		if err == nil && slices.Contains(target, 0) {
+			err = errcode.InvalidArgument.Errorf("the target of symlink %.300q has a NUL byte", path)
+		}
+		if err != nil {
+			return nil, errors.Join(err, content.Close())
+		}
+		return content, nil
+	}
 }
 
 // appendDeletions deletes each of names that changes does not mention.
