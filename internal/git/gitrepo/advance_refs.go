@@ -46,7 +46,12 @@ func (a *advance) findBranchConflict() error {
 		return nil
 	}
 	commit, err := a.checkout.resolveRef(a.ctx, name)
-	if commit != "" && !a.oldState.History.Contains(commit) && !a.newState.History.Contains(commit) {
+	if err != nil || commit == "" || a.oldState.History.Contains(commit) || a.newState.History.Contains(commit) {
+		return err
+	}
+	// An import or an advance packs both refs at one commit, which may be in neither history, as in a bisection.
+	upstream, err := a.checkout.findPackedRef(a.ctx, "refs/remotes/origin/"+a.newState.Branch)
+	if commit != upstream {
 		a.addConflict(name, "has other commits")
 	}
 	return err

@@ -99,6 +99,11 @@ func (r storedRepository) resolveRef(ctx context.Context, name string) (string, 
 	if err != nil || loose != "" {
 		return strings.TrimSpace(loose), err
 	}
+	return r.findPackedRef(ctx, name)
+}
+
+// findPackedRef returns "" if packed-refs lacks name.
+func (r storedRepository) findPackedRef(ctx context.Context, name string) (string, error) {
 	packed, err := r.readText(ctx, "packed-refs")
 	for line := range strings.Lines(packed) {
 		if commit, packedName := parsePackedRef(line); packedName == name {
