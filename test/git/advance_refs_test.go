@@ -20,3 +20,19 @@ func TestAdvancesOfABisectionReportNoLocalCommits(t *testing.T) {
 		git -C job commit -q --allow-empty -m local; git -C job checkout -q --detach $middle
 		expect_error failed_precondition 'has other commits' advance job main`)
 }
+
+func TestImportAndAdvanceWriteTheReflog(t *testing.T) {
+	t.Parallel()
+	runWithCluster(t, func(f fixture) {
+		f.runCommits(`
+			tine fork main job --name job; first=$(git -C job rev-parse HEAD)
+			expect $first "$(git -C job reflog --format=%H)"
+			git -C job commit -q --allow-empty -m local; git -C job reset -q --hard $first; touch job/stamp.o
+			second=$(push 'echo 1 >d1/f1'); tine advance job main
+			test job/.git/logs/HEAD -nt job/stamp.o
+			for ref in HEAD main; do
+				expect "$second $first" "$(echo $(git -C job reflog -2 --format=%H $ref))"
+			done
+			git -C job fsck --no-progress --no-dangling`)
+	})
+}

@@ -24,7 +24,8 @@ func (a *advance) editGitDirectory() error {
 	}
 	// The target's index says that no directory has an untracked file, so git must be told of each.
 	a.edits.setEntry(gitmount.RecordPath, gitmount.NewRecord(formatToken(a.newState.Commit), a.untracked))
-	return errors.Join(a.writeIndex(), a.mergeRefs(), a.setUpstream(), a.mergePacks(), a.mergeShallowCommits())
+	return errors.Join(
+		a.writeIndex(), a.mergeRefs(), a.appendReflogs(), a.setUpstream(), a.mergePacks(), a.mergeShallowCommits())
 }
 
 // mergePacks adds the target's packs. It deletes those of the old import only if the target's have all their objects,

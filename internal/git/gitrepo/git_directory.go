@@ -73,6 +73,7 @@ func (m *importer) buildGitDirectory(
 		m.newDirectory("hooks"),
 		// An import of unconvertedStateVersion wrote that file.
 		m.newDirectory("info", snapshot.Change{Name: "attributes", Deleted: true}),
+		m.newDirectory("logs", m.newFile("HEAD", formatReflogEntry("", state.Commit, m.modTime, "import"))),
 		m.newDirectory("objects", m.newDirectory("info"), m.newDirectory("pack", packChanges...)),
 		m.newDirectory("refs", m.newDirectory("heads"), m.newDirectory("tags"),
 			m.newDirectory("remotes", m.newDirectory("origin", remoteHead))),
