@@ -24,6 +24,7 @@ import (
 	"github.com/nuvola-labs/tine/internal/protocol/audit"
 	"github.com/nuvola-labs/tine/internal/protocol/contract"
 	"github.com/nuvola-labs/tine/internal/protocol/control"
+	"github.com/nuvola-labs/tine/internal/protocol/naming"
 	"github.com/nuvola-labs/tine/internal/protocol/wire"
 )
 
@@ -191,7 +192,23 @@ func (i *interceptor) admit(ctx context.Context, message any) (caller.Identity, 
 	if err := wire.CheckFields(message.(proto.Message).ProtoReflect()); err != nil {
 		return caller.Identity{}, err
 	}
+	if request, hasID := message.(interface{ GetRequestId() string }); hasID {
+		if err := checkIssueTime(request.GetRequestId()); err != nil {
+			return caller.Identity{}, err
+		}
+	}
 	return i.authorize(ctx, message)
+}
+
+// maxIssueTimeLead bounds how far ahead a request id may be dated, because the catalog keeps its result until then.
+const maxIssueTimeLead = 24 * time.Hour
+
+func checkIssueTime(requestID string) error {
+	if issueTime := time.Unix(0, naming.ParseIssueTime(requestID)); time.Until(issueTime) > maxIssueTimeLead {
+		return errcode.InvalidArgument.Errorf("request id %.100q is dated %s, more than %s ahead of the host: "+
+			"correct the caller's clock", requestID, issueTime.UTC().Format(time.RFC3339), maxIssueTimeLead)
+	}
+	return nil
 }
 
 func (*interceptor) WrapStreamingClient(next connect.StreamingClientFunc) connect.StreamingClientFunc {
