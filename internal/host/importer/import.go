@@ -169,6 +169,10 @@ func (i *Importer) importDirectory(
 		return checkpoint.Outcome{}, err
 	}
 	defer scan.Close()
+	scan.ReportSearch = func() error {
+		i.Budget.ReportProgress(p.Call, 0, 1)
+		return ctx.Err()
+	}
 	defer func() { p.Call.AddWarnings(scan.Losses.FormatWarnings()...) }()
 	p.Changes = gitmount.RemoveRecord(gitrepo.RequireIsolation(scan.Root, &scan.Losses))
 	finder := newPathFinder(callerPaths)

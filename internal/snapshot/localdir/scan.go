@@ -22,6 +22,9 @@ type Scan struct {
 	Root snapshot.Change
 	// Losses has the metadata that the build has omitted so far. Owners are compared with that of the directory.
 	Losses metadata.Report
+	// ReportSearch, if set, is called concurrently for each name that the search for hard links visits. The build
+	// makes no progress meanwhile. An error ends the search.
+	ReportSearch func() error
 
 	owner      caller.Identity
 	identity   caller.Identity

@@ -71,6 +71,11 @@ func (s *Scan) searchLinks(root *os.File) (map[linkedPath]*tree.Link, error) {
 func (s *linkSearch) visitDirectory(directory *os.File, path string, depth int) error {
 	defer func() { _ = directory.Close() }()
 	return s.visitEntries(directory, path, func(name, childPath string, status *unix.Stat_t) error {
+		if s.ReportSearch != nil {
+			if err := s.ReportSearch(); err != nil {
+				return err
+			}
+		}
 		if hasOtherNames(status) {
 			s.mutex.Lock()
 			defer s.mutex.Unlock()
