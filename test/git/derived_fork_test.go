@@ -35,3 +35,14 @@ func TestAdvancingForkIsRepeatedOnAnotherHost(t *testing.T) {
 		expect_error invalid_argument 'another call' fork main@1 --advance main@3 --no-mount --request-id fork
 		expect "$first" "$(fork)")`)
 }
+
+func TestForkImportsItsCommitAgainAfterTheDerivedWorkspaceIsDeleted(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t, gittest.Shell{})
+	f.run(setupScript)
+	f.runCommits("step=" + f.getFailpointPath("mount-before-lease") + `
+		git -C author commit -q --allow-empty -m inner; inner=$(git -C author rev-parse HEAD); push :
+		touch $step.pause; tine fork main@git:$inner job & wait_until "test -e $step.reached"
+		tine delete --selector tine/derived-from=main; rm $step.pause; wait $!
+		expect $inner $(git -C job rev-parse HEAD)`)
+}

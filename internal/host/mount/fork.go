@@ -15,8 +15,8 @@ import (
 	"github.com/nuvola-labs/tine/internal/protocol/naming"
 )
 
-// maxForkAttemptCount bounds how often an advance starts again because a checkpoint that it chose has expired.
-const maxForkAttemptCount = 3
+// maxForkAttemptCount bounds how often a fork starts again because a checkpoint that the host chose has gone.
+const maxForkAttemptCount = 8
 
 // Fork creates a workspace, and mounts it. options are the converted options of message.
 func (g *Manager) Fork(
@@ -31,8 +31,19 @@ func (g *Manager) Fork(
 		return Info{}, err
 	}
 	for count := 1; ; count++ {
-		info, err := g.tryFork(ctx, c, message, options)
-		if message.GetAdvanceTo() == "" || !errors.Is(err, errcode.NotFound) || ctx.Err() != nil ||
+		owner, err := findOwnerProcess(c, message)
+		var fork *controlv1.ForkRequest
+		if err == nil {
+			fork, err = g.selectSource(ctx, c, message, &controlv1.ForkRequest{
+				RequestId: message.GetRequestId(), Ref: message.GetRef(), Name: message.GetName(), Options: options,
+			})
+		}
+		hasChosenSource := message.GetAdvanceTo() != "" || (err == nil && fork.GetSourceFingerprint() != 0)
+		var info Info
+		if err == nil {
+			info, err = g.tryFork(ctx, c, message, fork, owner)
+		}
+		if !hasChosenSource || !errors.Is(err, errcode.NotFound) || ctx.Err() != nil ||
 			time.Since(startTime) >= c.IdleTimeout || count == maxForkAttemptCount {
 			return info, g.undoAbandonedFork(ctx, c, err)
 		}
@@ -40,18 +51,8 @@ func (g *Manager) Fork(
 }
 
 func (g *Manager) tryFork(
-	ctx context.Context, c *call.Call, message *tinev1.ForkRequest, options *controlv1.WorkspaceOptions,
+	ctx context.Context, c *call.Call, message *tinev1.ForkRequest, fork *controlv1.ForkRequest, owner *caller.Process,
 ) (Info, error) {
-	owner, err := findOwnerProcess(c, message)
-	if err != nil {
-		return Info{}, err
-	}
-	fork, err := g.selectSource(ctx, c, message, &controlv1.ForkRequest{
-		RequestId: message.GetRequestId(), Ref: message.GetRef(), Name: message.GetName(), Options: options,
-	})
-	if err != nil {
-		return Info{}, err
-	}
 	fork.CopiesStaged = !message.GetMountOptions().GetNoStaging()
 	if message.GetNoMount() {
 		return g.forkWithoutMount(ctx, c, fork, message.GetPath())
