@@ -179,6 +179,9 @@ func (m *Monitor) rewriteGitFile(ctx context.Context, directory string, captured
 	}
 	repository := m.findLinkedRepository(ctx, target)
 	if repository == "" {
+		repository = m.findSeparateRepository(ctx, target)
+	}
+	if repository == "" {
 		return ctx.Err()
 	}
 	relativePath, err := filepath.Rel("./"+directory, repository)
@@ -200,6 +203,21 @@ func (m *Monitor) findLinkedRepository(ctx context.Context, target string) strin
 		link, _ := parseLink(content)
 		_, isInside := link.findRelativeWorktree(repository)
 		if link.isDisabled && isInside || strings.HasPrefix(link.gitFile, target[:index+1]) {
+			return repository
+		}
+	}
+	return ""
+}
+
+// findSeparateRepository is findLinkedRepository for the result of `git clone --separate-git-dir`. That has no file
+// which names its worktree, so target must be below a known path of the mount.
+func (m *Monitor) findSeparateRepository(ctx context.Context, target string) string {
+	for _, mountPath := range m.config.MountPaths {
+		repository, isInside := strings.CutPrefix(path.Clean(target), mountPath+"/")
+		if !isInside || mountPath == "" || isLinkedRepository(repository) {
+			continue
+		}
+		if _, exists := m.readFile(ctx, repository+"/HEAD"); exists {
 			return repository
 		}
 	}

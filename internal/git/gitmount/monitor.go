@@ -32,6 +32,8 @@ type MonitorConfig struct {
 	ChangeLog ChangeLog
 	// WorkspaceID is 0 for a read-only mount, which owns no linked worktree.
 	WorkspaceID uint64
+	// MountPaths has the absolute paths at which the mount is known to be visible.
+	MountPaths []string
 	// GetHead returns a snapshot that the mount has been equal to: its latest checkpoint.
 	GetHead func() (*tree.Entry, error)
 	// Base is the snapshot below the layer, and Owner the owner of its files.

@@ -40,6 +40,7 @@ func (m *Mount) newGitMonitor() *gitmount.Monitor {
 		},
 		Reader: m.manager.Reader, Interceptor: m.manager.gitInterceptor, DiffMount: m.diffMount,
 		Logger: m.manager.Logger.With("workspace", m.getName()), WorkspaceID: workspaceID,
+		MountPaths: []string{m.record.Path, m.record.JobPath},
 	})
 }
 

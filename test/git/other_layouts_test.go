@@ -1,0 +1,19 @@
+package git_test
+
+import (
+	"testing"
+
+	"github.com/nuvola-labs/tine/internal/git/gittest"
+)
+
+func TestCommitInAForkStaysOutOfItsParentsSeparateGitDirectory(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t, gittest.Shell{})
+	f.run(setupScript)
+	f.runCommits(`
+		tine fork main job --name job; git clone -q --separate-git-dir job/repository origin.git job/checkout
+		first=$(git -C job/checkout rev-parse HEAD); tine checkpoint job; tine fork job copy
+		git -C copy/checkout commit -q --allow-empty -m fork
+		expect $first $(git -C job/checkout rev-parse HEAD)
+		expect $first $(git --git-dir copy/repository rev-parse HEAD^)`)
+}
