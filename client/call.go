@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"net/http/httptrace"
+	"strings"
 	"sync/atomic"
 	"syscall"
 	"time"
@@ -15,6 +16,7 @@ import (
 	"google.golang.org/protobuf/proto"
 	"google.golang.org/protobuf/reflect/protoreflect"
 
+	"github.com/nuvola-labs/tine/api/tinev1"
 	"github.com/nuvola-labs/tine/internal/base/errcode"
 )
 
@@ -82,6 +84,9 @@ func call[Request, Response any, Pointer messagePointer[Request]](
 			Message: fmt.Sprintf("names, paths and messages in a request must be UTF-8: %v", err),
 		}
 	}
+	if fork, isFork := any(request).(*tinev1.ForkRequest); isFork && mayImport(fork) {
+		kind |= reportsProgress
+	}
 	identified, requestID := ensureRequestID(request)
 	var response *connect.Response[Response]
 	failure := c.sendWithTimeout(ctx, kind, requestID, func(ctx context.Context) (err error) {
@@ -99,6 +104,11 @@ func call[Request, Response any, Pointer messagePointer[Request]](
 		failure.RequestID = requestID
 	}
 	return nil, failure
+}
+
+// mayImport reports whether the host may have to import a commit, or to advance to one, before it forks.
+func mayImport(fork *tinev1.ForkRequest) bool {
+	return fork.GetAdvanceTo() != "" || strings.Contains(fork.GetRef(), "@git:")
 }
 
 // sendWithTimeout is send under the timeout that kind selects. A call that the daemon's deadline ends while it advances

@@ -308,6 +308,11 @@ func TestMountHasNoDeadline(t *testing.T) {
 	require.NoError(t, err)
 	_, err = host.Fork(t.Context(), nil)
 	require.ErrorIs(t, err, client.InvalidArgument)
+	// The same holds for a fork that may import its commit.
+	for _, request := range []*tinev1.ForkRequest{{Ref: "main@git:abcd"}, {Ref: "built", AdvanceTo: "main"}} {
+		_, err = host.Fork(t.Context(), request)
+		require.NoError(t, err)
+	}
 }
 
 func TestIncompleteStreamIsError(t *testing.T) {

@@ -75,6 +75,9 @@ export class Caller {
     options: CallOptions,
   ): Promise<Result<MessageShape<Output>>> {
     let { requestId = "" } = request as { requestId?: string };
+    const { ref = "", advanceTo } = request as { ref?: string; advanceTo?: string };
+    // The host may have to import the commit of a fork.
+    if (method.name === "Fork" && (advanceTo || ref.includes("@git:"))) traits = { ...traits, reportsProgress: true };
     const idHeaders: RequestHeaders = {};
     if (method.input.field.requestId && !requestId) {
       requestId = newRequestId();

@@ -64,6 +64,8 @@ class Caller:
         return list(values)
 
     def call(self, method: Method[Response], request: Any) -> Response:
+        if method.name == "Fork" and (request.advance_to or "@git:" in request.ref):  # The host may have to import.
+            method = dataclasses.replace(method, reports_progress=True)
         id_headers = {}
         if getattr(request, "request_id", None) == "":
             request = dataclasses.replace(request, request_id=new_request_id())
