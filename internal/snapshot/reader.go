@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"io"
 	"math/rand/v2"
 	"time"
 	"unsafe"
@@ -33,7 +34,7 @@ type ReaderConfig struct {
 // Its results are shared, so callers must not modify them.
 //
 // Its methods fail with errcode.Corrupt if the store has no good copy of an object, and with errcode.Unavailable if
-// the source cannot be reached. A missing pack is never errcode.NotFound.
+// the source cannot be reached. A missing pack is never errcode.NotFound, and no error wraps io.EOF.
 type Reader struct {
 	source       pack.Source
 	retryTimeout time.Duration
@@ -210,7 +211,7 @@ func (r *Reader) fetchFrame(
 			isReread = true
 		case ctx.Err() != nil, time.Now().Add(delay + time.Since(attemptStart)).After(deadline):
 			// Another attempt would take as long as this one, and so end after the deadline.
-			return errcode.Unavailable.Errorf("read %s: %w", ref.Locator.Extent, err)
+			return newSourceError(ref.Locator.Extent, err)
 		default:
 			select {
 			case <-time.After(delay/2 + rand.N(delay/2)):
@@ -219,4 +220,12 @@ func (r *Reader) fetchFrame(
 			delay = min(2*delay, maxRetryDelay)
 		}
 	}
+}
+
+// newSourceError does not wrap the io.EOF of a closed connection, which a parser would take for the end of the file.
+func newSourceError(extent pack.Extent, err error) error {
+	if errors.Is(err, io.EOF) || errors.Is(err, io.ErrUnexpectedEOF) {
+		return errcode.Unavailable.Errorf("read %s: %s", extent, err.Error())
+	}
+	return errcode.Unavailable.Errorf("read %s: %w", extent, err)
 }

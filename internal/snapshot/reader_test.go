@@ -2,6 +2,7 @@ package snapshot_test
 
 import (
 	"context"
+	"io"
 	"maps"
 	"slices"
 	"testing"
@@ -73,6 +74,20 @@ func TestCorruptCopyIsFetchedAgain(t *testing.T) {
 	actual, err := snapshottest.ReadFiles(t.Context(), snapshot.NewReader(source, snapshot.ReaderConfig{}), root)
 	require.NoError(t, err)
 	require.Equal(t, newFile("data"), actual["a/f"])
+}
+
+func TestClosedConnectionIsNoEndOfFile(t *testing.T) {
+	f := &fixture{TB: t}
+	root := f.importFiles(files{"f": newFile("data")})
+	for _, cause := range []error{io.EOF, io.ErrUnexpectedEOF} {
+		reader := snapshot.NewReader(faultySource{&f.packs, func([]byte) ([]byte, error) {
+			return nil, errcode.Unavailable.Errorf("GET: %w", cause)
+		}}, snapshot.ReaderConfig{})
+		_, err := reader.Lookup(t.Context(), root.Ref, "f")
+		require.ErrorIs(t, err, errcode.Unavailable)
+		require.ErrorContains(t, err, cause.Error())
+		require.NotErrorIs(t, err, cause)
+	}
 }
 
 func TestOutageIsRetriedUntilTheTimeout(t *testing.T) {

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"sync"
+	"sync/atomic"
 
 	"github.com/hashicorp/golang-lru/v2/simplelru"
 	"golang.org/x/sync/semaphore"
@@ -47,6 +48,8 @@ type cachedPatch struct {
 	// lock is held by the one read that computes patch, which is nil until one has succeeded.
 	lock  chan struct{}
 	patch *gitindex.Patch
+	// failure has the error of the last computation that failed for another reason than its caller's cancellation.
+	failure atomic.Pointer[error]
 	// entryCount is this patch's part of Filter.entryCount.
 	entryCount int
 }
@@ -95,6 +98,7 @@ func (f *Filter) getPatch(ctx context.Context, key patchKey) (*gitindex.Patch, e
 		f.patches.Add(key, cached)
 	}
 	f.mutex.Unlock()
+	earlierFailure := cached.failure.Load()
 	select {
 	case cached.lock <- struct{}{}:
 		defer func() { <-cached.lock }()
@@ -102,8 +106,15 @@ func (f *Filter) getPatch(ctx context.Context, key patchKey) (*gitindex.Patch, e
 		return nil, ctx.Err()
 	}
 	if cached.patch == nil {
+		// A read that has waited for a computation shares its error. Otherwise each would wait for a timeout in turn.
+		if failure := cached.failure.Load(); failure != earlierFailure {
+			return nil, *failure
+		}
 		patch, err := f.computePatch(ctx, key)
 		if err != nil {
+			if ctx.Err() == nil {
+				cached.failure.Store(&err)
+			}
 			return nil, err
 		}
 		cached.patch = patch

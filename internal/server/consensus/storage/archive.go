@@ -100,7 +100,10 @@ func (d *Directory) ReadArchive(reader io.Reader) (state *State, err error) {
 	name := generateStateName()
 	err = d.createPath(d.join(name))
 	if err == nil {
-		err = d.extractArchive(tar.NewReader(reader), name)
+		input := &failureRecorder{reader: reader}
+		if err = d.extractArchive(tar.NewReader(input), name); err != nil && input.failure != nil {
+			err = fmt.Errorf("read the archive: %w", input.failure)
+		}
 	}
 	if err == nil {
 		state, err = d.openState(name)
@@ -109,6 +112,20 @@ func (d *Directory) ReadArchive(reader io.Reader) (state *State, err error) {
 		return nil, errors.Join(err, d.fs.RemoveAll(d.join(name)))
 	}
 	return state, nil
+}
+
+// failureRecorder keeps an errcode.Unavailable of reader, which must not pass for a truncated archive.
+type failureRecorder struct {
+	reader  io.Reader
+	failure error
+}
+
+func (r *failureRecorder) Read(buffer []byte) (int, error) {
+	count, err := r.reader.Read(buffer)
+	if errors.Is(err, errcode.Unavailable) {
+		r.failure = err
+	}
+	return count, err
 }
 
 func (d *Directory) extractArchive(archive *tar.Reader, stateName string) error {
