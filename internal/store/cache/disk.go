@@ -28,6 +28,8 @@ type DiskConfig struct {
 	Directory string
 	// MaxBytes limits the size of the files, and is at least MinBytes. The index takes about 0.25% of it in memory.
 	MaxBytes int64
+	// BeforeWrite runs at the start of each write, so that a simulation can stall the disk. It may be nil.
+	BeforeWrite func()
 
 	Logger     *slog.Logger
 	Registerer prometheus.Registerer
@@ -40,6 +42,7 @@ type DiskConfig struct {
 // misses.
 type Disk struct {
 	maxBytes      int64
+	beforeWrite   func()
 	logger        *slog.Logger
 	corruptBlocks prometheus.Counter
 	stopLoading   context.CancelFunc
@@ -50,18 +53,24 @@ type Disk struct {
 	index    map[pack.ID]map[uint32]location
 	segments map[uint32]*segment
 
-	// writeMutex serializes appends and evictions. It is taken before mutex.
-	writeMutex       sync.Mutex
+	// writeMutex serializes appends and evictions. It is taken before mutex, and no read waits for it.
+	writeMutex       writeLock
 	onDisk, inMemory segmentLog
 	lastNumber       uint32
-	// growAt is when the limit of onDisk returns to maxBytes, after Free has lowered it.
-	growAt   time.Time
-	isClosed bool
+	isClosed         bool
 	// protected is the argument of SetProtected.
 	protected map[pack.ID]StripeSet
 
 	// expiringNumber is the newest segment that is close to eviction.
 	expiringNumber atomic.Uint32
+	// reduction is nil until Free or a failed write lowers the limit of onDisk. It changes under writeMutex.
+	reduction atomic.Pointer[limitReduction]
+}
+
+// limitReduction is a size limit that applies until growAt.
+type limitReduction struct {
+	limit  int64
+	growAt time.Time
 }
 
 var blockBuffers = sync.Pool{New: func() any { return new([BlockSize]byte) }}
@@ -74,11 +83,13 @@ func OpenDisk(config DiskConfig) (*Disk, error) {
 		)
 	}
 	d := &Disk{
-		maxBytes: config.MaxBytes,
-		logger:   cmp.Or(config.Logger, slog.New(slog.DiscardHandler)),
-		loaded:   make(chan struct{}),
-		index:    map[pack.ID]map[uint32]location{},
-		segments: map[uint32]*segment{},
+		maxBytes:    config.MaxBytes,
+		logger:      cmp.Or(config.Logger, slog.New(slog.DiscardHandler)),
+		loaded:      make(chan struct{}),
+		index:       map[pack.ID]map[uint32]location{},
+		segments:    map[uint32]*segment{},
+		writeMutex:  writeLock{slot: make(chan struct{}, 1)},
+		beforeWrite: config.BeforeWrite,
 	}
 	if config.Directory == "" {
 		d.inMemory.limit = config.MaxBytes
@@ -110,8 +121,8 @@ func OpenDisk(config DiskConfig) (*Disk, error) {
 func (d *Disk) Close() {
 	d.stopLoading()
 	<-d.loaded
-	d.writeMutex.Lock()
-	defer d.writeMutex.Unlock()
+	d.writeMutex.lock()
+	defer d.writeMutex.unlock()
 	d.mutex.Lock()
 	segments := d.segments
 	d.index = nil
@@ -200,9 +211,8 @@ func (d *Disk) readBlock(key blockKey, result *assembly) bool {
 		return false
 	}
 	result.addBlock(key, block)
-	if found.segment <= d.expiringNumber.Load() && d.writeMutex.TryLock() {
-		defer d.writeMutex.Unlock()
-		d.appendBlocks(key.getExtent(), block)
+	if found.segment <= d.expiringNumber.Load() {
+		d.renewBlock(key, block)
 	}
 	return true
 }

@@ -3,7 +3,6 @@ package cache
 import (
 	"cmp"
 	"slices"
-	"time"
 
 	"github.com/nuvola-labs/tine/internal/format/pack"
 )
@@ -40,13 +39,9 @@ func GetPackCost(length uint32) int64 {
 }
 
 // GetProtectionLimit returns how much may be protected: half of the size limit, which is lower after Free.
+// It waits for no write.
 func (d *Disk) GetProtectionLimit() int64 {
-	d.writeMutex.Lock()
-	defer d.writeMutex.Unlock()
-	limit := d.maxBytes
-	if d.onDisk.directory != "" && time.Now().Before(d.growAt) {
-		limit = d.onDisk.limit
-	}
+	limit := d.getLimit()
 	if limit < minProtectingBytes {
 		return 0
 	}
@@ -56,8 +51,8 @@ func (d *Disk) GetProtectionLimit() int64 {
 // SetProtected replaces the set of stripes that other blocks cannot evict, and keeps the map. Their GetStripeCost must
 // total at most GetProtectionLimit. Free and a failed write end the protection.
 func (d *Disk) SetProtected(stripes map[pack.ID]StripeSet) {
-	d.writeMutex.Lock()
-	defer d.writeMutex.Unlock()
+	d.writeMutex.lock()
+	defer d.writeMutex.unlock()
 	d.protected = stripes
 }
 

@@ -52,9 +52,9 @@ func (d *Disk) Insert(id pack.ID, data []byte) {
 // Sync waits until the blocks of the two newest segments are on the disk. A writer of many blocks calls it regularly,
 // so that their writeback does not delay other processes later.
 func (d *Disk) Sync() {
-	d.writeMutex.Lock()
+	d.writeMutex.lock()
 	newest := slices.Clone(d.onDisk.segments[max(len(d.onDisk.segments)-2, 0):])
-	d.writeMutex.Unlock()
+	d.writeMutex.unlock()
 	for _, s := range newest {
 		_ = s.data.Sync() // The segment may have been closed, and a lost write only loses cached blocks.
 	}
@@ -63,8 +63,8 @@ func (d *Disk) Sync() {
 // Free evicts at least byteCount bytes, or everything, and returns how many. Call it when the host's disk is short of
 // space. The cache then does not grow for 30 s; if it has no space left, it keeps a few blocks in memory.
 func (d *Disk) Free(byteCount int64) int64 {
-	d.writeMutex.Lock()
-	defer d.writeMutex.Unlock()
+	d.writeMutex.lock()
+	defer d.writeMutex.unlock()
 	return d.shrink(byteCount)
 }
 
@@ -76,14 +76,22 @@ func (d *Disk) shrink(byteCount int64) int64 {
 	before := d.GetSize()
 	d.evictTo(&d.onDisk, before-max(byteCount, 0))
 	d.onDisk.limit = d.GetSize()
-	d.growAt = time.Now().Add(growthDelay)
+	d.reduction.Store(&limitReduction{limit: d.onDisk.limit, growAt: time.Now().Add(growthDelay)})
 	return before - d.GetSize()
+}
+
+// getLimit returns the present size limit. It needs no lock.
+func (d *Disk) getLimit() int64 {
+	if reduced := d.reduction.Load(); reduced != nil && d.onDisk.directory != "" && time.Now().Before(reduced.growAt) {
+		return reduced.limit
+	}
+	return d.maxBytes
 }
 
 // putBlocks caches whole blocks of one stripe, unless it has all of them. data is short where the pack ends.
 func (d *Disk) putBlocks(extent pack.Extent, data []byte) {
-	d.writeMutex.Lock()
-	defer d.writeMutex.Unlock()
+	d.writeMutex.lock()
+	defer d.writeMutex.unlock()
 	if !d.Has(extent) {
 		d.appendBlocks(extent, data)
 	}
@@ -93,8 +101,11 @@ func (d *Disk) appendBlocks(extent pack.Extent, data []byte) {
 	if d.isClosed {
 		return
 	}
-	if d.onDisk.directory != "" && d.onDisk.limit < d.maxBytes && time.Now().After(d.growAt) {
-		d.onDisk.limit = d.maxBytes
+	if d.beforeWrite != nil {
+		d.beforeWrite()
+	}
+	if d.onDisk.directory != "" {
+		d.onDisk.limit = d.getLimit()
 	}
 	if d.onDisk.limit >= MinBytes {
 		err := d.appendToLog(&d.onDisk, extent, data)

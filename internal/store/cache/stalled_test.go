@@ -3,11 +3,13 @@ package cache
 import (
 	"context"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
 
 	"github.com/nuvola-labs/tine/internal/format/pack"
 	"github.com/nuvola-labs/tine/internal/store"
@@ -36,5 +38,33 @@ func TestStalledFetchesDelayAnotherOnlyBriefly(t *testing.T) {
 		assert.NoError(t, err)
 		close(release)
 		readers.Wait()
+	})
+}
+
+func TestStalledWriteBlocksNoRead(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var isStalled atomic.Bool
+		recovered := make(chan struct{})
+		disk, err := OpenDisk(DiskConfig{Directory: t.TempDir(), MaxBytes: 4 << 20, BeforeWrite: func() {
+			if isStalled.Load() {
+				<-recovered
+			}
+		}})
+		require.NoError(t, err)
+		defer disk.Close()
+		defer close(recovered)
+		disk.Insert(packID, packData[:BlockSize])
+		disk.expiringNumber.Store(disk.lastNumber) // A read of the block now appends it again.
+		isStalled.Store(true)
+
+		for range 2 {
+			data, isHit := disk.Read(newExtent(0, BlockSize), make([]byte, BlockSize))
+			require.True(t, isHit)
+			require.Equal(t, packData[:BlockSize], data)
+		}
+		require.False(t, disk.IsStalled())
+		time.Sleep(writeStallTimeout)
+		require.True(t, disk.IsStalled())
+		require.EqualValues(t, 2<<20, disk.GetProtectionLimit())
 	})
 }

@@ -131,6 +131,9 @@ func (l *Limiter) RecordProgress() {
 // GetProgressCount returns a number that grows while the store serves this process.
 func (l *Limiter) GetProgressCount() uint64 { return l.progressCount.Load() }
 
+// GetIdleTime returns the time since the last RecordProgress.
+func (l *Limiter) GetIdleTime() time.Duration { return time.Since(*l.progressAt.Load()) }
+
 // RecordThrottle notes that the store has asked for fewer requests.
 func (l *Limiter) RecordThrottle() {
 	l.metrics.throttles.Inc()

@@ -110,7 +110,7 @@ func (l *Limiter) withStallTimeout(parent context.Context, timeout time.Duration
 				return
 			case <-timer.C:
 			}
-			idleTime := time.Since(*l.progressAt.Load())
+			idleTime := l.GetIdleTime()
 			if idleTime >= timeout {
 				cancel(errStalled)
 				return

@@ -133,8 +133,10 @@ func Open(config Config) (*Path, error) {
 		ID: config.HostID, Disk: p.Disk, Store: p.StoreUpstream,
 		Listener: config.PeerListener, Divert: p.Gateways.takeConnection,
 		ServerTLS: serverTLS, ClientTLS: credentials.NewClientConfig(pki.RoleHost),
-		Pressure: p.Limiter,
-		Hints:    p.Hints, MaxFollowedBytes: config.MaxFollowedBytes, HasIdleCPU: new(processors.IdleMeter).IsIdle,
+		Pressure: p.Limiter, ProbeStore: p.newStoreProbe(credentials.Identity().ClusterID),
+		GetStoreIdleTime: p.Limiter.GetIdleTime,
+		Hints:            p.Hints, MaxFollowedBytes: config.MaxFollowedBytes,
+		HasIdleCPU: new(processors.IdleMeter).IsIdle,
 		HandleCall: p.handleCall,
 		HandleFork: p.coordinator.AddReport, Authorize: p.authorizePeer, Logger: config.Logger, Registerer: registerer,
 	})

@@ -62,6 +62,5 @@ func (l *loader) awaitFirstLoader(ctx context.Context, id pack.ID, source *owner
 		ctx, cancel = context.WithTimeout(ctx, max(backupTimeoutFactor*readTime, lateHedgeDelay))
 		defer cancel()
 	}
-	request := transport.Request{Kind: transport.KindCopy, Extent: pack.Extent{Pack: id, Length: cache.BlockSize}}
-	return l.node.callOwner(ctx, source, request).Status != transport.StatusFailed
+	return l.requestCopy(ctx, source, pack.Extent{Pack: id, Length: cache.BlockSize}).Status != transport.StatusFailed
 }

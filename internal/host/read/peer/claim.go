@@ -67,7 +67,7 @@ func (l *loader) copyFromPeer(ctx context.Context, load *packLoad) copyOutcome {
 		if n.isOverloaded(referred) {
 			continue
 		}
-		if reply := n.callOwner(ctx, referred, claim); reply.Status == transport.StatusOK && len(reply.Data) == 0 {
+		if n.canCopyFrom(referred, n.callOwner(ctx, referred, claim)) {
 			source = referred
 		}
 	}
@@ -84,6 +84,11 @@ func (l *loader) copyFromPeer(ctx context.Context, load *packLoad) copyOutcome {
 		}
 	}
 	return l.copyPack(ctx, load, source)
+}
+
+// canCopyFrom reports whether sender offers the pack with its reply to a claim, and is worth waiting for.
+func (n *Node) canCopyFrom(sender *owner, reply transport.Reply) bool {
+	return reply.Status == transport.StatusOK && len(reply.Data) == 0 && !n.shouldBypassLoader(sender)
 }
 
 func (l *loader) listClaimants(id pack.ID) []string {
@@ -130,7 +135,7 @@ func (n *Node) claimFromOwners(
 				repliedCount++
 			}
 			sender := awaited[reply.From]
-			if sender != nil && reply.Status == transport.StatusOK && len(reply.Data) == 0 {
+			if sender != nil && n.canCopyFrom(sender, reply) {
 				return sender, nil
 			}
 			delete(awaited, reply.From)

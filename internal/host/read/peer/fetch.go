@@ -65,6 +65,8 @@ type fetch struct {
 	// asked lists the peers in the order of the requests, awaited those that have not replied, and failed those that
 	// are up but rejected the request.
 	asked, awaited, failed []*owner
+	// bypassed lists the stalled peers, whose failure does not end the fetch.
+	bypassed []*owner
 	// isHot is set once the owner has redirected the fetch.
 	isHot, hasAskedCopy bool
 	// canAskCell is set for a reader with a cell, until it has asked that. prefersCell is set for a shared stripe.
@@ -110,9 +112,13 @@ func (n *Node) fetchFromOwners(ctx context.Context, extent pack.Extent, role fet
 			}
 			shouldAsk = reply.From == link && reply.Kind != transport.KindReadCached
 		case <-timer.C:
-			// An owner that has accepted the request is awaited for as long as it replies to pings.
+			// An owner that has accepted the request is awaited while it replies to pings, and is not stalled.
 			link.PingIfIdle(max(n.getTakeoverDelay(), pollInterval))
 			shouldAsk = link.GetUnresponsiveTime() >= f.getIdleLimit()
+			if n.shouldBypass(f.getLatest()) {
+				f.bypassed = append(f.bypassed, f.getLatest())
+				shouldAsk = true
+			}
 			if shouldAsk {
 				n.metrics.hedges.Inc()
 			} else if canAskForCopy && link.GetUnresponsiveTime() >= idleLimit {
@@ -261,8 +267,10 @@ func (f *fetch) recordReply(reply transport.Reply) (isFinal bool) {
 	sender := f.awaited[index]
 	f.awaited = slices.Delete(f.awaited, index, index+1)
 	switch reply.Status {
-	case transport.StatusOK, transport.StatusNotFound, transport.StatusStoreFailed:
+	case transport.StatusOK, transport.StatusNotFound:
 		return true
+	case transport.StatusStoreFailed:
+		return !slices.Contains(f.bypassed, sender)
 	case transport.StatusHot:
 		if f.canAskCell {
 			f.prefersCell = true

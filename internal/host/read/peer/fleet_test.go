@@ -69,6 +69,8 @@ type fleet struct {
 	storeDelay                     atomic.Int64
 	isStoreFailed, isUnderPressure atomic.Bool
 	removedName                    atomic.Value
+	// isStoreStreaming makes a GET report progress before it ends.
+	isStoreStreaming atomic.Bool
 }
 
 type host struct {
@@ -82,6 +84,7 @@ type host struct {
 	kill        func()
 	// isCutOff blocks the host's store requests.
 	isCutOff atomic.Bool
+	faults   hostFaults
 	// lacksCPU makes the host's machine busy.
 	lacksCPU atomic.Bool
 	// hasMounted is set by the host's first job.
@@ -148,18 +151,22 @@ func (h *host) IsUnderPressure() bool {
 
 // startHost starts a host with an empty cache and no list of peers.
 func (f *fleet) startHost(index int) *host {
-	disk, err := cache.OpenDisk(cache.DiskConfig{MaxBytes: cmp.Or(f.config.cacheBytes, 4<<30)})
-	require.NoError(f.t, err)
 	h := &host{fleet: f, network: newNetworkInterface(), limiter: limit.New(limit.Config{})}
+	disk, err := cache.OpenDisk(cache.DiskConfig{
+		MaxBytes: cmp.Or(f.config.cacheBytes, 4<<30), BeforeWrite: h.waitForDisk,
+	})
+	require.NoError(f.t, err)
 	h.store = hostStore{Store: f.store, host: h}
 	if f.config.capacity != nil {
 		h.store = h.limiter.Wrap(h.store)
 	}
 	coordinator := h.newCoordinator()
 	credentials := f.authority.NewCredentials(pki.RoleHost, f.peers[index].ID)
+	packs := packstore.NewReader(h.store, clusterID, nil)
 	h.Node = New(Config{
 		ID: f.peers[index].ID, Disk: disk, Pressure: h,
-		Store:      packstore.Upstream{Packs: packstore.NewReader(h.store, clusterID, nil)},
+		Store: packstore.Upstream{Packs: packs}, GetStoreIdleTime: h.limiter.GetIdleTime,
+		ProbeStore: func(ctx context.Context) error { return packs.Probe(ctx, "marker.probe") },
 		HandleFork: coordinator.AddReport, Listener: h.network, Authorize: f.authorize, Dial: h.dial,
 		ServerTLS: credentials.NewServerConfig(pki.RoleHost), ClientTLS: credentials.NewClientConfig(pki.RoleHost),
 		Hints: f.hints, MaxFollowedBytes: f.config.followedBytes, HasIdleCPU: func() bool { return !h.lacksCPU.Load() },
@@ -173,6 +180,7 @@ func (f *fleet) startHost(index int) *host {
 	services.Go(func() { h.directories.Run(ctx) })
 	h.kill = sync.OnceFunc(func() {
 		cancel()
+		h.faults.isDiskStalled.Store(false)
 		services.Wait()
 		h.source.Close()
 		h.Close()
@@ -230,7 +238,7 @@ func (h *host) dial(ctx context.Context, address string) (net.Conn, error) {
 		tick.Sleep(ctx, time.Duration(random.Float64()*float64(h.fleet.config.maxDialDelay)))
 	}
 	target := h.fleet.networks[index].Load()
-	if target == nil {
+	if target == nil || h.faults.cannotDial.Load() {
 		time.Sleep(2 * oneWayDelay)
 		return nil, syscall.ECONNREFUSED
 	}

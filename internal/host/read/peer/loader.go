@@ -95,7 +95,7 @@ type packHistory struct {
 
 func newLoader(n *Node) *loader {
 	l := &loader{node: n, loads: map[pack.ID]*packLoad{}}
-	l.ranges = cache.New(cache.Config{Disk: n.config.Disk, Upstream: rangeUpstream{n.config.Store, l}})
+	l.ranges = cache.New(cache.Config{Disk: n.config.Disk, Upstream: rangeUpstream{n.store, l}})
 	l.histories, _ = simplelru.NewLRU[pack.ID, *packHistory](historyPackCount, nil) // The size is positive.
 	return l
 }
@@ -125,7 +125,7 @@ func (l *loader) fetch(ctx context.Context, extent pack.Extent, kind transport.K
 	if !l.node.config.Disk.Has(extent) {
 		load, err := l.planRead(extent, kind)
 		if load != nil {
-			err = load.wait(ctx)
+			err = load.wait(ctx, l.node.config.Disk)
 		}
 		if err != nil {
 			return nil, err
@@ -136,6 +136,9 @@ func (l *loader) fetch(ctx context.Context, extent pack.Extent, kind transport.K
 
 // planRead returns the load that a miss must wait for, or nil if the miss may read its own range.
 func (l *loader) planRead(extent pack.Extent, kind transport.Kind) (*packLoad, error) {
+	if l.node.config.Disk.IsStalled() { // The next loader can cache what it reads.
+		return nil, fmt.Errorf("read %v: %w", extent, errNoCopy)
+	}
 	if kind == transport.KindLoadBackup {
 		return l.planBackupLoad(extent.Pack)
 	}

@@ -11,15 +11,16 @@
 //
 // No role waits for an earlier or equal one, so hosts cannot deadlock, whatever each believes the membership to be.
 // (packLoad explains the one exception.) Any host can play any role, so a wrong choice of relay or owner costs a hop
-// and no store read. Peers are never a dependency: when none is alive, a host reads the store itself.
+// and no store read. Peers are never a dependency: when none is alive or helps in time, a host reads the store
+// itself.
 package peer
 
 import (
 	"cmp"
 	"context"
 	"crypto/tls"
-	"errors"
 	"log/slog"
+	"math"
 	"net"
 	"slices"
 	"sync"
@@ -48,6 +49,11 @@ type Config struct {
 	Disk *cache.Disk
 	// Store reads packs from the object store: see packstore.Upstream.
 	Store cache.Upstream
+	// ProbeStore makes one small request, and returns nil if the store replies. It must end in a bounded time.
+	ProbeStore func(ctx context.Context) error
+	// GetStoreIdleTime returns for how long the store has moved no byte for this host, and must be fast.
+	// If it is nil, only a finished read counts as progress.
+	GetStoreIdleTime func() time.Duration
 	// Pressure says when this host should read whole packs, and decline hedges. Nil means never.
 	Pressure store.Pressure
 	// Hints carries the list of resident packs to the hosts that are no owners, and to the servers. It may be nil.
@@ -87,6 +93,7 @@ type Node struct {
 	metrics metrics
 	// owned searches the other copies and the loader, relayed reads other owners, and held reads for this host's cell.
 	owned, relayed, held *cache.Cache
+	store                *storeHealth
 	loader               *loader
 	gate                 *loadGate
 	residents            *residentSet
@@ -116,6 +123,10 @@ type Node struct {
 	sendBudget    sendBudget
 	// noWritesUntil is set when sending a pack to its owners was too slow, and noFillsUntil when their load of one was.
 	noWritesUntil, noFillsUntil expiringFlag
+	// isStallCommon is set when many owners are stalled at once.
+	isStallCommon expiringFlag
+	// overdueTurn holds the earliest time of the next read of fetchOverdue, and is empty while a call has its turn.
+	overdueTurn chan time.Time
 }
 
 // New starts serving config.Listener. Without a call of SetPeers, the Node soon reads the store directly.
@@ -133,6 +144,9 @@ func New(config Config) *Node {
 	if config.HasIdleCPU == nil {
 		config.HasIdleCPU = func() bool { return true }
 	}
+	if config.GetStoreIdleTime == nil {
+		config.GetStoreIdleTime = func() time.Duration { return math.MaxInt64 }
+	}
 	if config.HandleFork == nil {
 		config.HandleFork = func([]byte) {}
 	}
@@ -140,12 +154,14 @@ func New(config Config) *Node {
 		config: config, warmQueue: make(chan pack.Extent, maxQueuedWarmCount),
 		writeQueue: make(chan writtenPack, maxWriteBehindCount), writeSlots: semaphore.NewWeighted(maxWriteCount),
 		residents: newResidentSet(), listed: make(chan struct{}), joined: make(chan struct{}),
-		sharedStripes: newSharedStripes(),
+		sharedStripes: newSharedStripes(), overdueTurn: make(chan time.Time, 1),
 	}
+	n.overdueTurn <- time.Time{}
 	n.markListed = sync.OnceFunc(func() { close(n.listed) })
 	n.ctx, n.cancel = context.WithCancel(context.Background())
 	n.membership.Store(&membership{replaced: make(chan struct{})})
 	n.latency.Observe(initialLatency)
+	n.store = &storeHealth{node: n}
 	n.loader = newLoader(n)
 	n.gate = newLoadGate()
 	n.share = newShare(n)
@@ -164,7 +180,7 @@ func New(config Config) *Node {
 		n.tasks.Go(func() {
 			transport.Serve(n.ctx, config.Listener, transport.ServerConfig{
 				TLS: config.ServerTLS, Authorize: config.Authorize, Handle: n.handleRequest, Joined: n.joined,
-				Divert: config.Divert, Logger: config.Logger,
+				Divert: config.Divert, IsStalled: n.isStalled, Logger: config.Logger,
 			})
 		})
 	}
@@ -193,21 +209,14 @@ func (n *Node) Close() {
 	n.relayed.Close()
 	n.owned.Close()
 	n.loader.close()
+	n.store.close()
 }
 
 // Fetch implements cache.Upstream. extent lies in one stripe.
 func (n *Node) Fetch(ctx context.Context, extent pack.Extent) ([]byte, error) {
 	n.waitForFirstList(ctx)
 	n.activity.recordWork(fetchHoldTime)
-	start := time.Now()
-	data, err := n.fetchFromOwners(ctx, extent, roleReader)
-	// A prompt failure may be the loaders' own, such as bad credentials, and this host's error names the cause.
-	// A late one is the store's timeout, which another request would only repeat.
-	if errors.Is(err, errFromPeer) && time.Since(start) < failoverTimeout {
-		n.metrics.fallbacks.Inc()
-		return n.loader.ranges.Fetch(ctx, extent)
-	}
-	return data, err
+	return n.fetchAsReader(ctx, extent)
 }
 
 // Refetch implements cache.Upstream. It reads the store, and tells the hosts that may have a copy to drop it.

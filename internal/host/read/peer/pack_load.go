@@ -68,13 +68,18 @@ func (p *packLoad) admit() {
 	}
 }
 
-func (p *packLoad) wait(ctx context.Context) error {
-	select {
-	case <-p.done:
-		return p.err
-	case <-ctx.Done():
-		return errcode.Unavailable.Errorf("load pack %s: %w", p.id, ctx.Err())
+// wait returns the load's error, or errNoCopy once disk, to which the load writes, is stalled.
+func (p *packLoad) wait(ctx context.Context, disk *cache.Disk) error {
+	for !disk.IsStalled() {
+		select {
+		case <-p.done:
+			return p.err
+		case <-time.After(maxPollInterval):
+		case <-ctx.Done():
+			return errcode.Unavailable.Errorf("load pack %s: %w", p.id, ctx.Err())
+		}
 	}
+	return fmt.Errorf("load pack %s: %w", p.id, errNoCopy)
 }
 
 func (l *loader) runLoad(ctx context.Context, load *packLoad) error {
@@ -92,7 +97,7 @@ func (l *loader) runLoad(ctx context.Context, load *packLoad) error {
 	for _, extent := range pack.Coalesce(l.listMissingStripes(load), 0) {
 		start := time.Now()
 		l.node.activity.recordWork(loadHoldTime)
-		data, err := l.node.config.Store.Fetch(ctx, extent)
+		data, err := l.node.store.Fetch(ctx, extent)
 		if err != nil {
 			return err
 		}
@@ -140,7 +145,7 @@ func (l *loader) copyPack(ctx context.Context, load *packLoad, source *owner) co
 			if l.node.isOverloaded(source) {
 				return copyInterrupted
 			}
-			reply := l.node.callOwner(ctx, source, transport.Request{Kind: transport.KindCopy, Extent: stripe})
+			reply := l.requestCopy(ctx, source, stripe)
 			if reply.Status == transport.StatusFailed {
 				return copyInterrupted
 			}
@@ -155,13 +160,19 @@ func (l *loader) copyPack(ctx context.Context, load *packLoad, source *owner) co
 	return copyEnded
 }
 
-// waitForLoad returns once this host is not claiming, copying or reading the pack, or when ctx ends.
+// requestCopy waits for source's load of the pack, until ctx ends or source is dead or bypassed.
+func (l *loader) requestCopy(ctx context.Context, source *owner, extent pack.Extent) transport.Reply {
+	return source.callUntil(ctx, transport.Request{Kind: transport.KindCopy, Extent: extent}, maxPollInterval,
+		func() bool { return source.isDead() || l.node.shouldBypassLoader(source) })
+}
+
+// waitForLoad returns once this host is not claiming, copying or reading the pack, its disk is stalled, or ctx ends.
 func (l *loader) waitForLoad(ctx context.Context, id pack.ID) {
 	l.mutex.Lock()
 	load := l.loads[id]
 	isRunning := load != nil && load.state != loadQueued
 	l.mutex.Unlock()
 	if isRunning {
-		_ = load.wait(ctx) // After a failure the caller finds no copy.
+		_ = load.wait(ctx, l.node.config.Disk) // After a failure the caller finds no copy.
 	}
 }

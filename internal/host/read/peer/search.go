@@ -37,6 +37,7 @@ var (
 //
 // A host that has accepted a request is awaited for as long as it lives, however slow the store is. An unresponsive one
 // is awaited until it is dead; meanwhile the next loader gets a hedged request, which it declines if the store is busy.
+// Beside a loader that Node.shouldBypassLoader selects, the next one gets an ordinary request.
 type search struct {
 	node    *Node
 	members *membership
@@ -65,6 +66,8 @@ type searchKey struct {
 type searchRequest struct {
 	owner     *owner
 	isPending bool
+	// isBypassed is set once the next loader has been asked too. A failure then says nothing about the store.
+	isBypassed bool
 }
 
 // searchFleet returns the bytes of an extent within one stripe, which this host's disk lacks.
@@ -132,7 +135,7 @@ func (s *search) recordResult(sender *transport.Link, result localResult) (isFin
 		}
 		return true
 	case errors.Is(result.err, errNoCopy), result.kind == transport.KindLoadHedged,
-		result.kind == transport.KindLoadBackup:
+		result.kind == transport.KindLoadBackup, request.isBypassed:
 		return false
 	case errors.Is(result.err, errcode.NotFound), s.failedLoader != nil:
 		return true
@@ -184,6 +187,10 @@ func (s *search) advance(ctx context.Context, pollInterval time.Duration) bool {
 			continue
 		}
 		o.pingIfIdle(max(takeoverDelay, pollInterval))
+		if s.node.shouldBypassLoader(o) {
+			s.requests[searchKey{o.link, kind}].isBypassed = true
+			continue
+		}
 		s.askBackupLoader(ctx, o)
 		if !isDemand || !o.isUnresponsive(takeoverDelay) || (s.extent.Length > usualExtentLength && !s.isOverdue(o)) {
 			return true

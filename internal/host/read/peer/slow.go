@@ -41,7 +41,9 @@ func (n *Node) isOverloaded(o *owner) bool {
 }
 
 // isUnfitLoader reports whether the next host should load the packs of o.
-func (n *Node) isUnfitLoader(o *owner) bool { return o.isDead() || n.isOverloaded(o) }
+func (n *Node) isUnfitLoader(o *owner) bool {
+	return o.isDead() || o.getStalledTime() > 0 || n.isOverloaded(o)
+}
 
 // isMinority reports whether isCounted selects few of the owners. A small fleet has no minority.
 func (n *Node) isMinority(isCounted func(*owner) bool) bool {

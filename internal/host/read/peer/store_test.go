@@ -2,6 +2,7 @@ package peer
 
 import (
 	"context"
+	"errors"
 	"path"
 	"sync/atomic"
 	"time"
@@ -10,6 +11,7 @@ import (
 	"github.com/nuvola-labs/tine/internal/base/tick"
 	"github.com/nuvola-labs/tine/internal/format/pack"
 	"github.com/nuvola-labs/tine/internal/store"
+	"github.com/nuvola-labs/tine/internal/store/limit"
 	"github.com/nuvola-labs/tine/internal/store/storetest"
 )
 
@@ -85,6 +87,10 @@ type hostStore struct {
 
 func (s hostStore) Get(ctx context.Context, key string, offset, length int64) ([]byte, error) {
 	h := s.host
+	if h.faults.hasNoStoreRoute.Load() {
+		tick.Sleep(ctx, limit.ReadStallTimeout)
+		return nil, errcode.Unavailable
+	}
 	if h.isCutOff.Load() {
 		tick.Sleep(ctx, cutOffTimeout)
 		return nil, errcode.Unavailable
@@ -96,7 +102,14 @@ func (s hostStore) Get(ctx context.Context, key string, offset, length int64) ([
 	id, _ := pack.ParseKey(clusterID, key) // The store reports an invalid key.
 	wait := startTransfer(ctx, int64(len(h.fleet.getBytes(id, offset, length))), h.network.reserveSegmentIngress)
 	defer wait()
-	return s.Store.Get(ctx, key, offset, length)
+	if h.fleet.isStoreStreaming.Load() {
+		defer h.recordStreamingProgress()()
+	}
+	data, err := s.Store.Get(ctx, key, offset, length)
+	if err == nil || errors.Is(err, errcode.NotFound) {
+		h.limiter.RecordProgress() // As the client of S3 does, also for a host whose store the limiter does not wrap.
+	}
+	return data, err
 }
 
 func (s hostStore) Put(ctx context.Context, key string, data []byte) error {

@@ -22,6 +22,8 @@ const (
 	packIDSize        = 32
 	requestHeaderSize = 17 + packIDSize
 	replyHeaderSize   = 9
+	// stalledFlag is set in the status byte of each reply while ServerConfig.IsStalled reports true.
+	stalledFlag = 0x80
 )
 
 // Kind says what a request asks for.
@@ -129,6 +131,7 @@ type requestHeader struct {
 type replyHeader struct {
 	status     Status
 	id, length uint32
+	isStalled  bool
 }
 
 var order = binary.LittleEndian
@@ -173,11 +176,18 @@ func decodeRequestHeader(encoded *[requestHeaderSize]byte) (requestHeader, error
 }
 
 func appendReplyHeader(encoded []byte, header replyHeader) []byte {
-	return order.AppendUint32(order.AppendUint32(append(encoded, byte(header.status)), header.id), header.length)
+	status := byte(header.status)
+	if header.isStalled {
+		status |= stalledFlag
+	}
+	return order.AppendUint32(order.AppendUint32(append(encoded, status), header.id), header.length)
 }
 
 func decodeReplyHeader(encoded *[replyHeaderSize]byte) (replyHeader, error) {
-	header := replyHeader{status: Status(encoded[0]), id: order.Uint32(encoded[1:]), length: order.Uint32(encoded[5:])}
+	header := replyHeader{
+		status: Status(encoded[0] &^ stalledFlag), isStalled: encoded[0]&stalledFlag != 0,
+		id: order.Uint32(encoded[1:]), length: order.Uint32(encoded[5:]),
+	}
 	if header.status >= statusCount || header.length > MaxPayloadSize ||
 		(header.status != StatusOK && header.length > 0) {
 		return replyHeader{}, fmt.Errorf("invalid reply: status %d, length %d", header.status, header.length)

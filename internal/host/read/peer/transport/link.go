@@ -66,6 +66,8 @@ type Link struct {
 	unresponsiveSince, lastContactAt atomic.Int64
 	createdAt                        time.Time
 	peakLatency                      peakLatency
+	// stalledSince is the getTime of the first of the latest replies that all had stalledFlag, or zero.
+	stalledSince atomic.Int64
 
 	mutex      sync.Mutex
 	connection *connection
@@ -107,7 +109,9 @@ func (l *Link) Send(request Request, replies chan<- Reply) bool {
 		l.Redial()
 	}
 	isFull := len(l.pending) >= maxPendingCount || l.queuedBytes+len(request.Payload) > maxBufferedBytes
-	if isFull || l.GetState() == StateFailed {
+	// Without a ping, a peer that stops after it has accepted maxPendingCount requests would never become unresponsive.
+	isOnlyPing := request.Kind == KindPing && l.awaitingReplyCount == 0
+	if (isFull && !isOnlyPing) || l.GetState() == StateFailed {
 		return false
 	}
 	l.lastID++
@@ -183,6 +187,16 @@ func (l *Link) GetUnresponsiveTime() time.Duration {
 		return 0
 	}
 	return time.Duration(l.getTime() - since)
+}
+
+// GetStalledTime returns for how long the peer's replies have said that it is stalled. It is zero unless the last reply
+// said so, and is at most maxAge old.
+func (l *Link) GetStalledTime(maxAge time.Duration) time.Duration {
+	since := l.stalledSince.Load()
+	if since == 0 || time.Duration(l.getTime()-l.lastContactAt.Load()) > maxAge {
+		return 0
+	}
+	return time.Duration(l.getTime()-since) + 1
 }
 
 // GetPeakLatency returns the longest time that a recent request without a payload has taken until the end of its first

@@ -60,6 +60,11 @@ func (l *Link) runConnection(ctx context.Context) error {
 			return err
 		}
 		header, err := decodeReplyHeader(encoded)
+		if header.isStalled {
+			l.stalledSince.CompareAndSwap(0, l.getTime())
+		} else {
+			l.stalledSince.Store(0)
+		}
 		switch {
 		case err != nil:
 		case header.status == statusJoining:

@@ -35,7 +35,9 @@ type ServerConfig struct {
 	Handle Handler
 	// Joined is closed once this host has its share of the resident packs. Clients see it as their link's State.
 	Joined <-chan struct{}
-	Logger *slog.Logger
+	// IsStalled runs for each reply, which carries its result to Link.GetStalledTime. It may be nil.
+	IsStalled func() bool
+	Logger    *slog.Logger
 }
 
 // Serve handles the connections of listener. When ctx ends it closes the listener, and returns after every handler.
@@ -81,6 +83,7 @@ func serveConnection(ctx context.Context, socket net.Conn, config ServerConfig) 
 	defer c.closeSocket()
 	sendReply := func(status Status, id uint32, payload []byte) {
 		header := replyHeader{status: status, id: id, length: uint32(len(payload))}
+		header.isStalled = config.IsStalled != nil && config.IsStalled()
 		c.send(appendReplyHeader(make([]byte, 0, replyHeaderSize), header), payload)
 	}
 	handlers.Go(func() { sendState(ctx, config.Joined, func(status Status) { sendReply(status, 0, nil) }) })
