@@ -57,6 +57,8 @@ type daemon struct {
 	data    *datapath.Path
 	staging *staging.Client
 	copies  *stagedcopy.Directory
+	// unsavedPeerLists holds the latest list that runPeerListSaver has not taken.
+	unsavedPeerLists chan record.PeerList
 
 	// openState sets these. The heartbeat reads mounts meanwhile.
 	requests, jobRequests *requestlog.Log
@@ -89,12 +91,15 @@ func (d *daemon) openDataPath() error {
 	if err != nil {
 		return err
 	}
+	savedPeers, removedNames := d.loadPeerList()
+	d.unsavedPeerLists = make(chan record.PeerList, 1)
 	d.data, err = datapath.Open(datapath.Config{
 		HostID: host.ID, Credentials: d.credentials, Store: d.config.Store,
 		CacheDirectory: filepath.Join(d.config.DataDirectory, "cache"), CacheBytes: d.config.CacheBytes,
 		MaxFollowedBytes: d.config.MaxFollowedBytes,
 		Views:            records.GetViews(),
 		FlushBases:       host.FlushBases, AddStagedPacks: d.addStagedPacks,
+		SavedPeers: savedPeers, RemovedNames: removedNames,
 		Connection: d.worker.Connection, PeerListener: d.worker.Listeners[peerListenerName],
 		Logger: d.logger, Registerer: d.registry,
 	})
@@ -249,7 +254,7 @@ func (d *daemon) openCatalog() (*checkpoint.Catalog, error) {
 		OnChange: func() { d.mounts.Load().ReportLeaseChange() },
 		OnPeers: func(peers []*controlv1.Peer, removedNames []string) {
 			client.SetHostCount(len(peers))
-			d.data.SetPeers(peers, removedNames)
+			d.setPeers(peers, removedNames)
 		},
 		OnStoreState: d.setStoreState, OnStagingServers: d.staging.SetServers, SaveFlushBases: d.setFlushBases,
 		OnMissingPacks: d.queueMissingPacks, ListLastMountIDs: d.records.ListLastMountIDs,

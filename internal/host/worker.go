@@ -81,6 +81,7 @@ func RunWorker(ctx context.Context, config Config) error {
 	d.control.SetState(d.records.LoadControlState(d.host.Get().ClusterID))
 	background.Go(func() { d.keeper.Run(lifetime) })
 	background.Go(func() { d.control.RunStateSaver(lifetime, d.saveControlState) })
+	background.Go(func() { d.runPeerListSaver(lifetime) })
 	background.Go(func() { d.data.ReplicateHints(lifetime, d.control.ListHintServers) })
 	background.Go(func() { d.runHeadVerifier(lifetime) })
 	background.Go(func() { d.runStoreVerifier(lifetime) })

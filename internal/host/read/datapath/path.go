@@ -11,7 +11,6 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 
-	"github.com/nuvola-labs/tine/api/controlv1"
 	"github.com/nuvola-labs/tine/internal/base/errcode"
 	"github.com/nuvola-labs/tine/internal/base/processors"
 	"github.com/nuvola-labs/tine/internal/format/pack"
@@ -61,6 +60,9 @@ type Config struct {
 	Registerer   prometheus.Registerer
 	// FlushBases are the saved ones of Path.Packs.
 	FlushBases []uint64
+	// SavedPeers and RemovedNames are the arguments of an earlier worker's last SetPeers.
+	SavedPeers   []peer.Peer
+	RemovedNames []string
 	// AddStagedPacks returns an upstream that reads the staged packs too.
 	AddStagedPacks func(stored cache.Upstream) cache.Upstream
 }
@@ -102,6 +104,7 @@ type Path struct {
 func Open(config Config) (*Path, error) {
 	p := &Path{MissingPacks: make(chan pack.ID, 1), Hints: hint.NewBoard()}
 	p.profileCoordinator = profile.NewCoordinator(p.Hints, p.GetPeerCount)
+	p.setRemovedNames(config.RemovedNames)
 	credentials := config.Credentials
 	registerer := config.Registerer
 	storeConfig := config.Store
@@ -130,7 +133,7 @@ func Open(config Config) (*Path, error) {
 	serverTLS := credentials.NewServerConfig(pki.RoleHost, pki.RoleGateway)
 	serverTLS.NextProtos = []string{"h2"}
 	p.Peers = peer.New(peer.Config{
-		ID: config.HostID, Disk: p.Disk, Store: p.StoreUpstream,
+		ID: config.HostID, Disk: p.Disk, Store: p.StoreUpstream, SavedPeers: config.SavedPeers,
 		Listener: config.PeerListener, Divert: p.Gateways.takeConnection,
 		ServerTLS: serverTLS, ClientTLS: credentials.NewClientConfig(pki.RoleHost),
 		Pressure: p.Limiter, ProbeStore: p.newStoreProbe(credentials.Identity().ClusterID),
@@ -177,17 +180,16 @@ func (p *Path) GetStoreProgress() uint64 {
 func (p *Path) GetPeerCount() uint64 { return p.peerCount.Load() }
 
 // SetPeers takes the live hosts, and the certificate names of the removed ones.
-func (p *Path) SetPeers(listed []*controlv1.Peer, removedNames []string) {
-	slices.Sort(removedNames)
-	p.removedNames.Store(&removedNames)
-	peers := make([]peer.Peer, len(listed))
-	for index, host := range listed {
-		peers[index] = peer.Peer{ID: host.GetHostId(), Address: host.GetAddress(), JoinIndex: host.GetJoinIndex()}
-	}
+func (p *Path) SetPeers(peers []peer.Peer, removedNames []string) {
+	p.setRemovedNames(removedNames)
 	p.Peers.SetPeers(peers)
 	p.Limiter.SetHostCount(len(peers))
 	p.ConfirmationLimiter.SetHostCount(len(peers))
 	p.peerCount.Store(uint64(len(peers)))
+}
+
+func (p *Path) setRemovedNames(names []string) {
+	p.removedNames.Store(new(slices.Sorted(slices.Values(names))))
 }
 
 // authorizePeer rejects a host that an operator has removed, whose certificate is still valid.

@@ -28,6 +28,8 @@ const (
 	connectHedgeDelay = 300 * time.Millisecond
 	// firstListTimeout is how long reads wait for the first SetPeers, which never comes while the servers are down.
 	firstListTimeout = time.Second
+	// savedListDelay lets the first renewal precede Config.SavedPeers, which may be old.
+	savedListDelay = firstListTimeout * 3 / 4
 )
 
 // Peer is a live host.
@@ -137,6 +139,23 @@ func isClosed(channel <-chan struct{}) bool {
 func (n *Node) SetPeers(peers []Peer) {
 	n.membershipMutex.Lock()
 	defer n.membershipMutex.Unlock()
+	n.replaceMembership(peers)
+}
+
+func (n *Node) applySavedPeers(ctx context.Context) {
+	select {
+	case <-time.After(savedListDelay):
+	case <-ctx.Done():
+	}
+	n.membershipMutex.Lock()
+	defer n.membershipMutex.Unlock()
+	if n.membership.Load().hostCount == 0 {
+		n.replaceMembership(n.config.SavedPeers)
+	}
+}
+
+// replaceMembership needs membershipMutex.
+func (n *Node) replaceMembership(peers []Peer) {
 	if n.ctx.Err() != nil {
 		return
 	}

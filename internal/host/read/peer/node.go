@@ -79,6 +79,8 @@ type Config struct {
 	// Dial replaces TCP, for simulations. It may be nil.
 	Dial func(ctx context.Context, address string) (net.Conn, error)
 
+	// SavedPeers is the list of an earlier process. It applies if SetPeers is not called within savedListDelay.
+	SavedPeers []Peer
 	// MaxOwners is how many hosts of the fleet own blocks. Zero means DefaultMaxOwners. All hosts should agree on it.
 	MaxOwners int
 
@@ -129,7 +131,7 @@ type Node struct {
 	overdueTurn chan time.Time
 }
 
-// New starts serving config.Listener. Without a call of SetPeers, the Node soon reads the store directly.
+// New starts serving config.Listener. Without SavedPeers or SetPeers, the Node soon reads the store directly.
 func New(config Config) *Node {
 	config.MaxOwners = cmp.Or(max(config.MaxOwners, 0), DefaultMaxOwners)
 	config.Logger = cmp.Or(config.Logger, slog.New(slog.DiscardHandler))
@@ -183,6 +185,9 @@ func New(config Config) *Node {
 				Divert: config.Divert, IsStalled: n.isStalled, Logger: config.Logger,
 			})
 		})
+	}
+	if len(config.SavedPeers) > 0 {
+		n.tasks.Go(func() { n.applySavedPeers(n.ctx) })
 	}
 	n.tasks.Go(func() { n.share.run(n.ctx) })
 	n.tasks.Go(func() { n.runResidentSync(n.ctx) })
