@@ -305,6 +305,21 @@ func (l *loader) finishLoad(load *packLoad, err error) {
 		l.fastLoadCount = 0
 	}
 	l.isStoreFailing = err != nil && errcode.Classify(err) != errcode.NotFound
+	if l.isStoreFailing && min(time.Since(load.startedAt), l.node.config.GetStoreIdleTime()) >= storeStallTimeout {
+		l.failAwaitedLoads(err)
+	}
+}
+
+// failAwaitedLoads ends the queued loads that a read waits for, with the error of a load in an outage. Otherwise each
+// would wait for the store's timeout in turn. It needs the mutex.
+func (l *loader) failAwaitedLoads(err error) {
+	l.queue = slices.DeleteFunc(l.queue, func(queued *packLoad) bool {
+		isAwaited := isClosed(queued.demanded)
+		if isAwaited {
+			l.endLoad(queued, err)
+		}
+		return isAwaited
+	})
 }
 
 // endLoad needs the mutex.

@@ -172,6 +172,29 @@ func TestOutageFailsReadsAfterOneTimeout(t *testing.T) {
 	})
 }
 
+func TestOutageFailsTheReadsOfQueuedLoadsAfterOneTimeout(t *testing.T) {
+	for _, hostCount := range []int{1, 3} {
+		runFleet(t, hostCount, 0, func(t *testing.T, f *fleet) {
+			for _, h := range f.hosts {
+				h.faults.hasNoStoreRoute.Store(true)
+				h.loader.hasSlowRanges.set(time.Hour) // No range overtakes a load.
+			}
+			f.hosts[0].keepResident(listPacks(1, 20))
+			time.Sleep(time.Second)
+			start := time.Now()
+			var readers sync.WaitGroup
+			for _, extent := range listBlocksOfPacks(1, 20, 1) {
+				readers.Go(func() {
+					_, err := f.hosts[0].source.Read(t.Context(), extent)
+					assert.ErrorIs(t, err, errcode.Unavailable)
+				})
+			}
+			readers.Wait()
+			require.Less(t, time.Since(start), limit.ReadStallTimeout+failoverTimeout+time.Second)
+		})
+	}
+}
+
 // TestColdStormWithStalledHosts has a store of limited capacity, and a snapshot that becomes resident in the storm.
 func TestColdStormWithStalledHosts(t *testing.T) {
 	t.Parallel()
