@@ -163,6 +163,13 @@ func (s *attachments) listWithLinks() (listed []*attachment) {
 	return listed
 }
 
+func (s *attachments) isInUse(name string) bool {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	found := s.byName[name]
+	return found != nil && found.useCount > 0
+}
+
 func (s *attachments) find(name string) *attachment {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()

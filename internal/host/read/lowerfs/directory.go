@@ -25,10 +25,17 @@ type directoryState struct {
 	key        inode.Key
 	wasEntered atomic.Bool
 	populate   populateState
+	// attachments is set for the root of a snapshot, which is listed there under attachmentName.
+	attachments    *attachments
+	attachmentName string
 }
 
 func (f *Filesystem) cacheDirectory(id inode.ID, key *inode.Key, entry *tree.Entry, parent *Directory) *Directory {
 	directory := &Directory{Entry: *entry, Parent: parent, directoryState: directoryState{id: id, key: *key}}
+	if key.Path == (inode.PathHash{}) && f.attachments.find(formatName(key.Snapshot)) != nil {
+		directory.attachments = f.attachments
+		directory.attachmentName = formatName(key.Snapshot)
+	}
 	if previous, isCached, _ := f.directories.PeekOrAdd(id, directory); isCached {
 		return previous
 	}
@@ -45,12 +52,34 @@ func (f *Filesystem) loadObservedDirectory(r *request, id inode.ID) *Directory {
 
 // loadDirectoryHint returns the Directory of id, or nil if that cannot be had at once.
 func (f *Filesystem) loadDirectoryHint(ctx context.Context, id inode.ID) *Directory {
-	if directory, isCached := f.directories.Get(id); isCached {
+	directory, isCached := f.directories.Get(id)
+	if isCached && directory.IsRootInUse() {
 		return directory
 	}
 	ctx, cancel := context.WithTimeout(ctx, directoryHintTimeout)
 	defer cancel()
-	return f.rebuildDirectory(ctx, id)
+	if !isCached {
+		directory = f.rebuildDirectory(ctx, id)
+	}
+	return f.reparentDirectory(ctx, directory)
+}
+
+// reparentDirectory returns directory, which may be nil, below the parent in which it was last looked up, if that
+// gives it a root that is in use and it has none.
+func (f *Filesystem) reparentDirectory(ctx context.Context, directory *Directory) *Directory {
+	if directory == nil || directory.Parent == nil || directory.IsRootInUse() {
+		return directory
+	}
+	_, parentID, _ := f.inodes.Get(directory.id)
+	if parentKey, _, isKnown := f.inodes.Get(parentID); !isKnown || parentKey.Path != directory.Parent.key.Path {
+		return directory
+	}
+	parent := f.loadDirectoryHint(ctx, parentID)
+	if parent == nil || !parent.IsRootInUse() {
+		return directory
+	}
+	f.directories.Remove(directory.id)
+	return f.cacheDirectory(directory.id, &directory.key, &directory.Entry, parent)
 }
 
 // rebuildDirectory finds a directory's entry in its parent, because an inode record has neither name nor Layout.

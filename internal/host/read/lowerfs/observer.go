@@ -76,6 +76,13 @@ func (d *Directory) GetRoot() *Directory {
 	return d
 }
 
+// IsRootInUse reports false if the snapshot of GetRoot has been detached. No pin then keeps what the ancestors hold
+// outside the directory, so the store may lack it.
+func (d *Directory) IsRootInUse() bool {
+	root := d.GetRoot()
+	return root.attachments == nil || root.attachments.isInUse(root.attachmentName)
+}
+
 // GetPath returns the path from the snapshot's root, whose own path is "".
 func (d *Directory) GetPath() string {
 	var names []string

@@ -85,7 +85,10 @@ func (p *Prefetcher) observeListing(directory *lowerfs.Directory, jobs *snapshot
 	state.hasCrawledTrees = true
 	state.hasCrawledData = includesData
 	budget := jobs.crawl.getBudget(includesData)
-	top := p.findTop(directory, jobs.crawl.scope, includesData)
+	top := directory
+	if directory.IsRootInUse() {
+		top = p.findTop(directory, jobs.crawl.scope, includesData)
+	}
 	p.submit(func(ctx context.Context) { p.prefetchCrawl(ctx, directory, top, budget, includesData) })
 }
 

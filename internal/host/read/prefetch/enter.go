@@ -72,7 +72,7 @@ func (p *Prefetcher) ObserveDirectory(directory *lowerfs.Directory, isListing bo
 			p.reader.Prefetch(slices.Concat(layout.Trees, layout.Data)...)
 		case pack.SumLengths(layout.Trees) <= maxLargeTreeBytes:
 			p.reader.Prefetch(layout.Trees...)
-		case directory.Parent != nil:
+		case directory.Parent != nil && directory.IsRootInUse():
 			p.observeUpperDirectory(directory)
 		}
 	}

@@ -104,7 +104,9 @@ func (p *Prefetcher) fetchAround(directory *lowerfs.Directory, jobs *snapshotSta
 			})
 		}
 		jobs.packageCount++
-		p.widen(&directory.GetRoot().Entry, jobs)
+		if directory.IsRootInUse() {
+			p.widen(&directory.GetRoot().Entry, jobs)
+		}
 	}
 	now := time.Now()
 	var firstRead []*lowerfs.Directory
@@ -115,7 +117,8 @@ func (p *Prefetcher) fetchAround(directory *lowerfs.Directory, jobs *snapshotSta
 		}
 		state.lastReadAt = now
 	}
-	if len(firstRead) > 0 { // One task, because waking a worker costs more than most of these calls.
+	if len(firstRead) > 0 && directory.IsRootInUse() {
+		// One task, because waking a worker costs more than most of these calls.
 		p.submit(func(ctx context.Context) {
 			for _, reached := range firstRead {
 				p.readAheadIfSequential(ctx, reached, now)
