@@ -16,6 +16,10 @@ const (
 	maxPrefetchPathCount = 1024
 	// maxRequestedCount bounds the files and directories that one job's PrefetchPaths load.
 	maxRequestedCount = 65536
+	// A load takes about 400 bytes for each of them. So at most maxLargeLoadCount loads of a host have more than
+	// largeLoadAccessCount, and the others wait for their turn.
+	largeLoadAccessCount = 1024
+	maxLargeLoadCount    = 4
 	// maxRequestedFileBytes is how much of a file they load. They do not say how much of it the job reads.
 	maxRequestedFileBytes = 1 << 20
 )
@@ -60,42 +64,69 @@ func (s *Service) loadRequestedPaths(ctx context.Context, job Job) {
 			s.config.Reader.Prefetch(slices.Concat(next.entry.Layout.Trees, next.entry.Layout.Data)...)
 		}
 	})
-	var accesses []access
+	list := &requestedList{Service: s}
+	defer list.releaseSlot()
 	for _, next := range queue {
 		if next.entry != nil {
-			accesses = s.appendSubtree(ctx, accesses, *next)
+			list.addSubtree(ctx, *next)
 		}
 	}
 	var budget atomic.Int64
 	budget.Store(s.getLoadLimit())
-	s.newLoader(job.Root, &job.Owner, reasonRequested, &budget).load(ctx, accesses)
+	s.newLoader(job.Root, &job.Owner, reasonRequested, &budget).load(ctx, list.accesses)
 }
 
-// appendSubtree appends the accesses that list and read all of root, in path order, up to maxRequestedCount in all.
-func (s *Service) appendSubtree(ctx context.Context, accesses []access, root pathEntry) []access {
-	if len(accesses) >= maxRequestedCount {
-		return accesses
+// requestedList gathers the accesses of one job's PrefetchPaths.
+type requestedList struct {
+	*Service
+	accesses []access
+	// hasSlot is set while the list has an element in Service.largeLoadSlots.
+	hasSlot bool
+}
+
+// reserve reports whether the list may grow beyond addedCount more accesses. It may wait for a slot, until ctx ends.
+func (l *requestedList) reserve(ctx context.Context, addedCount int) bool {
+	count := len(l.accesses) + addedCount
+	if count >= largeLoadAccessCount && !l.hasSlot {
+		select {
+		case l.largeLoadSlots <- struct{}{}:
+			l.hasSlot = true
+		case <-ctx.Done():
+		}
+	}
+	return count < maxRequestedCount && ctx.Err() == nil
+}
+
+func (l *requestedList) releaseSlot() {
+	if l.hasSlot {
+		<-l.largeLoadSlots
+	}
+}
+
+// addSubtree adds the accesses that list and read all of root, in path order, up to maxRequestedCount in all.
+func (l *requestedList) addSubtree(ctx context.Context, root pathEntry) {
+	if !l.reserve(ctx, 0) {
+		return
 	}
 	if root.entry.Type != tree.Directory {
-		accesses = append(accesses, access{lowerfs.AccessRead, root.path})
+		l.accesses = append(l.accesses, access{lowerfs.AccessRead, root.path})
 		for offset := uint64(partBytes); offset < min(root.entry.Ref.Size, maxRequestedFileBytes); offset += partBytes {
-			accesses = append(accesses, newReadAccess(root.path, offset))
+			l.accesses = append(l.accesses, newReadAccess(root.path, offset))
 		}
-		return accesses
+		return
 	}
-	accesses = append(accesses, access{lowerfs.AccessList, root.path})
+	l.accesses = append(l.accesses, access{lowerfs.AccessList, root.path})
 	var children []pathEntry
-	for entry, err := range s.config.Reader.ListEntries(ctx, root.entry.Ref) {
-		if err != nil || len(accesses)+len(children) >= maxRequestedCount {
+	for entry, err := range l.config.Reader.ListEntries(ctx, root.entry.Ref) {
+		if err != nil || !l.reserve(ctx, len(children)) {
 			break
 		}
 		if entry.Layout != nil && !root.entry.IsSmallSubtree() {
-			s.config.Reader.Prefetch(entry.Layout.Trees...)
+			l.config.Reader.Prefetch(entry.Layout.Trees...)
 		}
 		children = append(children, pathEntry{snapshot.JoinPath(root.path, entry.Name), entry})
 	}
 	for _, child := range children {
-		accesses = s.appendSubtree(ctx, accesses, child)
+		l.addSubtree(ctx, child)
 	}
-	return accesses
 }

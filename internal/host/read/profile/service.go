@@ -75,7 +75,9 @@ type Service struct {
 	reporters    sync.Map
 	loaded       recentSet
 	preloadSlots chan struct{}
-	pacer        pacer
+	// largeLoadSlots has an element for each large load of requested paths.
+	largeLoadSlots chan struct{}
+	pacer          pacer
 	// canSeeLookups is set once a check of populations has found a dentry.
 	canSeeLookups atomic.Bool
 	warmer        *warmer
@@ -86,9 +88,10 @@ func NewService(config Config) *Service {
 	config.Reader = config.Reader.WithRetryTimeout(0)
 	s := &Service{
 		config: config, metrics: newMetrics(config.Registerer),
-		starting:     make(chan *reporter, maxStartingJobCount),
-		preloadSlots: make(chan struct{}, maxPreloadTaskCount),
-		pacer:        pacer{turn: make(chan struct{}, 1)},
+		starting:       make(chan *reporter, maxStartingJobCount),
+		preloadSlots:   make(chan struct{}, maxPreloadTaskCount),
+		largeLoadSlots: make(chan struct{}, maxLargeLoadCount),
+		pacer:          pacer{turn: make(chan struct{}, 1)},
 	}
 	s.pacer.isBusy = func() bool { return !config.JobLoads.isEmpty() || config.IsMachineBusy() }
 	s.warmer = newWarmer(s)
