@@ -31,7 +31,8 @@ func (p *Path) newCoordinator(logger *slog.Logger) *residency.Coordinator {
 		snapshot.NewPackLister(newListerReader(&p.listerSource)).ListPacks,
 	}
 	keep := func(extents []pack.Extent, stream pack.Stream) { p.Peers.KeepResident(extents, stream) }
-	return residency.NewCoordinator(residency.Config{Listers: listers, Keep: keep, Logger: logger})
+	rank := func(rootPack pack.ID, extents []pack.Extent) { p.Peers.RankByHead(rootPack, extents) }
+	return residency.NewCoordinator(residency.Config{Listers: listers, Keep: keep, Rank: rank, Logger: logger})
 }
 
 // ObserveMount starts the prefetch for a new mount of root, and counts the mount toward root's residency.

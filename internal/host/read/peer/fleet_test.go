@@ -195,6 +195,7 @@ func (f *fleet) startHost(index int) *host {
 func (h *host) newCoordinator() *residency.Coordinator {
 	config := residency.Config{
 		Keep:   func(extents []pack.Extent, stream pack.Stream) { h.KeepResident(extents, stream) },
+		Rank:   func(rootPack pack.ID, extents []pack.Extent) { h.RankByHead(rootPack, extents) },
 		Logger: slog.New(slog.DiscardHandler),
 	}
 	if listPacks := h.fleet.config.listPacks; listPacks != nil {

@@ -1,6 +1,7 @@
 package peer
 
 import (
+	"cmp"
 	"context"
 	"encoding/binary"
 	"math/rand/v2"
@@ -37,6 +38,35 @@ func (n *Node) announcePacks(extents []pack.Extent, stream pack.Stream, lifetime
 			id: extent.Pack, length: min(extent.End(), pack.MaxSize), expiresAt: expiresAt, class: class,
 		}
 	}
+	n.publishPacks(packs)
+}
+
+// RankByHead gives the lowest priority to the earlier packs of a workspace that its head lacks, and takes that back for
+// the packs that the head has. rootPack has the head's root, and extents lists all of its packs. It never blocks.
+func (n *Node) RankByHead(rootPack pack.ID, extents []pack.Extent) {
+	isListed := make(map[pack.ID]bool, len(extents))
+	for _, extent := range extents {
+		isListed[extent.Pack] = true
+	}
+	var changed []residentPack
+	for _, p := range n.residents.list() {
+		isEarlier := p.id.Workspace == rootPack.Workspace &&
+			cmp.Or(cmp.Compare(p.id.Epoch, rootPack.Epoch), cmp.Compare(p.id.Attempt, rootPack.Attempt)) < 0
+		switch {
+		case p.standing == standingCurrent && isEarlier && !isListed[p.id]:
+			p.standing = standingObsolete
+		case p.standing == standingObsolete && isListed[p.id]:
+			p.standing = standingReinstated
+		default:
+			continue
+		}
+		changed = append(changed, p)
+	}
+	n.publishPacks(changed)
+}
+
+// publishPacks merges packs, and sends those that changed this host's list to the owners.
+func (n *Node) publishPacks(packs []residentPack) {
 	for page := range slices.Chunk(n.mergeResidentPacks(packs), maxPageCount) {
 		request := transport.Request{Kind: transport.KindAddResident, Payload: encodeResidentPacks(page)}
 		for _, o := range n.membership.Load().owners {

@@ -40,32 +40,50 @@ func getPackClass(stream pack.Stream) packClass {
 	return map[pack.Stream]packClass{pack.SmallTrees: classSmallTrees, pack.LargeTrees: classLargeTrees}[stream]
 }
 
+// packStanding says whether a head still has a pack. It only rises, and the values are part of the protocol.
+type packStanding uint8
+
+const (
+	standingCurrent packStanding = iota
+	// standingObsolete is that of a pack that a later head of its own workspace lacks.
+	standingObsolete
+	// standingReinstated is that of an obsolete pack that was then listed for some workspace's head.
+	standingReinstated
+
+	// The last byte of an encoded entry has the class below standingShift, and the standing from there on.
+	standingShift = 4
+)
+
 // residentPack says that the owners should keep the first length bytes of a pack until expiresAt.
 type residentPack struct {
 	id        pack.ID
 	length    uint32
 	expiresAt time.Time
 	class     packClass
+	standing  packStanding
 	// isDeleted is set once the store has reported the pack missing. It is not sent to peers.
 	isDeleted bool
 }
 
 func (p residentPack) getDigest() uint64 {
-	return uint64(hashPack(uint64(p.length)<<8|uint64(p.class), p.id))
+	return uint64(hashPack(uint64(p.length)<<8|uint64(p.encodeFlags()), p.id))
 }
 
-// supersedes reports whether p is longer than other, of a higher class, or renewed by at least renewalStep.
+func (p residentPack) encodeFlags() byte { return byte(p.standing)<<standingShift | byte(p.class) }
+
+// supersedes reports whether p is longer than other, of a higher class or standing, or renewed by at least renewalStep.
 func (p residentPack) supersedes(other residentPack) bool {
-	return p.length > other.length || p.class > other.class || p.expiresAt.After(other.expiresAt.Add(renewalStep))
+	return p.length > other.length || p.class > other.class || p.standing > other.standing ||
+		p.expiresAt.After(other.expiresAt.Add(renewalStep))
 }
 
-// residentSet is one host's replica of the fleet's list of resident packs. Merging keeps the greater length and class
-// and the later expiry, so replicas converge whatever the order of their updates.
+// residentSet is one host's replica of the fleet's list of resident packs. Merging keeps the greater length, class
+// and standing and the later expiry, so replicas converge whatever the order of their updates.
 // It is safe for concurrent use.
 type residentSet struct {
 	mutex sync.RWMutex
 	packs map[pack.ID]residentPack
-	// digest is equal on replicas that list the same packs, lengths and classes.
+	// digest is equal on replicas that list the same packs, lengths, classes and standings.
 	digest uint64
 	// heads has each workspace of which a pack is resident for longer than an import's.
 	heads map[uint64]residentHead
@@ -110,6 +128,7 @@ func (s *residentSet) merge(packs []residentPack) (changed []residentPack) {
 		}
 		added.length = max(added.length, existing.length)
 		added.class = max(added.class, existing.class)
+		added.standing = max(added.standing, existing.standing)
 		if existing.expiresAt.After(added.expiresAt) {
 			added.expiresAt = existing.expiresAt
 		}
@@ -210,7 +229,12 @@ func (s *residentSet) markDeleted(id pack.ID) {
 // sortByPriority sorts packs in place, first the one to keep longest. All hosts arrive at nearly the same order.
 func sortByPriority(packs []residentPack) []residentPack {
 	now := time.Now()
-	getPriority := func(p residentPack) time.Duration { return min(p.expiresAt.Sub(now), headLifetime-activeTime) }
+	getPriority := func(p residentPack) time.Duration {
+		if p.standing == standingObsolete {
+			return p.expiresAt.Sub(now) - headLifetime
+		}
+		return min(p.expiresAt.Sub(now), headLifetime-activeTime)
+	}
 	slices.SortFunc(packs, func(a, b residentPack) int {
 		return cmp.Or(cmp.Compare(getPriority(b), getPriority(a)), a.id.Compare(b.id))
 	})
@@ -224,7 +248,7 @@ func encodeResidentPacks(packs []residentPack) []byte {
 		encoded = transport.AppendPackID(encoded, p.id)
 		encoded = binary.LittleEndian.AppendUint32(encoded, p.length)
 		encoded = binary.LittleEndian.AppendUint32(encoded, uint32(max(time.Until(p.expiresAt), 0)/time.Second))
-		encoded = append(encoded, byte(p.class))
+		encoded = append(encoded, p.encodeFlags())
 	}
 	return encoded
 }
@@ -240,7 +264,9 @@ func decodeResidentPacks(encoded []byte) ([]residentPack, error) {
 		lifetime := time.Duration(binary.LittleEndian.Uint32(entry[36:])) * time.Second
 		packs = append(packs, residentPack{
 			id: transport.DecodePackID(entry), length: min(binary.LittleEndian.Uint32(entry[32:]), pack.MaxSize),
-			expiresAt: now.Add(min(lifetime, headLifetime)), class: min(packClass(entry[40]), classLargeTrees),
+			expiresAt: now.Add(min(lifetime, headLifetime)),
+			class:     min(packClass(entry[40]%(1<<standingShift)), classLargeTrees),
+			standing:  min(packStanding(entry[40]>>standingShift), standingReinstated),
 		})
 	}
 	return packs, nil

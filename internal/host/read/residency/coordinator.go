@@ -47,7 +47,9 @@ type Config struct {
 	// Listers run independently of each other, so a quick estimate need not wait for an exact list.
 	Listers []ListFunc
 	// Keep makes packs resident, as peer.Node.KeepResident does.
-	Keep   func([]pack.Extent, pack.Stream)
+	Keep func([]pack.Extent, pack.Stream)
+	// Rank gets the result of the last lister, which must be exact, as peer.Node.RankByHead does. It may be nil.
+	Rank   func(rootPack pack.ID, extents []pack.Extent)
 	Logger *slog.Logger
 }
 
@@ -184,6 +186,9 @@ func (c *Coordinator) keepHead(ctx context.Context, w *workspace, listerIndex in
 	extents, err := c.config.Listers[listerIndex](ctx, head)
 	if err == nil {
 		c.config.Keep(extents, pack.SmallFiles)
+		if c.config.Rank != nil && listerIndex == len(c.config.Listers)-1 {
+			c.config.Rank(head.Ref.Locator.Pack, extents)
+		}
 		return
 	}
 	if ctx.Err() == nil {
