@@ -121,7 +121,8 @@ func (c *client) newRequest(ctx context.Context, m message) (*http.Request, erro
 		request.Body = io.NopCloser(m.body)
 	}
 	request.Header.Set("X-Amz-Content-Sha256", content.sha256Hex)
-	err = c.store.signer.SignHTTP(ctx, credentials, request, content.sha256Hex, "s3", c.address.region, time.Now(),
+	signer := c.store.signers.getSigner(credentials.SecretAccessKey)
+	err = signer.SignHTTP(ctx, credentials, request, content.sha256Hex, "s3", c.address.region, time.Now(),
 		func(options *v4.SignerOptions) { options.DisableURIPathEscaping = true })
 	return request, err
 }

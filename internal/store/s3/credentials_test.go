@@ -88,6 +88,25 @@ func TestCredentialsOutlastAFailedRefreshAndFollowARotation(t *testing.T) {
 	}
 }
 
+func TestRequestsAreSignedWithARotatedSecret(t *testing.T) {
+	isolateEnvironment(t, "")
+	file := writeCredentials(t, validCredentials)
+	synctest.Test(t, func(t *testing.T) {
+		rotated, rotatedFake := openFakeStore(t, 1, file)
+		require.NoError(t, getObject(t.Context(), rotated))
+		rotatedFake.takeRequests()
+		require.NoError(t, os.WriteFile(file, []byte(strings.Replace(validCredentials, "SECRET", "NEW", 1)), 0o600))
+		time.Sleep(time.Minute)
+
+		fresh, freshFake := openFakeStore(t, 1, file)
+		require.NoError(t, getObject(t.Context(), rotated))
+		require.NoError(t, getObject(t.Context(), fresh)) // Both requests are in one second of virtual time.
+		require.Equal(t,
+			freshFake.takeRequests()[0].Header.Get("Authorization"),
+			rotatedFake.takeRequests()[0].Header.Get("Authorization"))
+	})
+}
+
 const temporaryCredentials = `{"Code": "Success", "AccessKeyId": "%s", "SecretAccessKey": "SECRET", "Token": "TOKEN",
 	"Expiration": "%s"}`
 

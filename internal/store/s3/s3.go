@@ -11,7 +11,6 @@ import (
 	"net/http"
 	"time"
 
-	v4 "github.com/aws/aws-sdk-go-v2/aws/signer/v4"
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
@@ -44,7 +43,7 @@ type Store struct {
 	// readEndpoints is endpoints, as a store.Round takes them.
 	readEndpoints []store.Endpoint
 	transport     http.RoundTripper
-	signer        *v4.Signer
+	signers       signerCache
 	credentials   *credentialSource
 	limiter       *limit.Limiter
 	logger        *slog.Logger
@@ -65,7 +64,7 @@ func Open(config Config) (*Store, error) {
 	}
 	factory := promauto.With(config.Registerer)
 	s := &Store{
-		bucket: config.Bucket, transport: config.Transport, signer: v4.NewSigner(), limiter: config.Limiter,
+		bucket: config.Bucket, transport: config.Transport, limiter: config.Limiter,
 		logger: cmp.Or(config.Logger, slog.New(slog.DiscardHandler)),
 		attempts: factory.NewCounterVec(prometheus.CounterOpts{
 			Name: "tine_store_attempts_total", Help: "S3 requests sent, with hedges and retries, but without probes.",
