@@ -20,8 +20,8 @@ type Flattener struct {
 	Reader *Reader
 	Base   tree.Entry
 	// ReportLoss, unless nil, gets each path whose data in Base is corrupt or gone, in place of an error.
-	// Such a file is omitted, and such a directory has only its changed entries. Hard links become separate files,
-	// since any of their names may be omitted. Calls are concurrent.
+	// Such a file is omitted, and such a directory has only its changed entries. A hard link keeps its other names,
+	// and its Link.Count. Calls are concurrent.
 	ReportLoss func(path string)
 }
 
@@ -91,9 +91,6 @@ func (f *Flattener) flattenChildren(
 			}
 			if err != nil {
 				children[index] = Change{Name: child.Name, Deleted: true}
-			}
-			if f.ReportLoss != nil {
-				children[index].Link = nil
 			}
 			return f.tolerateLoss(childPath, err)
 		})

@@ -8,6 +8,6 @@ A model tester removed a lapsed host, deleted its fork's source, and brought the
 them are saved. A warning says that the result is incomplete, and names paths. An outage of the store is still an error, and the mount stays, so the
 rescue can be repeated after a repair.
 
-**Cost.** That second pass reads the base's files twice, and saves hard links as separate files, since any name may be among the lost ones.
+**Cost.** That second pass reads the base's files twice. It also saved hard links as separate files, [until later](rescue-splits-hard-links.md).
 
 **Test.** `TestRescueKeepsTheLayersFilesWhenItsBaseIsCollected`. The tester's reproduction passes.

@@ -19,7 +19,7 @@ func (m *Monitor) PrepareCheckpoint(
 	reader := m.config.Reader
 	changes = m.IsolateLinkedWorktrees(ctx, changes)
 	return editGitFiles(ctx, reader, changes, config, func(children, files []snapshot.Change) (*record, error) {
-		updated, err := m.updateRecord(ctx, files)
+		updated, err := m.updateRecord(ctx, files, config.Head != nil)
 		index := findCapturedIndex(files)
 		if err != nil || index == nil {
 			return updated, err
@@ -210,10 +210,10 @@ func appendUnchangedGitDirectory(
 }
 
 // updateRecord returns the record for the token in the captured index, or nil. Any token gives a true record;
-// a wrong guess costs a fork time only.
-func (m *Monitor) updateRecord(ctx context.Context, gitChanges []snapshot.Change) (*record, error) {
+// a wrong guess costs a fork time only. A build that does not need the head, such as a rescue, may follow its loss.
+func (m *Monitor) updateRecord(ctx context.Context, gitChanges []snapshot.Change, needsHead bool) (*record, error) {
 	saved, err := m.readHeadRecord(ctx)
-	if err != nil {
+	if err != nil && needsHead {
 		return nil, err
 	}
 	var token string

@@ -8,6 +8,7 @@ import (
 
 	"github.com/nuvola-labs/tine/internal/git/gitmount"
 	"github.com/nuvola-labs/tine/internal/git/gittest"
+	"github.com/nuvola-labs/tine/internal/host/layer"
 	"github.com/nuvola-labs/tine/internal/linux/caller"
 	"github.com/nuvola-labs/tine/internal/snapshot"
 	"github.com/nuvola-labs/tine/internal/snapshot/localdir"
@@ -224,5 +225,23 @@ func TestSymlinksInPlaceOfGitFilesAreNotFollowed(t *testing.T) {
 		m.run("mv .git old; ln -s ../outside/.git .git")
 		m.restart()
 		require.Equal(t, expected, m.run(listOutside))
+	})
+}
+
+func TestBuildWithoutAHeadSurvivesTheLossOfItsRecord(t *testing.T) {
+	runInFork(t, func(t *testing.T, m *mount) {
+		m.run("echo 1 >>a/x; git status")
+		lost := m.saveCheckpoint()
+		lost.Ref.Locator.Pack.Nonce++
+		m.head.Store(&lost)
+		m.layer.Reset()
+		captured, err := m.layer.Capture(t.Context(), layer.CaptureOptions{CopyAll: true})
+		require.NoError(t, err)
+		defer captured.Close()
+		config := snapshot.BuildConfig{Base: &m.base, Packs: m.packs.GetWriterConfig()}
+		changes := m.monitor.PrepareCheckpoint(t.Context(), *captured.Change, config)
+		result, err := snapshot.Build(t.Context(), m.reader, changes, config)
+		require.NoError(t, err)
+		require.Equal(t, " M a/x", m.fork(result.Root).run("git status --porcelain"))
 	})
 }

@@ -181,6 +181,6 @@ func (l *rescueLosses) addWarning() {
 	if l.pathCount > 0 {
 		slices.Sort(l.paths)
 		l.call.AddWarnings(fmt.Sprintf("the rescue is incomplete: the store no longer has the unchanged contents of "+
-			"%d files or directories, such as %q, and hard links were saved as separate files", l.pathCount, l.paths))
+			"%d files or directories, such as %q", l.pathCount, l.paths))
 	}
 }
