@@ -37,6 +37,9 @@ type BuildConfig struct {
 	// StoresAllChanges stores every listed file and directory, even if a stored object or the whole head is equal.
 	// Entries that no change lists keep their objects. It implies SkipsRewrites.
 	StoresAllChanges bool
+	// MatchesHead, if set, reports whether the head can stand for root, which differs from it. reader reads both.
+	// It is called before the first upload, and not at all for a build that fills a pack.
+	MatchesHead func(ctx context.Context, reader *Reader, head, root tree.Entry) bool
 	// OnRewrite, if set, is called before each such rewrite.
 	OnRewrite func()
 	// OptionalReadTimeout, if not 0, replaces the time budgets of the reads that only improve the layout or save bytes.
@@ -67,7 +70,7 @@ func (r *BuildResult) GetUploadedBytes() int64 {
 
 // Build applies changes, uploads the objects that are new, and returns the resulting snapshot.
 // It reads its own new packs through reader if an upload is left in doubt.
-// If the snapshot equals the head, it returns the head and no packs.
+// If the snapshot equals or matches the head, it returns the head and no packs.
 func Build(ctx context.Context, reader *Reader, changes Change, config BuildConfig) (*BuildResult, error) {
 	sharedBytes := 0
 	if config.Head != nil || config.Base != nil {
@@ -84,7 +87,7 @@ func Build(ctx context.Context, reader *Reader, changes Change, config BuildConf
 		b.writer.Abort()
 		return nil, err
 	}
-	if config.Head != nil && !config.StoresAllChanges && root.IsEquivalent(config.Head) {
+	if config.Head != nil && !config.StoresAllChanges && (root.IsEquivalent(config.Head) || b.matchesHead(ctx, root)) {
 		b.writer.Abort()
 		return &BuildResult{Root: *config.Head}, nil
 	}
@@ -98,6 +101,29 @@ func Build(ctx context.Context, reader *Reader, changes Change, config BuildConf
 		}
 	}
 	return result, nil
+}
+
+// matchesHead is BuildConfig.MatchesHead for the built root.
+func (b *builder) matchesHead(ctx context.Context, root tree.Entry) bool {
+	if b.config.MatchesHead == nil || b.writer.HasFullPack() {
+		return false
+	}
+	reader := b.reader.WithRetryTimeout(0)
+	reader.source = openPackSource{Source: reader.source, writer: b.writer}
+	return b.config.MatchesHead(ctx, reader, *b.config.Head, root)
+}
+
+// openPackSource also reads the packs that writer has yet to upload.
+type openPackSource struct {
+	pack.Source
+	writer *pack.Writer
+}
+
+func (s openPackSource) Read(ctx context.Context, extent pack.Extent) ([]byte, error) {
+	if data, isOpen := s.writer.ReadOpen(extent); isOpen {
+		return data, nil
+	}
+	return s.Source.Read(ctx, extent)
 }
 
 // Preview is Build without storage. The Reader that it returns reads the directories of the resulting snapshot,

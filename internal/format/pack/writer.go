@@ -165,6 +165,25 @@ func (w *Writer) countBytes() (totalBytes int64) {
 	return totalBytes
 }
 
+// ReadOpen returns the bytes of extent if its pack is still open. Callers must not modify them.
+func (w *Writer) ReadOpen(extent Extent) (data []byte, isOpen bool) {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	for _, open := range w.open {
+		if open.id == extent.Pack && int(extent.End()) <= len(open.data) {
+			return open.data[extent.Offset:extent.End():extent.End()], true
+		}
+	}
+	return nil, false
+}
+
+// HasFullPack reports whether an upload has begun.
+func (w *Writer) HasFullPack() bool {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	return len(w.packs) > 0
+}
+
 // Abort cancels the uploads and waits for them to end.
 func (w *Writer) Abort() {
 	w.cancel()

@@ -8,6 +8,7 @@ import (
 	"github.com/nuvola-labs/tine/api/controlv1"
 	"github.com/nuvola-labs/tine/internal/format/pack"
 	"github.com/nuvola-labs/tine/internal/format/tree"
+	"github.com/nuvola-labs/tine/internal/git/gitmount"
 	"github.com/nuvola-labs/tine/internal/protocol/contract"
 	"github.com/nuvola-labs/tine/internal/snapshot"
 )
@@ -49,6 +50,10 @@ func (b *snapshotBuilder) Build(
 		Rewrite: convertHint(p.Attempt.Hint), SkipsRewrites: p.Attempt.SkipsRewrites,
 		StoresAllChanges: p.StoresAllChanges, IsRarelyForked: p.isRarelyForked, AllowsDeltas: p.allowsDeltas,
 		OnRewrite: func() { p.uploads.hasRewrites.Store(true) },
+	}
+	if p.Git != nil && p.Attempt.Head != nil {
+		// Only a publication closes an attempt, so the pack of an unpublished one would stay in the staging files.
+		config.MatchesHead = gitmount.IsOnlyRecordChanged
 	}
 	if p.MayStage && b.isStoreLate() {
 		config.OptionalReadTimeout = cachedReadTimeout

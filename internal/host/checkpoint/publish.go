@@ -60,14 +60,9 @@ func (l *leasePublisher) Publish(ctx context.Context, p *Publication) (Outcome, 
 	if err := errors.Join(err, syncs.Wait()); err != nil {
 		return Outcome{}, l.explainFailedBuild(ctx, p, err)
 	}
-	if p.Attempt.Head != nil && !p.ReusesNothing && !p.StoresAllChanges &&
-		(result.Root.IsEquivalent(head) || l.isOnlyGitRecordChanged(ctx, p, *head, result)) {
-		if len(p.Labels) == 0 {
-			return ConfirmHead(ctx, p.Call, p.Lease, p.RequestID)
-		}
-		if !result.Root.IsEquivalent(head) {
-			result.Root = *head
-		}
+	if p.Attempt.Head != nil && !p.ReusesNothing && !p.StoresAllChanges && len(p.Labels) == 0 &&
+		result.Root.IsEquivalent(head) {
+		return ConfirmHead(ctx, p.Call, p.Lease, p.RequestID)
 	}
 	l.preferTarget(ctx, p, result)
 	request := newPublishRequest(p, result)
