@@ -918,7 +918,7 @@ type ServerStatus struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Name    string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
 	Address string                 `protobuf:"bytes,2,opt,name=address,proto3" json:"address,omitempty"`
-	// "leader", "follower", "learner", "rejoining", "repairing" or "unreachable".
+	// "leader", "follower", "learner", "rejoining", "repairing" or "unreachable". The leader can be "repairing" too.
 	State      string `protobuf:"bytes,3,opt,name=state,proto3" json:"state,omitempty"`
 	MatchIndex uint64 `protobuf:"varint,4,opt,name=match_index,json=matchIndex,proto3" json:"match_index,omitempty"`
 	// The space in use in its staging file, with the packs that no checkpoint has published. 0 if it does not reply.
@@ -1109,6 +1109,8 @@ type GetClusterStatusResponse struct {
 	CorruptCheckpointCount uint64 `protobuf:"varint,15,opt,name=corrupt_checkpoint_count,json=corruptCheckpointCount,proto3" json:"corrupt_checkpoint_count,omitempty"`
 	// The first 100 of them that are retained, as NAME@SEQUENCE.
 	CorruptCheckpoints []string `protobuf:"bytes,16,rep,name=corrupt_checkpoints,json=corruptCheckpoints,proto3" json:"corrupt_checkpoints,omitempty"`
+	// The first 100 checkpoints for which the audit waits, because the store fails the reads of one of their packs.
+	UnreadableCheckpoints []string `protobuf:"bytes,60,rep,name=unreadable_checkpoints,json=unreadableCheckpoints,proto3" json:"unreadable_checkpoints,omitempty"`
 	// Absent if no server has registered for staging.
 	Staging *StagingStatus `protobuf:"bytes,17,opt,name=staging,proto3" json:"staging,omitempty"`
 	Scrub   *ScrubStatus   `protobuf:"bytes,30,opt,name=scrub,proto3" json:"scrub,omitempty"`
@@ -1261,6 +1263,13 @@ func (x *GetClusterStatusResponse) GetCorruptCheckpointCount() uint64 {
 func (x *GetClusterStatusResponse) GetCorruptCheckpoints() []string {
 	if x != nil {
 		return x.CorruptCheckpoints
+	}
+	return nil
+}
+
+func (x *GetClusterStatusResponse) GetUnreadableCheckpoints() []string {
+	if x != nil {
+		return x.UnreadableCheckpoints
 	}
 	return nil
 }
@@ -1556,7 +1565,9 @@ type RemoveHostResponse struct {
 	// A call with lapsed_for stopped at its limit of mounts.
 	HasMore bool `protobuf:"varint,3,opt,name=has_more,json=hasMore,proto3" json:"has_more,omitempty"`
 	// Present if the certificate of a removed id is still accepted.
-	Warnings      []string `protobuf:"bytes,10,rep,name=warnings,proto3" json:"warnings,omitempty"`
+	Warnings []string `protobuf:"bytes,10,rep,name=warnings,proto3" json:"warnings,omitempty"`
+	// The certificate names of the removed hosts that are now rejected.
+	RejectedNames []string `protobuf:"bytes,11,rep,name=rejected_names,json=rejectedNames,proto3" json:"rejected_names,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1615,6 +1626,13 @@ func (x *RemoveHostResponse) GetHasMore() bool {
 func (x *RemoveHostResponse) GetWarnings() []string {
 	if x != nil {
 		return x.Warnings
+	}
+	return nil
+}
+
+func (x *RemoveHostResponse) GetRejectedNames() []string {
+	if x != nil {
+		return x.RejectedNames
 	}
 	return nil
 }
@@ -1963,7 +1981,7 @@ const file_tine_control_v1_cluster_proto_rawDesc = "" +
 	"\x06lapsed\x18\x05 \x01(\bR\x06lapsed\x12\x1f\n" +
 	"\vmount_count\x18\x06 \x01(\x04R\n" +
 	"mountCount\x12!\n" +
-	"\fidle_seconds\x18\a \x01(\x01R\vidleSeconds\"\xe7\a\n" +
+	"\fidle_seconds\x18\a \x01(\x01R\vidleSeconds\"\x9e\b\n" +
 	"\x18GetClusterStatusResponse\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\tR\tclusterId\x12\x1f\n" +
@@ -1986,7 +2004,8 @@ const file_tine_control_v1_cluster_proto_rawDesc = "" +
 	"storeError\x12\x1a\n" +
 	"\bauditing\x18\x0e \x01(\bR\bauditing\x128\n" +
 	"\x18corrupt_checkpoint_count\x18\x0f \x01(\x04R\x16corruptCheckpointCount\x12/\n" +
-	"\x13corrupt_checkpoints\x18\x10 \x03(\tR\x12corruptCheckpoints\x128\n" +
+	"\x13corrupt_checkpoints\x18\x10 \x03(\tR\x12corruptCheckpoints\x125\n" +
+	"\x16unreadable_checkpoints\x18< \x03(\tR\x15unreadableCheckpoints\x128\n" +
 	"\astaging\x18\x11 \x01(\v2\x1e.tine.control.v1.StagingStatusR\astaging\x122\n" +
 	"\x05scrub\x18\x1e \x01(\v2\x1c.tine.control.v1.ScrubStatusR\x05scrub\x12#\n" +
 	"\rcatalog_bytes\x18( \x01(\x04R\fcatalogBytes\x12&\n" +
@@ -2016,13 +2035,14 @@ const file_tine_control_v1_cluster_proto_rawDesc = "" +
 	"\n" +
 	"lapsed_for\x18\x03 \x01(\v2\x19.google.protobuf.DurationR\tlapsedFor\x12-\n" +
 	"\x12allow_unregistered\x18\x04 \x01(\bR\x11allowUnregistered\x12\x17\n" +
-	"\aall_ids\x18\x05 \x01(\bR\x06allIds\"\x98\x01\n" +
+	"\aall_ids\x18\x05 \x01(\bR\x06allIds\"\xbf\x01\n" +
 	"\x12RemoveHostResponse\x12\x19\n" +
 	"\bhost_ids\x18\x01 \x03(\tR\ahostIds\x120\n" +
 	"\x14released_mount_count\x18\x02 \x01(\x04R\x12releasedMountCount\x12\x19\n" +
 	"\bhas_more\x18\x03 \x01(\bR\ahasMore\x12\x1a\n" +
 	"\bwarnings\x18\n" +
-	" \x03(\tR\bwarnings\"@\n" +
+	" \x03(\tR\bwarnings\x12%\n" +
+	"\x0erejected_names\x18\v \x03(\tR\rrejectedNames\"@\n" +
 	"\x10AddServerRequest\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x18\n" +
 	"\aaddress\x18\x02 \x01(\tR\aaddress\"\x13\n" +

@@ -13,6 +13,7 @@ import (
 	"github.com/nuvola-labs/tine/internal/base/errcode"
 	"github.com/nuvola-labs/tine/internal/cli/output"
 	"github.com/nuvola-labs/tine/internal/node/config"
+	"github.com/nuvola-labs/tine/internal/protocol/pki"
 )
 
 func newClusterCommand(a *application) *cobra.Command {
@@ -53,9 +54,10 @@ func newRemoveHostCommand(a *application) *cobra.Command {
 		Long: `Drops a host's leases and pins, and rejects its id and certificate from now on.
 Unsaved changes on that host can be rescued only until their snapshots are collected.
 To retire a live host, run tine host drain --unmount first.
+With --dir, that directory issues no further secret for the host.
 
 --lapsed-for drops the leases and pins of all hosts that have been gone for that long, and rejects none of them.`,
-		Example: "  tine cluster remove-host host17\n  tine cluster remove-host --lapsed-for 24h",
+		Example: "  tine cluster remove-host --dir prod host17\n  tine cluster remove-host --lapsed-for 24h",
 		Args:    expectArguments(0, 1),
 	}
 	request := &controlv1.RemoveHostRequest{}
@@ -75,7 +77,11 @@ To retire a live host, run tine host drain --unmount first.
 		if (request.GetHost() == "") == (request.GetLapsedFor() == nil) {
 			return nil, errcode.InvalidArgument.Errorf("expected either a host's NAME or ID, or --lapsed-for")
 		}
-		return call.service.RemoveHost(ctx, request)
+		response, err := call.service.RemoveHost(ctx, request)
+		if err != nil {
+			return nil, err
+		}
+		return response, call.markRemoved(pki.RoleHost, response.GetRejectedNames()...)
 	}, func(response *controlv1.RemoveHostResponse) {
 		removed := cmp.Or(request.GetHost(), fmt.Sprintf("%d hosts", len(response.GetHostIds())))
 		a.printLine("Removed %s and released %d mounts", removed, response.GetReleasedMountCount())
@@ -112,10 +118,14 @@ func newRemoveServerCommand(a *application) *cobra.Command {
 	return bindControlAction(a, &cobra.Command{
 		Use:     "remove-server NAME",
 		Short:   "Remove a server from the control service",
-		Example: "  tine cluster remove-server server2",
+		Example: "  tine cluster remove-server --dir prod server2",
 		Args:    expectArguments(1, 1),
 	}, call, func(ctx context.Context) (*controlv1.RemoveServerResponse, error) {
-		return call.service.RemoveServer(ctx, &controlv1.RemoveServerRequest{Name: call.arguments[0]})
+		response, err := call.service.RemoveServer(ctx, &controlv1.RemoveServerRequest{Name: call.arguments[0]})
+		if err != nil {
+			return nil, err
+		}
+		return response, call.markRemoved(pki.RoleServer, call.arguments[0])
 	}, func(*controlv1.RemoveServerResponse) { a.printLine("Removed %s", call.arguments[0]) })
 }
 

@@ -3,6 +3,7 @@ package cli
 import (
 	"cmp"
 	"context"
+	"fmt"
 	"os"
 	"path/filepath"
 	"slices"
@@ -23,6 +24,8 @@ import (
 type controlCall struct {
 	service   *control.Client
 	arguments []string
+	// clusterDirectory is the value of --dir.
+	clusterDirectory string
 	// requestID is set if the command has that flag.
 	requestID string
 }
@@ -49,6 +52,7 @@ func bindControlAction[Response proto.Message](
 		}
 		defer call.service.Close()
 		call.arguments = arguments
+		call.clusterDirectory = *directory
 		if call.requestID == "" && command.Flags().Lookup("request-id") != nil {
 			call.requestID = client.NewRequestID()
 		}
@@ -63,6 +67,24 @@ func bindControlAction[Response proto.Message](
 		return a.printResult(response, func() { printText(response) })
 	}
 	return command
+}
+
+// markRemoved records in the directory of --dir, if there is one, that the cluster has removed the nodes names.
+func (c *controlCall) markRemoved(role pki.Role, names ...string) error {
+	if c.clusterDirectory == "" {
+		return nil
+	}
+	directory, err := provision.Open(c.clusterDirectory)
+	for _, name := range names {
+		if err == nil {
+			err = directory.MarkRemoved(role, name)
+		}
+	}
+	if err != nil {
+		return fmt.Errorf("the cluster has removed %q, but %s would still issue secrets for it, so delete its "+
+			"directory there: %w", names, c.clusterDirectory, err)
+	}
+	return nil
 }
 
 func (a *application) connectToServers(path, clusterDirectory string) (*control.Client, error) {

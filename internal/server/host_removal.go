@@ -45,6 +45,11 @@ func (s *server) RemoveHost(
 	if request.Msg.GetLapsedFor() != nil {
 		return response, nil // It rejects no id and no name.
 	}
+	response.Msg.RejectedNames = slices.DeleteFunc(removedNames, func(name string) bool {
+		return name != request.Msg.GetHost() && !slices.ContainsFunc(hosts, func(host catalog.HostState) bool {
+			return host.GetId() == request.Msg.GetHost() && host.GetName() == name
+		})
+	})
 	// The caller may have removed itself.
 	recordCtx, cancel := context.WithTimeout(context.WithValue(ctx, identityKey{}, nil), removalRecordTimeout)
 	defer cancel()

@@ -3,6 +3,7 @@ package operations_test
 import (
 	"fmt"
 	"os"
+	"path/filepath"
 	"strings"
 	"testing"
 
@@ -117,4 +118,25 @@ func TestRemovedHostIsRejected(t *testing.T) {
 	status, result := f.runTine("fork main --timeout 2s")
 	require.NotZero(t, status)
 	require.Contains(t, fmt.Sprint(result["error"]), "removed")
+}
+
+func TestRemovedNodesGetNoNewSecrets(t *testing.T) {
+	f := newFixture(t)
+	_, status := f.runTine("cluster status")
+	hostID := status["hosts"].([]any)[0].(map[string]any)["id"].(string)
+	f.requireSuccess("cluster remove-host --dir cluster " + hostID)
+	f.requireSuccess("cluster remove-server --dir cluster server2")
+	certificate := f.readFile("cluster/nodes/host0/host.pem")
+
+	f.writeFile("cluster/store-credentials", "new secret")
+	f.requireSuccess("cluster issue --dir cluster --all")
+	require.Equal(t, certificate, f.readFile("cluster/nodes/host0/host.pem"))
+	f.requireSuccess("cluster issue --dir cluster host0")
+	paths, err := filepath.Glob(filepath.Join(f.Directory(), "nodes/*/store-credentials"))
+	require.NoError(t, err)
+	var names []string
+	for _, path := range paths {
+		names = append(names, filepath.Base(filepath.Dir(path)))
+	}
+	require.Equal(t, []string{"server0", "server1"}, names)
 }

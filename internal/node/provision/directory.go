@@ -7,6 +7,7 @@
 //	gateway.toml             the same for a gateway; the first one's certificate creates it
 //	store-credentials        optional: the object store's credentials, of which each server and host gets a copy
 //	nodes/NAME/              ca.pem, ROLE.pem and ROLE.toml: the contents of that node's /etc/tine
+//	nodes/NAME/ROLE.removed  the cluster has removed that node, so it gets no further secret
 package provision
 
 import (
@@ -52,6 +53,24 @@ func (n Node) GetCertificatePath() string { return filepath.Join(n.Directory, st
 
 // GetBundlePath returns the path of the node's copy of the trusted CAs.
 func (n Node) GetBundlePath() string { return filepath.Join(n.Directory, bundleFileName) }
+
+func (n Node) getRemovalPath() string { return filepath.Join(n.Directory, string(n.Role)+".removed") }
+
+func (n Node) isRemoved() bool {
+	_, err := os.Lstat(n.getRemovalPath())
+	return err == nil
+}
+
+// MarkRemoved keeps later renewals and rotations from the node name, if the directory has it.
+func (d *Directory) MarkRemoved(role pki.Role, name string) error {
+	nodes, err := d.ListNodes()
+	for _, node := range nodes {
+		if node.Role == role && node.Name == name {
+			return renameio.WriteFile(node.getRemovalPath(), nil, 0o644)
+		}
+	}
+	return err
+}
 
 // Init creates a cluster with a new id in path. It never replaces a cluster.
 // settings holds the configuration that all nodes of a role share.
@@ -135,7 +154,8 @@ func (d *Directory) Issue(role pki.Role, name string, validity time.Duration, ad
 	return node, renameio.WriteFile(node.GetCertificatePath(), keyPair, 0o600)
 }
 
-// ListNodes returns the nodes that have a certificate. A machine appears once for each of its roles.
+// ListNodes returns the nodes that have a certificate and are not removed. A machine appears once for each of its
+// roles.
 func (d *Directory) ListNodes() ([]Node, error) {
 	entries, err := os.ReadDir(filepath.Join(d.path, "nodes"))
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
@@ -145,7 +165,7 @@ func (d *Directory) ListNodes() ([]Node, error) {
 	for _, entry := range entries {
 		for _, role := range pki.ListRoles() {
 			node := Node{Name: entry.Name(), Role: role, Directory: filepath.Join(d.path, "nodes", entry.Name())}
-			if _, err := os.Stat(node.GetCertificatePath()); err == nil {
+			if _, err := os.Stat(node.GetCertificatePath()); err == nil && !node.isRemoved() {
 				nodes = append(nodes, node)
 			}
 		}

@@ -22,7 +22,7 @@ func (d *Directory) SetStoreCredentials(content []byte) error {
 // copyStoreCredentials does nothing in a cluster whose nodes get their credentials from elsewhere.
 // A gateway never reads the store.
 func (d *Directory) copyStoreCredentials(node Node) error {
-	if node.Role == pki.RoleGateway {
+	if node.Role == pki.RoleGateway || node.isRemoved() {
 		return nil
 	}
 	content, err := os.ReadFile(filepath.Join(d.path, StoreCredentialsFileName))
