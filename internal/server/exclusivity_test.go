@@ -221,7 +221,7 @@ func TestRestoreIsRejectedBesideALeaderThatTheBackupLacks(t *testing.T) {
 	require.NoError(t, err)
 	config.Dial = func(ctx context.Context, address string) (net.Conn, error) {
 		for _, member := range status.GetServers() {
-			if member.GetAddress() == address && member.GetState() != "leader" {
+			if member.GetAddress() == address && member.GetName() != status.GetLeaderName() {
 				return new(net.Dialer).DialContext(ctx, "tcp", address)
 			}
 		}

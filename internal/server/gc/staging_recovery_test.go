@@ -37,7 +37,8 @@ func TestServersThatNeverReturnedFromARecoveryAreRemovedOneByOne(t *testing.T) {
 	}
 	f.cluster.WaitForStatus(func(status *controlv1.GetClusterStatusResponse) bool {
 		return len(slices.DeleteFunc(status.GetServers(), func(member *controlv1.ServerStatus) bool {
-			return member.GetState() != "follower" && member.GetState() != "repairing"
+			return member.GetName() == status.GetLeaderName() ||
+				(member.GetState() != "follower" && member.GetState() != "repairing")
 		})) == 2
 	})
 	for _, offset := range []int{3, 4} {

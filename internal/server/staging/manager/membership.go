@@ -168,7 +168,7 @@ func (m *Manager) selectServers(
 	return selected
 }
 
-// DescribeServers adds the use of its staging file to the leader and each follower, and marks the followers that do
+// DescribeServers adds the use of its staging file to the leader and each follower, and marks those that do
 // not report that they are repaired.
 // It returns the state of each of those servers by name.
 func (m *Manager) DescribeServers(
@@ -186,7 +186,7 @@ func (m *Manager) DescribeServers(
 	for index, state := range m.fetchStates(ctx, names) {
 		states[names[index]] = state
 		asked[index].StagingUsedBytes = state.GetUsedBytes()
-		if asked[index].GetState() == "follower" && (state == nil || !isRepaired(state)) {
+		if !isRepaired(state) && (state != nil || asked[index].GetState() == "follower") {
 			asked[index].State = "repairing"
 		}
 	}
