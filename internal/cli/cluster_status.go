@@ -47,6 +47,9 @@ func (a *application) printClusterStatus(status *controlv1.GetClusterStatusRespo
 	if status.GetAuditing() {
 		summary.AddRow("Audit", "checking the checkpoints from before the restore")
 	}
+	if refs := status.GetUnreadableCheckpoints(); len(refs) > 0 {
+		summary.AddRow("Unreadable", strings.Join(refs, " "))
+	}
 	if count := status.GetCorruptCheckpointCount(); count > 0 {
 		refs := strings.Join(status.GetCorruptCheckpoints(), " ")
 		summary.AddRow("Corrupt", fmt.Sprintf("%d checkpoints: %s", count, refs))

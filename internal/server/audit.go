@@ -43,6 +43,8 @@ type audits struct {
 	// copySlot guards areCopiesComplete, and is held during the copies.
 	copySlot          chan struct{}
 	areCopiesComplete bool
+	// unreadableRefs names the first checkpoints for which the last pass got no result, because of gc.ErrUnreadable.
+	unreadableRefs atomic.Pointer[[]string]
 
 	mutex     sync.Mutex
 	requested map[[2]uint64]*requestedAudit
@@ -132,19 +134,21 @@ func (s *server) runAudits(ctx context.Context) {
 	for range maxConcurrentAudits {
 		workers.Go(func() { s.runRequestedAudits(ctx) })
 	}
-	survey := s.collector.NewSurvey()
+	survey := s.audits.auditor.NewSurvey()
 	s.retryTask(ctx, "audit the restored checkpoints", func() error {
 		if err := s.rollBackAll(ctx); err != nil {
 			return err
 		}
+		failpoint.Pause("server-before-audit")
 		return s.auditSuspects(store.WithClass(ctx, store.ClassCollection), survey)
 	})
-	s.repeatCorruptAudits(store.WithClass(ctx, store.ClassCollection))
+	s.repeatCorruptAudits(store.WithClass(ctx, store.ClassCollection), survey)
 	<-ctx.Done()
 }
 
-// repeatCorruptAudits returns once no checkpoint is corrupt, or ctx has ended. An operator may put packs back.
-func (s *server) repeatCorruptAudits(ctx context.Context) {
+// repeatCorruptAudits returns once no checkpoint is corrupt or unreadable, or ctx has ended. An operator may put packs
+// back.
+func (s *server) repeatCorruptAudits(ctx context.Context, survey *gc.Survey) {
 	for pause := minAuditPause; ; {
 		hasUnusable, err := readLatest(ctx, s, (*catalog.Reader).HasUnusableCheckpoints)
 		if err == nil && !hasUnusable {
@@ -155,7 +159,8 @@ func (s *server) repeatCorruptAudits(ctx context.Context) {
 			return
 		}
 		start := time.Now()
-		if err := errors.Join(s.storeLostPacks(ctx), s.auditCorrupt(ctx)); err != nil && ctx.Err() == nil {
+		err = errors.Join(s.storeLostPacks(ctx), s.auditCorrupt(ctx), s.auditSuspects(ctx, survey))
+		if err != nil && ctx.Err() == nil {
 			s.config.Logger.Warn("cannot audit the corrupt checkpoints again", "error", err)
 		}
 		pause = min(max(minAuditPause, auditPauseFactor*time.Since(start)), maxAuditPause)
@@ -171,7 +176,7 @@ func (s *server) auditCorrupt(ctx context.Context) error {
 		if err == nil && len(page) > 0 {
 			_, err = s.auditCheckpoints(ctx, page, nil)
 		}
-		if err != nil {
+		if err != nil && !errors.Is(err, gc.ErrUnreadable) {
 			return err
 		}
 	}
@@ -191,8 +196,8 @@ func (s *server) runRequestedAudits(ctx context.Context) {
 }
 
 // auditSuspects traces the checkpoints of the workspaces that survey suspects. The cursor passes the others as intact.
+// It stays at the first unreadable checkpoint, while the pass goes on and records its results one by one.
 func (s *server) auditSuspects(ctx context.Context, survey *gc.Survey) error {
-	failpoint.Pause("server-before-audit")
 	cluster, err := readLatest(ctx, s, (*catalog.Reader).GetCluster)
 	if err != nil || cluster.GetAuditCursor() == nil {
 		return err
@@ -201,26 +206,57 @@ func (s *server) auditSuspects(ctx context.Context, survey *gc.Survey) error {
 		return err
 	}
 	suspects, err := survey.FindSuspects(ctx)
-	for err == nil {
+	if err != nil {
+		return err
+	}
+	var unreadableRefs []string
+	for position := cluster.GetAuditCursor(); position.GetWorkspaceId() < cluster.GetAuditIndex(); {
 		var page []*controlv1.Checkpoint
-		var cursor *controlv1.CheckpointID
-		cursor, err = readLatest(ctx, s, func(reader *catalog.Reader) (next *controlv1.CheckpointID, err error) {
-			page, next, err = reader.ListUnaudited(nil, auditPageSize)
+		position, err = readLatest(ctx, s, func(reader *catalog.Reader) (next *controlv1.CheckpointID, err error) {
+			page, next, err = reader.ListUnaudited(position, auditPageSize)
 			return next, err
 		})
-		if err != nil || cursor == nil {
+		if err != nil || position == nil {
 			return err
 		}
 		page = slices.DeleteFunc(page, func(checkpoint *controlv1.Checkpoint) bool {
 			return suspects.FindNext(checkpoint.GetWorkspaceId()) != checkpoint.GetWorkspaceId()
 		})
-		if nextID := suspects.FindNext(cursor.GetWorkspaceId()); nextID != cursor.GetWorkspaceId() {
-			cursor = &controlv1.CheckpointID{WorkspaceId: nextID}
+		if nextID := suspects.FindNext(position.GetWorkspaceId()); nextID != position.GetWorkspaceId() {
+			position = &controlv1.CheckpointID{WorkspaceId: nextID}
+		}
+		cursor := position
+		if len(unreadableRefs) > 0 {
+			cursor = nil
 		}
 		_, err = s.auditCheckpoints(ctx, page, cursor)
+		if unreadable, isUnreadable := errors.AsType[*unreadableError](err); isUnreadable {
+			s.config.Logger.Warn("cannot audit some restored checkpoints", "count", len(unreadable.refs), "error", err)
+			unreadableRefs = append(unreadableRefs, unreadable.refs...)
+			unreadableRefs = unreadableRefs[:min(len(unreadableRefs), maxListedCorruptCount)]
+			s.audits.unreadableRefs.Store(new(slices.Clone(unreadableRefs)))
+		} else if err != nil {
+			return err
+		}
 	}
-	return err
+	s.audits.unreadableRefs.Store(&unreadableRefs)
+	return nil
 }
+
+func (a *audits) listUnreadableRefs() []string {
+	if refs := a.unreadableRefs.Load(); refs != nil {
+		return *refs
+	}
+	return nil
+}
+
+// unreadableError names the checkpoints that have no audit result. It wraps the gc.ErrUnreadable of the first.
+type unreadableError struct {
+	error
+	refs []string
+}
+
+func (e *unreadableError) Unwrap() error { return e.error }
 
 // prepareAudit returns nil once a pack that is found in the store stays there.
 func (s *server) prepareAudit(ctx context.Context) error {
@@ -236,7 +272,8 @@ func (s *server) prepareAudit(ctx context.Context) error {
 }
 
 // auditCheckpoints commits an audit result for each of checkpoints, and cursor unless that is nil.
-// corruptions has the audit results, of which nil means intact.
+// corruptions has the audit results, of which nil means intact. If only unreadable packs have left some without a
+// result, the others are committed, the cursor stops at the first of them, and the error is an *unreadableError.
 func (s *server) auditCheckpoints(
 	ctx context.Context, checkpoints []*controlv1.Checkpoint, cursor *controlv1.CheckpointID,
 ) (corruptions []error, err error) {
@@ -248,31 +285,50 @@ func (s *server) auditCheckpoints(
 		return nil, err
 	}
 	corruptions = make([]error, len(checkpoints))
+	failures := make([]error, len(checkpoints))
 	group, groupCtx := errgroup.WithContext(ctx)
 	group.SetLimit(maxConcurrentAudits)
 	for index, checkpoint := range checkpoints {
-		group.Go(func() (err error) {
-			corruptions[index], err = s.audits.auditor.FindCorruption(groupCtx, checkpoint)
-			return err
+		group.Go(func() error {
+			corruptions[index], failures[index] = s.audits.auditor.FindCorruption(groupCtx, checkpoint)
+			if errors.Is(failures[index], gc.ErrUnreadable) {
+				return nil
+			}
+			return failures[index]
 		})
 	}
 	if err := group.Wait(); err != nil {
 		return nil, err
 	}
 	record := &catalogv1.RecordAudit{AuditIndex: cluster.GetAuditIndex(), Cursor: cursor}
+	var unreadable *unreadableError
 	for index, checkpoint := range checkpoints {
 		id := &controlv1.CheckpointID{WorkspaceId: checkpoint.GetWorkspaceId(), Sequence: checkpoint.GetSequence()}
-		if corruptions[index] == nil {
+		switch {
+		case failures[index] != nil:
+			if unreadable == nil {
+				unreadable = &unreadableError{error: failures[index]}
+				if cursor != nil {
+					record.Cursor = id
+				}
+			}
+			unreadable.refs = append(unreadable.refs, naming.FormatRef(checkpoint))
+		case corruptions[index] == nil:
 			record.Intact = append(record.Intact, id)
-			continue
-		}
-		record.Corrupt = append(record.Corrupt, id)
-		if !checkpoint.GetCorrupt() {
-			s.config.Logger.Error("a restored checkpoint has lost packs",
-				"checkpoint", naming.FormatRef(checkpoint), "error", corruptions[index])
+		default:
+			record.Corrupt = append(record.Corrupt, id)
+			if !checkpoint.GetCorrupt() {
+				s.config.Logger.Error("a restored checkpoint has lost packs",
+					"checkpoint", naming.FormatRef(checkpoint), "error", corruptions[index])
+			}
 		}
 	}
-	operation := &catalogv1.Command_RecordAudit{RecordAudit: record}
-	_, err = s.proposeCommand(ctx, 0, &catalogv1.Command{Operation: operation})
+	if len(record.GetIntact())+len(record.GetCorrupt()) > 0 || cursor != nil {
+		operation := &catalogv1.Command_RecordAudit{RecordAudit: record}
+		_, err = s.proposeCommand(ctx, 0, &catalogv1.Command{Operation: operation})
+	}
+	if err == nil && unreadable != nil {
+		return nil, unreadable
+	}
 	return corruptions, err
 }

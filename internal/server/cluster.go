@@ -101,6 +101,9 @@ func (s *server) describeCluster(
 		Auditing:               cluster.GetAuditCursor() != nil,
 		CorruptCheckpointCount: cluster.GetCorruptCheckpointCount() + cluster.GetLossMarkCount(),
 	}
+	if response.GetAuditing() {
+		response.UnreadableCheckpoints = s.audits.listUnreadableRefs()
+	}
 	if cluster.GetStoreId() != "" {
 		response.StoreMarker = storeid.GetKey(response.GetClusterId(), cluster.GetStoreId())
 	}

@@ -172,7 +172,10 @@ func (s *Service) Verify(
 	ctx context.Context, request *connect.Request[tinev1.VerifyRequest],
 ) (*connect.Response[tinev1.VerifyResponse], error) {
 	s.Data.Packs.ForgetIndexes()
-	config := verify.Config{Catalog: s.Catalog, Store: s.Data.StoreUpstream, Staging: s.Staging, Logger: s.Logger}
+	config := verify.Config{
+		Catalog: s.Catalog, Store: s.Data.StoreUpstream, Staging: s.Staging, CheckStore: s.Data.Store.Verify,
+		Logger: s.Logger,
+	}
 	response, err := verify.Run(ctx, getCall(ctx), config, request.Msg)
 	return connect.NewResponse(response), err
 }

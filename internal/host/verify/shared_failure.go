@@ -117,6 +117,9 @@ func (s *failureSearch) findFailure(ctx context.Context, object snapshot.Object,
 }
 
 func (s *failureSearch) searchChildren(ctx context.Context, parent snapshot.Object, depth int) (*failure, error) {
+	if s.unreadable.hasPackOf(parent) {
+		return nil, nil
+	}
 	node, err := s.reader.ReadNode(ctx, parent.Ref, parent.Type)
 	if errors.Is(err, errcode.Corrupt) {
 		return nil, nil // verifyAll has not failed on it, so its checkpoint has been collected since.

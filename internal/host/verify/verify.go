@@ -4,10 +4,8 @@ package verify
 import (
 	"context"
 	"errors"
-	"fmt"
 	"log/slog"
 	"slices"
-	"strings"
 	"sync"
 
 	"golang.org/x/sync/errgroup"
@@ -50,7 +48,9 @@ type Config struct {
 	// Store bypasses every cache.
 	Store   cache.Upstream
 	Staging *staging.Client
-	Logger  *slog.Logger
+	// CheckStore returns nil if the store returns its marker.
+	CheckStore func(context.Context) error
+	Logger     *slog.Logger
 }
 
 // Run verifies the checkpoints that request selects.
@@ -73,9 +73,13 @@ func Run(
 	v.control = config.Catalog.Control
 	v.staged = staged
 	if request.GetAll() {
+		v.unreadable.checkStore = config.CheckStore
 		err = v.verifyAll(ctx)
 		if err == nil && v.response.GetErrorCount() > 0 {
 			err = v.reportSharedFailures(ctx)
+		}
+		if err == nil {
+			err = v.reportUnreadable()
 		}
 	} else {
 		verifyPinned := func(retained *controlv1.Checkpoint, _ tree.Entry) error {
@@ -183,6 +187,7 @@ type verifier struct {
 	isSkipped func(context.Context, snapshot.Object) bool
 	// largeTraceMutex is that of each traceGate.
 	largeTraceMutex sync.Mutex
+	unreadable      unreadablePacks
 
 	mutex    sync.Mutex
 	response *tinev1.VerifyResponse
@@ -216,7 +221,7 @@ func (v *verifier) verifyCheckpoint(
 ) (hasErrors bool, err error) {
 	recordFailure := func(object snapshot.Object, err error) error {
 		if !errors.Is(err, errcode.Corrupt) {
-			return err
+			return v.unreadable.tolerateFailure(ctx, retained, object, err)
 		}
 		if checkRetained != nil {
 			if err := checkRetained(); err != nil {
@@ -252,8 +257,7 @@ func (v *verifier) addError(retained *controlv1.Checkpoint, path string, err err
 	}
 	v.response.ErrorCount++
 	if index < maxReportedErrorCount {
-		text := strings.ToValidUTF8(fmt.Sprintf("%s, path %q: %v", checkpoint.FormatRef(retained), path, err), "\uFFFD")
-		listed := slices.Insert(v.response.GetErrors(), index, text)
+		listed := slices.Insert(v.response.GetErrors(), index, describeFailure(retained, path, err))
 		v.response.Errors = listed[:min(len(listed), maxReportedErrorCount)]
 	}
 }
@@ -265,7 +269,7 @@ func (v *verifier) traceRoot(
 	gate := &traceGate{largeTraceMutex: &v.largeTraceMutex}
 	defer gate.finishTrace()
 	visitObject := func(ctx context.Context, object snapshot.Object) (bool, error) {
-		if v.isSkipped != nil && v.isSkipped(ctx, object) {
+		if (v.isSkipped != nil && v.isSkipped(ctx, object)) || v.unreadable.hasPackOf(object) {
 			return false, nil
 		}
 		if !object.Ref.IsNode(object.Type) {

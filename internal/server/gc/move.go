@@ -12,6 +12,7 @@ import (
 	"github.com/nuvola-labs/tine/internal/format/bundle"
 	"github.com/nuvola-labs/tine/internal/format/pack"
 	"github.com/nuvola-labs/tine/internal/server/catalog"
+	"github.com/nuvola-labs/tine/internal/server/catalog/catalogv1"
 	"github.com/nuvola-labs/tine/internal/server/scrub"
 	"github.com/nuvola-labs/tine/internal/store"
 )
@@ -90,16 +91,22 @@ func (c *Collector) isInherited(ctx context.Context, object objectID) (isInherit
 
 // findObject returns the object that the row of the pack id names. Its number is 0 if there is none.
 func (c *Collector) findObject(ctx context.Context, id pack.ID) (object objectID, err error) {
-	bundleID, hasBundle := id.GetBundle()
-	if !hasBundle {
-		return object, nil
+	if _, hasBundle := id.GetBundle(); hasBundle {
+		_, object, err = c.findPack(ctx, id)
 	}
-	err = c.readCatalog(ctx, func(reader *catalog.Reader) error {
-		row, err := reader.GetKeptPack(id)
-		object = objectID{bundle: bundleID, number: row.GetBundleNumber()}
+	return object, err
+}
+
+// findPack is findObject that also returns the row, which is nil if there is none.
+func (c *Collector) findPack(ctx context.Context, id pack.ID) (row *catalogv1.Pack, object objectID, err error) {
+	err = c.readCatalog(ctx, func(reader *catalog.Reader) (err error) {
+		row, err = reader.GetKeptPack(id)
 		return err
 	})
-	return object, err
+	if bundleID, hasBundle := id.GetBundle(); hasBundle {
+		object = objectID{bundle: bundleID, number: row.GetBundleNumber()}
+	}
+	return row, object, err
 }
 
 // readCatalog, unlike a cycle's views, works while collection is suspended.

@@ -133,15 +133,21 @@ func (c *Collector) listBundlePacks(ctx context.Context, id pack.BundleID) (ids 
 
 // checkUnreadable returns nil if err, of a GET, concerns only that object: the store still returns its marker.
 func (c *Collector) checkUnreadable(ctx context.Context, err error) error {
-	if ctx.Err() == nil && errcode.Classify(err) == errcode.Unavailable && c.config.Store.Verify(ctx) == nil {
+	if errcode.Classify(err) == errcode.Unavailable && c.isStoreServing(ctx) {
 		return nil
 	}
 	return err
 }
 
+func (c *Collector) isStoreServing(ctx context.Context) bool {
+	return ctx.Err() == nil && c.config.Store.Verify(ctx) == nil
+}
+
 // listUnstored returns those of ids that have a row, but no readable object in the store that the row names.
+// An object that ends before the last of those packs counts as unreadable.
 func (c *Collector) listUnstored(ctx context.Context, ids []pack.ID) (unstored []pack.ID, err error) {
 	idsByKey := map[string][]pack.ID{}
+	lastOffsets := map[string]int64{}
 	err = c.readCatalog(ctx, func(reader *catalog.Reader) error {
 		for _, id := range ids {
 			row, err := reader.GetKeptPack(id)
@@ -151,7 +157,8 @@ func (c *Collector) listUnstored(ctx context.Context, ids []pack.ID) (unstored [
 			case row.GetStagedIndex() != 0 || row.GetIsLost():
 				unstored = append(unstored, id)
 			case row != nil:
-				key, _ := catalog.LocatePack(c.config.ClusterID, id, row)
+				key, offset := catalog.LocatePack(c.config.ClusterID, id, row)
+				lastOffsets[key] = max(lastOffsets[key], offset+int64(row.GetSize())-1)
 				idsByKey[key] = append(idsByKey[key], id)
 			}
 		}
@@ -161,11 +168,11 @@ func (c *Collector) listUnstored(ctx context.Context, ids []pack.ID) (unstored [
 		return nil, err
 	}
 	for key, ids := range idsByKey {
-		_, err := c.config.Store.Get(ctx, key, 0, 1)
-		if err == nil {
+		data, err := c.config.Store.Get(ctx, key, lastOffsets[key], 1)
+		if len(data) > 0 {
 			continue
 		}
-		if errcode.Classify(err) != errcode.NotFound && c.checkUnreadable(ctx, err) != nil {
+		if err != nil && errcode.Classify(err) != errcode.NotFound && c.checkUnreadable(ctx, err) != nil {
 			return nil, err
 		}
 		unstored = append(unstored, ids...)

@@ -29,6 +29,7 @@ const (
 // Survey finds the workspaces whose checkpoints can have lost packs. It is not safe for concurrent use.
 type Survey struct {
 	collector *Collector
+	auditor   *Auditor
 	// The next page follows lastPack or, once that is nil, lastBundle. Both are nil at the end.
 	lastPack   *pack.ID
 	lastBundle *pack.BundleID
@@ -54,12 +55,15 @@ func (s Suspects) FindNext(workspaceID uint64) uint64 {
 	return math.MaxUint64
 }
 
-// NewSurvey returns a Survey that shares the collector's rate limit.
-func (c *Collector) NewSurvey() *Survey {
-	return &Survey{collector: c, lastPack: &pack.ID{}, lastBundle: &pack.BundleID{}, isSuspect: map[uint64]bool{}}
+// NewSurvey returns a Survey that shares the collector's rate limit, and tells a which packs it has not found.
+func (a *Auditor) NewSurvey() *Survey {
+	return &Survey{
+		collector: a.collector, auditor: a,
+		lastPack: &pack.ID{}, lastBundle: &pack.BundleID{}, isSuspect: map[uint64]bool{},
+	}
 }
 
-// FindSuspects reads one byte of each object that has a registered pack. After an error, the next call continues.
+// FindSuspects reads the last byte of each object that has a registered pack. After an error, the next call continues.
 // No DELETE of an earlier catalog may still be able to remove a pack.
 func (s *Survey) FindSuspects(ctx context.Context) (Suspects, error) {
 	for s.lastBundle != nil && len(s.isSuspect) <= maxSuspectCount {
@@ -101,6 +105,9 @@ func (s *Survey) checkUnbundledPage(ctx context.Context) error {
 	}
 	for _, index := range missingIndexes {
 		s.isSuspect[rows[index].ID.Workspace] = true
+		if rows[index].GetStagedIndex() == 0 {
+			s.auditor.recordLoss(rows[index].ID)
+		}
 	}
 	for _, row := range rows {
 		if row.GetIsLost() || row.GetStagedIndex() != 0 {
@@ -150,15 +157,18 @@ func (s *Survey) checkBundlePage(ctx context.Context) error {
 
 // addOwners skips a pack that has left object, since that took an intact copy.
 func (s *Survey) addOwners(ctx context.Context, object objectID) error {
-	return s.collector.readCatalog(ctx, func(reader *catalog.Reader) error {
-		members, err := reader.ListLiveMembers(object.bundle, object.number)
-		for _, member := range members {
-			if member.GetDeadIndex() == 0 { // No checkpoint reaches a deferred pack.
-				s.isSuspect[member.ID.Workspace] = true
-			}
-		}
+	var members []catalog.PackRow
+	err := s.collector.readCatalog(ctx, func(reader *catalog.Reader) (err error) {
+		members, err = reader.ListLiveMembers(object.bundle, object.number)
 		return err
 	})
+	for _, member := range members {
+		if member.GetDeadIndex() == 0 { // No checkpoint reaches a deferred pack.
+			s.isSuspect[member.ID.Workspace] = true
+			s.auditor.recordLoss(member.ID)
+		}
+	}
+	return err
 }
 
 // probeObjects returns the indexes, below count, of the objects whose last byte a working store does not return.
@@ -177,10 +187,7 @@ func (s *Survey) probeObjects(
 			c.metrics.readCount.Inc()
 			key, size := locate(index)
 			data, err := c.config.Store.Get(ctx, key, max(int64(size)-1, 0), 1)
-			if err != nil && !isLoss(err) {
-				err = c.checkUnreadable(ctx, err)
-			}
-			if err != nil && !isLoss(err) {
+			if err != nil && !isLoss(err) && !c.isStoreServing(ctx) {
 				return err
 			}
 			if len(data) == 0 {
