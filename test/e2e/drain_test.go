@@ -43,11 +43,13 @@ func TestDrainTrimsNoCheckpointOfAMountInUse(t *testing.T) {
 		_, stop := h.startShell(paths[name])
 		defer stop()
 	}
-	require.Contains(t, h.runScript("", "tine host drain --unmount"), `"busy" stays: it was not saved`)
+	require.Contains(t, h.runScript("", "tine host drain --unmount"), `"busy" stays`)
+	h.runScript(paths["busy"], "touch later")
 	h.runTine("host", "drain", "--unmount")
 	h.waitForNames([]string{"busy", "excluded", "unlimited"}, "--local")
-	for name, expected := range map[string]uint64{"busy": 1, "excluded": 2, "idle": 2, "unlimited": 2} {
+	for name, expected := range map[string]uint64{"busy": 3, "excluded": 2, "idle": 2, "unlimited": 2} {
 		require.Equal(t, expected, h.runTine("log", name).Checkpoints[0].Sequence, name)
+		h.runTine("verify", name+"@1")
 	}
 }
 
@@ -74,4 +76,13 @@ func TestDrainSaysWhyAnIdleMountStays(t *testing.T) {
 	output := h.runScript("", "tine host drain --unmount")
 	require.Contains(t, output, `the mount of "job" stays`)
 	require.Contains(t, output, "--discard-excluded")
+}
+
+func TestDrainWarnsOfWhatItCannotPreserve(t *testing.T) {
+	t.Parallel()
+	h, path := startHostWithJob(t)
+	h.runScript(path, "mkfifo pipe; touch owned; chown 1234 owned")
+	output := h.runScript("", "tine host drain --unmount --json | jq -r '.warnings[]'")
+	require.Regexp(t, `workspace "job": .*pipe`, output)
+	require.Regexp(t, `workspace "job": .*owner`, output)
 }

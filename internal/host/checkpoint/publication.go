@@ -76,6 +76,8 @@ type Publication struct {
 	HasNoKnownLoss bool
 	// CheckResult, if set, must accept the built snapshot before that is published, or found equal to the head.
 	CheckResult func(ctx context.Context, result *snapshot.BuildResult) error
+	// IsUncounted keeps the checkpoint from counting toward keep_last.
+	IsUncounted bool
 	// IsRestore says that the only reference is the target of a restore.
 	IsRestore bool
 	// RestoreTarget is that of the restore which the publication ends, if any, whether or not it is a reference.

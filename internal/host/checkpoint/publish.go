@@ -136,7 +136,7 @@ func newPublishRequest(p *Publication, result *snapshot.BuildResult) *controlv1.
 	digest := tree.HashRoot(result.Root)
 	request := &controlv1.PublishRequest{
 		RequestId: p.RequestID, Root: tree.EncodeRoot(result.Root), Digest: digest[:], Message: p.Message,
-		GitCommit: p.GitCommit, IsRepair: p.isRepair(), Labels: p.Labels,
+		GitCommit: p.GitCommit, IsRepair: p.isRepair(), Labels: p.Labels, IsUncounted: p.IsUncounted,
 	}
 	// The path of a directory need not be valid UTF-8, and the checkpoint matters more.
 	if p.GetMountPath != nil && limits.CheckMountPath(p.GetMountPath()) == nil {

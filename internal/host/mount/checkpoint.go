@@ -95,8 +95,8 @@ type saveOptions struct {
 	isFullScan bool
 	// storesTouchedFiles stores each file again whose ctime has changed, even if its content has not.
 	storesTouchedFiles bool
-	// mayBeRejected is that of checkpoint.Publication.
-	mayBeRejected bool
+	// These are those of checkpoint.Publication.
+	mayBeRejected, isUncounted bool
 }
 
 // saveMount finishes an interrupted restore, and then publishes the mount's contents. It needs the operation lock.
@@ -143,6 +143,7 @@ func (m *Mount) saveLayer(ctx context.Context, c *call.Call, options saveOptions
 			Changes: *capture.Change, ContentBytes: capture.ContentBytes, Git: m.git, Base: m.record.Base.Checkpoint,
 			MayStage:       !m.record.NoStaging,
 			MayBeRejected:  options.mayBeRejected,
+			IsUncounted:    options.isUncounted,
 			GetMountPath:   m.record.GetJobPath,
 			RestoreTarget:  options.reference,
 			CheckoutCommit: cmp.Or(options.reference, attempt.Head).GetCheckoutCommit(),

@@ -2,7 +2,6 @@ package mount
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"slices"
 	"strings"
@@ -10,7 +9,6 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"github.com/nuvola-labs/tine/api/controlv1"
 	"github.com/nuvola-labs/tine/api/tinev1"
 	"github.com/nuvola-labs/tine/internal/base/errcode"
 	"github.com/nuvola-labs/tine/internal/host/call"
@@ -58,23 +56,29 @@ func (g *Manager) WarnOfUnverifiedLayers(c *call.Call) {
 }
 
 // UnmountIdle saves the mounts without stopping its writers, and unmounts those that nothing uses. c's warnings say
-// why the others stay. It returns errcode.UnsavedChanges if the save of a mount that still has its lease has failed.
+// what was not preserved, and why the others stay. It returns errcode.UnsavedChanges if the save of a mount that still
+// has its lease has failed.
 func (g *Manager) UnmountIdle(ctx context.Context, c *call.Call) error {
 	var group errgroup.Group
 	group.SetLimit(maxConcurrentDrains)
 	var mutex sync.Mutex
-	var reasons, failures []string
+	var reasons, failures, warnings []string
 	for _, m := range g.mounts.listVisible() {
 		group.Go(func() error {
-			isSaveFailure, err := m.drain(ctx, c)
+			subcall := c.NewSubcall()
+			isSaveFailure, err := m.drain(ctx, subcall, c)
 			c.ReportProgress(1, 0)
+			mutex.Lock()
+			defer mutex.Unlock()
+			for _, warning := range subcall.GetWarnings() {
+				g.Logger.Warn("drain has a warning", "workspace", m.getName(), "warning", warning)
+				warnings = append(warnings, fmt.Sprintf("workspace %q: %s", m.getName(), warning))
+			}
 			if err == nil || !m.getLifecycle().IsListed() {
 				return nil
 			}
 			g.Logger.Info("drain leaves a mount", "workspace", m.getName(), "reason", err)
 			reason := fmt.Sprintf("the mount of %q stays: %v", m.getName(), err)
-			mutex.Lock()
-			defer mutex.Unlock()
 			reasons = append(reasons, reason)
 			if isSaveFailure {
 				failures = append(failures, reason)
@@ -88,34 +92,32 @@ func (g *Manager) UnmountIdle(ctx context.Context, c *call.Call) error {
 		u := value.(*unrecoveredMount)
 		reasons = append(reasons, fmt.Sprintf("the mount of %q stays, and was not saved: %v", u.getName(), u))
 	}
-	c.AddWarnings(limitReasons(reasons)...)
-	if len(failures) > 0 {
+	warnings = limitReasons(warnings, "warnings")
+	c.AddWarnings(slices.Concat(limitReasons(reasons, "mounts stay"), warnings)...)
+	if len(failures) > 0 { // An error has no warnings, and no later drain sees the mounts that this one has removed.
 		return errcode.UnsavedChanges.Errorf("the host is draining, but could not save %d of its mounts: %s",
-			len(failures), strings.Join(limitReasons(failures), "; "))
+			len(failures), strings.Join(slices.Concat(limitReasons(failures, "mounts stay"), warnings), "; "))
 	}
 	return nil
 }
 
-// limitReasons sorts reasons, and replaces those after the first maxReasonCount by their count.
-func limitReasons(reasons []string) []string {
+// limitReasons sorts reasons, and replaces those after the first maxReasonCount by their count and description.
+func limitReasons(reasons []string, description string) []string {
 	slices.Sort(reasons)
 	if len(reasons) <= maxReasonCount {
 		return reasons
 	}
 	return append(reasons[:maxReasonCount],
-		fmt.Sprintf("%d more mounts stay: see the daemon's log", len(reasons)-maxReasonCount))
+		fmt.Sprintf("%d more %s: see the daemon's log", len(reasons)-maxReasonCount, description))
 }
 
-// drain saves and unmounts m, or returns why it stays.
-func (m *Mount) drain(ctx context.Context, drainCall *call.Call) (isSaveFailure bool, err error) {
-	c := drainCall.NewSubcall()
+// drain saves and unmounts m, or returns why it stays. c is m's own subcall of drainCall.
+func (m *Mount) drain(ctx context.Context, c, drainCall *call.Call) (isSaveFailure bool, err error) {
 	if owner := m.record.OwnerProcess; owner != nil {
 		return false, errcode.Busy.Errorf("it is discarded when process %d exits", owner.ID)
 	}
-	var exemption error
-	err = m.runLocked(ctx, c, func(ctx context.Context) (err error) {
-		exemption, err = m.saveForDrain(ctx, c)
-		if err != nil {
+	err = m.runLocked(ctx, c, func(ctx context.Context) error {
+		if err := m.saveForDrain(ctx, c); err != nil {
 			return err
 		}
 		return m.checkRollbackForDrain(drainCall) // The save comes first, since the host may be about to go.
@@ -123,10 +125,7 @@ func (m *Mount) drain(ctx context.Context, drainCall *call.Call) (isSaveFailure 
 	if err != nil {
 		return m.mayPublish(), err
 	}
-	err = exemption
-	if err == nil {
-		err = m.checkOldOverlayUnused()
-	}
+	err = m.checkOldOverlayUnused()
 	if err == nil {
 		_, err = m.unmount(ctx, c, &tinev1.UnmountRequest{})
 	}
@@ -153,33 +152,12 @@ func (m *Mount) mayPublish() bool {
 	return phase == lease.Held || phase == lease.Unconfirmed
 }
 
-// saveForDrain also saves a mount that stays, since its host may be about to go, unless keep_last would then drop
-// a checkpoint that its running job relies on. A job with autosave relies on none. exemption is why such a mount stays.
-func (m *Mount) saveForDrain(ctx context.Context, c *call.Call) (exemption, err error) {
+// saveForDrain also saves a mount that stays, since its host may be about to go. Its job may still rely on the
+// checkpoints that keep_last retains, so this one does not count.
+func (m *Mount) saveForDrain(ctx context.Context, c *call.Call) error {
 	if !m.mayPublish() || m.record.Restore.HasReplays() {
-		return nil, nil
+		return nil
 	}
-	// The lease's options lack later changes.
-	current, err := call.Control(ctx, c, m.manager.Catalog.Control.Resolve, &controlv1.ResolveRequest{Ref: m.getName()})
-	if err == nil && current.GetWorkspace().GetOptions().GetKeepLast() > 0 && m.record.Autosave == 0 {
-		err = m.tryUnmount(ctx, c)
-		if errcode.Classify(err) == errcode.Busy {
-			return fmt.Errorf("it was not saved, since it has --keep-last and is in use: %w", err), nil
-		}
-	}
-	if err == nil {
-		_, err = m.saveMount(ctx, c, saveOptions{message: "host drain"})
-	}
-	return nil, err
-}
-
-// tryUnmount returns errcode.Busy if the mount is in use, and leaves it as it was.
-func (m *Mount) tryUnmount(ctx context.Context, c *call.Call) error {
-	if err := errors.Join(m.checkJobEnded(c), m.checkOldOverlayUnused()); err != nil {
-		return err
-	}
-	if !m.apply(lifecycle.BeginUnmount) {
-		return m.newRemovedError()
-	}
-	return errors.Join(m.detachAndSeal(ctx), m.abortUnmount())
+	_, err := m.saveMount(ctx, c, saveOptions{message: "host drain", isUncounted: true})
+	return err
 }
