@@ -5,8 +5,6 @@ import (
 	"fmt"
 	"sync/atomic"
 	"testing"
-	"testing/synctest"
-	"time"
 
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sync/errgroup"
@@ -16,7 +14,6 @@ import (
 	"github.com/nuvola-labs/tine/internal/format/pack"
 	"github.com/nuvola-labs/tine/internal/format/tree"
 	"github.com/nuvola-labs/tine/internal/host/call"
-	"github.com/nuvola-labs/tine/internal/host/read/datapath"
 	"github.com/nuvola-labs/tine/internal/linux/caller"
 	"github.com/nuvola-labs/tine/internal/snapshot"
 	"github.com/nuvola-labs/tine/internal/snapshot/snapshottest"
@@ -172,45 +169,48 @@ func TestChecksFindTheLostBaseOfADelta(t *testing.T) {
 	require.Equal(t, map[pack.ID]bool{head.Ref.Locator.Pack: true}, v.suspectPacks)
 }
 
-// unreadableSource fails each read of one pack.
+// unreadableSource fails each read of one pack, and counts those.
 type unreadableSource struct {
-	*testSource
+	testSource
 	unreadableID pack.ID
+	failureCount atomic.Int64
 }
 
-func (s unreadableSource) Read(ctx context.Context, extent pack.Extent) ([]byte, error) {
+func (s *unreadableSource) Read(ctx context.Context, extent pack.Extent) ([]byte, error) {
 	if extent.Pack == s.unreadableID {
+		s.failureCount.Add(1)
 		return nil, errcode.Unavailable
 	}
 	return s.testSource.Read(ctx, extent)
 }
 
 func TestUnreadablePackEndsAVerificationOnlyInAnOutage(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		source := &testSource{}
-		unreadable, unreadableBlob := source.buildCheckpoint(t, 200)
-		corrupt, missingBlob := source.buildCheckpoint(t, 1)
-		source.missingExtent = missingBlob.Locator.Extent
-		startVerifier := func(markerErr error) (*verifier, error) {
-			v := newVerifier(call.New(caller.Identity{}), unreadableSource{source, unreadableBlob.Locator.Pack}, true)
-			v.unreadable.checkStore = func(context.Context) error { return markerErr }
-			_, err := v.verifyCheckpoint(t.Context(), unreadable, nil)
-			return v, err
-		}
-		_, err := startVerifier(errcode.Unavailable)
-		require.ErrorIs(t, err, errcode.Unavailable)
+	const fileCount = 200
+	source := &unreadableSource{}
+	unreadable, unreadableBlob := source.buildCheckpoint(t, fileCount)
+	corrupt, missingBlob := source.buildCheckpoint(t, 1)
+	source.unreadableID = unreadableBlob.Locator.Pack
+	source.missingExtent = missingBlob.Locator.Extent
+	startVerifier := func(markerErr error) (*verifier, error) {
+		v := newVerifier(call.New(caller.Identity{}), source, true)
+		v.reader = v.reader.WithRetryTimeout(0)
+		v.readAheadReader = v.reader
+		v.unreadable.checkStore = func(context.Context) error { return markerErr }
+		_, err := v.verifyCheckpoint(t.Context(), unreadable, nil)
+		return v, err
+	}
+	v, err := startVerifier(nil)
+	require.NoError(t, err)
+	require.Less(t, source.failureCount.Load(), int64(fileCount), "later objects of the pack are not read")
+	require.ErrorIs(t, v.reportUnreadable(), errcode.Unavailable)
 
-		start := time.Now()
-		v, err := startVerifier(nil)
-		require.NoError(t, err)
-		require.Less(t, time.Since(start), 2*datapath.APIRetryTimeout, "later objects of the pack are not read")
-		require.ErrorIs(t, v.reportUnreadable(), errcode.Unavailable)
+	hasErrors, err := v.verifyCheckpoint(t.Context(), corrupt, nil)
+	require.NoError(t, err)
+	require.True(t, hasErrors)
+	require.NoError(t, v.reportUnreadable())
+	require.Len(t, v.response.GetErrors(), 2)
+	require.Contains(t, v.response.GetErrors()[1], "1 packs are unreadable")
 
-		hasErrors, err := v.verifyCheckpoint(t.Context(), corrupt, nil)
-		require.NoError(t, err)
-		require.True(t, hasErrors)
-		require.NoError(t, v.reportUnreadable())
-		require.Len(t, v.response.GetErrors(), 2)
-		require.Contains(t, v.response.GetErrors()[1], "1 packs are unreadable")
-	})
+	_, err = startVerifier(errcode.Unavailable)
+	require.ErrorIs(t, err, errcode.Unavailable)
 }
