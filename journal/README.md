@@ -211,6 +211,7 @@ The open ones are the known issues of [the README](../README.md#known-issues) an
 - [An independent campaign on 67a595b lost no checkpoint in 1,144 faults](last-campaign.md)
 - [An independent campaign on 0.4.0](independent-campaign.md)
 - [Tests that were loosened after a failure, and the validator's exemptions, could hide faults](loosened-tests.md)
+- [What 0.4.0 promises beyond 0.3.0, and the limits that it added](promises-of-0.4.0.md)
 - [What the spin models check](protocol-models.md)
 - [Eight of the testers' 148 reproductions do not pass as written on f4357d8](reruns-of-the-reproductions.md)
 - [The journal of 0.2.0 admitted, or left unexplained, about 100 cases of loss, wrong answers, hangs, holes and broken promises](suspected-bugs.md)
