@@ -111,12 +111,21 @@ func (s *isolationSession) finish(daemonEntries []string) (outcome userstate.Out
 	relayErr := s.relay.Close()
 	s.relay = nil
 	s.writeBack.DaemonEntries = daemonEntries
+	s.writeBack.FindCopies = s.fetchCopies
 	err = s.user.Do(func() (err error) {
 		outcome, err = s.writeBack.Apply(s.plan.Files.Private, s.views)
 		return err
 	})
 	s.retainsFiles = err != nil || len(outcome.DiscardedPaths) > 0
 	return outcome, errors.Join(relayErr, err)
+}
+
+// fetchCopies leaves the calling thread, whose user may have no access to the daemon's socket.
+func (s *isolationSession) fetchCopies(upper int, names []string) (isCopy []bool, err error) {
+	var request sync.WaitGroup
+	request.Go(func() { isCopy, err = resources.FetchCopies(s.hostSocket, upper, names) })
+	request.Wait()
+	return isCopy, err
 }
 
 // close does nothing for a nil session.

@@ -55,6 +55,7 @@ func (w *WriteBack) moveToBackup(parent location, name string, status *unix.Stat
 	} else if err != nil {
 		return err
 	}
+	w.supersededInodes[status.Ino&layerInodeMask] = true
 	if status.Nlink > 1 {
 		w.unlinked[getFileID(status)] = true
 	}

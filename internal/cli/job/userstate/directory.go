@@ -51,7 +51,7 @@ func (w *WriteBack) applyDirectory(parent location, name string, changed *unix.S
 	defer fd.Close(directory.host)
 	err := newLossError(directory.path, errors.Join(upperErr, mergedErr))
 	if err == nil {
-		err = w.applyChildren(directory)
+		err = w.applyChildren(directory, directory.hasChanged && !isCreated)
 	}
 	restoreMode()
 	if isCreated {
@@ -69,8 +69,11 @@ func isLowerDirectory(parent location, name string, changed, existing *unix.Stat
 	return err == nil && merged.Ino != changed.Ino && (merged.Ino^existing.Ino)&layerInodeMask == 0
 }
 
-func (w *WriteBack) applyChildren(directory location) error {
+func (w *WriteBack) applyChildren(directory location, mayHaveRemovals bool) error {
 	children, listErr := fd.ReadNames(directory.upper)
+	if mayHaveRemovals {
+		directory.isCopy = w.newCopyFilter(directory.upper, children)
+	}
 	err := newLossError(directory.path, errors.Join(listErr, w.removeHidden(directory)))
 	for _, child := range children {
 		err = errors.Join(err, w.applyEntry(directory, child))
@@ -179,7 +182,7 @@ func (w *WriteBack) applyRemoval(parent location, name string) error {
 }
 
 // removeUnchanged removes name from the host's directory parent, except for sockets, FIFOs, mounts and whatever the
-// host has changed. isRemoved is false if one of the last two stays.
+// host has changed or has open for writing. isRemoved is false if one of the last two stays.
 func (w *WriteBack) removeUnchanged(parent location, name string) (isRemoved bool, err error) {
 	status, err := getStatus(parent.host, name)
 	switch {
@@ -189,7 +192,7 @@ func (w *WriteBack) removeUnchanged(parent location, name string) (isRemoved boo
 		return false, err
 	case isEndpoint(status):
 		return true, nil
-	case w.hasChanged(parent, status):
+	case w.hasChanged(parent, status) || hasOtherWriter(parent.host, name):
 		return false, nil
 	case getType(status) != unix.S_IFDIR:
 		return true, w.moveToBackup(parent, name, status)

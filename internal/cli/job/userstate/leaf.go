@@ -106,14 +106,14 @@ func (w *WriteBack) createCopy(parent location, name string, source *os.File, st
 func (w *WriteBack) updateFile(
 	parent location, name string, source *os.File, changed, unopened *unix.Stat_t,
 ) (isUpdated bool, err error) {
+	hasChanged := w.hasChanged(parent, unopened) || hasOtherWriter(parent.host, name)
 	target, err := openFile(parent.host, name, unix.O_RDWR)
 	if err != nil {
 		return false, nil //nolint:nilerr // The caller replaces the file.
 	}
 	defer func() { err = errors.Join(err, target.Close()) }()
 	descriptor := int(target.Fd())
-	// Jobs that end together take turns, so that all but the first see a change. A program's own lock is not waited
-	// for.
+	// The holder is a program, or a write-back that has not waited for lockDirectory.
 	if unix.Flock(descriptor, unix.LOCK_EX|unix.LOCK_NB) != nil {
 		return false, nil
 	}
@@ -122,7 +122,7 @@ func (w *WriteBack) updateFile(
 		return false, err
 	}
 	isSame := existing.Mtim == unopened.Mtim && getAccess(&existing) == getAccess(unopened)
-	if !isSame || w.hasChanged(parent, unopened) {
+	if !isSame || hasChanged {
 		isEqual := existing.Size == changed.Size && existing.Mode == changed.Mode && hasPrefix(source, target)
 		if isEqual {
 			w.applyAttributes(filepath.Join(parent.path, name), descriptor, int(source.Fd()), true)
@@ -140,10 +140,12 @@ func (w *WriteBack) updateFile(
 			return false, err
 		}
 	}
-	var current unix.Stat_t // Reading a large file gives the host time to change it.
-	if err := unix.Fstat(descriptor, &current); err != nil || current.Ctim != existing.Ctim {
-		return false, err
+	// Reading a large file gives the host time to change it, and it may have been renamed since its open.
+	current, statusErr := getStatus(parent.host, name)
+	if statusErr != nil || current.Ino != existing.Ino || current.Ctim != existing.Ctim {
+		return false, nil //nolint:nilerr // The caller creates the file.
 	}
+	w.supersededInodes[unopened.Ino&layerInodeMask] = true
 	if err := copyContent(target, source, keptBytes, changed.Size); err != nil {
 		return true, err
 	}

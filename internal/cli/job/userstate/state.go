@@ -14,11 +14,16 @@ import (
 	"github.com/nuvola-labs/tine/internal/linux/fd"
 )
 
+// isWrittenBack is false for an entry that is a program's state in every private directory of this kind.
+func (k Kind) isWrittenBack(name string) bool {
+	return k == Temporary || (k == Home && !strings.HasPrefix(name, "."))
+}
+
 // isState reports whether the entry name of a private directory holds a program's state, and is not written back.
 // Besides those of its kind, that is a directory in which the job has replaced or removed files of the host, if a
 // daemon of the job was using it, or if a process of the host still writes to one of those files.
 func (w *WriteBack) isState(kind Kind, root location, name string) bool {
-	if kind == State || (kind == Home && strings.HasPrefix(name, ".")) {
+	if !kind.isWrittenBack(name) {
 		return true
 	}
 	if slices.Contains(w.DaemonEntries, filepath.Join(root.path, name)) {

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"io/fs"
 	"path/filepath"
+	"slices"
 	"time"
 
 	"golang.org/x/sys/unix"
@@ -34,12 +35,19 @@ type WriteBack struct {
 	DaemonEntries []string
 	// Suffix is added to the name of an entry in Outcome.ConflictPaths, and is part of those in Outcome.BackupPaths.
 	Suffix string
+	// FindCopies reports which of names in a directory of View.Upper overlayfs has copied from the host.
+	// Once it has failed, every entry counts as a copy.
+	FindCopies func(upper int, names []string) (isCopy []bool, err error)
 
 	outcome Outcome
 	// keepsBackups is true once a backup may have the only copy of some bytes.
 	keepsBackups bool
 	// unlinked has the host's files whose ctime is new only because Apply has removed one of their names.
-	unlinked map[fileID]bool
+	unlinked  map[fileID]bool
+	copiesErr error
+	// supersededInodes has the host's files that Apply has removed or rewritten in the current private directory.
+	supersededInodes map[uint64]bool
+	displaced        []displacedCopy
 }
 
 type fileID struct {
@@ -71,12 +79,16 @@ type location struct {
 	// isReplaced is true if the host's directory may be another than the job saw. A rename of a directory leaves the
 	// ctimes of its files, so all of them count as changed.
 	isReplaced bool
+	// isCopy reports whether an entry of upper is a copy of one of the host's. It is nil if the host has removed
+	// nothing from this directory.
+	isCopy func(name string) bool
 }
 
 // getChild returns the location of the subdirectory name, with no descriptors.
 func (l location) getChild(name string) location {
 	l.path = filepath.Join(l.path, name)
 	l.merged, l.upper, l.host = -1, -1, -1
+	l.isCopy = nil
 	return l
 }
 
@@ -105,6 +117,11 @@ func (w *WriteBack) applyView(directory Directory, view View, saved *backup) err
 	if err != nil || len(names) == 0 {
 		return newLossError(directory.Path, err)
 	}
+	if slices.ContainsFunc(names, directory.Kind.isWrittenBack) {
+		unlock, isLocked := lockDirectory(directory.Path)
+		defer unlock()
+		w.keepsBackups = w.keepsBackups || !isLocked
+	}
 	saved.root, err = unix.Open(directory.Path, unix.O_PATH|unix.O_DIRECTORY|unix.O_CLOEXEC, 0)
 	if err != nil {
 		return newLossError(directory.Path, err)
@@ -112,6 +129,10 @@ func (w *WriteBack) applyView(directory Directory, view View, saved *backup) err
 	root := location{path: directory.Path, merged: view.Merged, upper: view.Upper, host: saved.root, backup: saved}
 	existing, statusErr := getStatus(root.host, ".")
 	root.isReplaced = statusErr != nil || getFileID(existing) != directory.id
+	if root.isReplaced || w.hasNewChangeTime(existing) {
+		root.isCopy = w.newCopyFilter(root.upper, names)
+	}
+	w.supersededInodes, w.displaced = map[uint64]bool{}, nil
 	for _, name := range names {
 		if w.isState(directory.Kind, root, name) {
 			w.discardEntry(root, name)
@@ -119,6 +140,7 @@ func (w *WriteBack) applyView(directory Directory, view View, saved *backup) err
 			err = errors.Join(err, w.applyEntry(root, name))
 		}
 	}
+	w.renameDisplacedCopies(root)
 	return err
 }
 
@@ -196,8 +218,16 @@ func (w *WriteBack) applyEntry(parent location, name string) error {
 	return newLossError(path, w.applyLeaf(parent, name, changed))
 }
 
-// createEntry calls create, which fails with EEXIST, for name. If the host has changed that entry, it takes another.
+// createEntry calls create, which fails with EEXIST, for name. If the host has changed or removed that entry, it takes
+// another name.
 func (w *WriteBack) createEntry(parent location, name string, create func(name string) error) error {
+	if mayBeRemoved(parent, name) {
+		err := w.createConflictEntry(parent, name, create)
+		if err == nil {
+			w.recordDisplacedCopy(parent, name)
+		}
+		return err
+	}
 	err := create(name)
 	if !errors.Is(err, fs.ErrExist) {
 		return err
@@ -212,7 +242,11 @@ func (w *WriteBack) createEntry(parent location, name string, create func(name s
 }
 
 func (w *WriteBack) createConflictEntry(parent location, name string, create func(name string) error) error {
-	name = name[:min(len(name), unix.NAME_MAX-len(w.Suffix))] + w.Suffix
+	name = w.getConflictName(name)
 	w.outcome.ConflictPaths = append(w.outcome.ConflictPaths, filepath.Join(parent.path, name))
 	return create(name)
+}
+
+func (w *WriteBack) getConflictName(name string) string {
+	return name[:min(len(name), unix.NAME_MAX-len(w.Suffix))] + w.Suffix
 }

@@ -13,6 +13,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/nuvola-labs/tine/internal/host/job/resources"
 	"github.com/nuvola-labs/tine/internal/linux/fd"
 )
 
@@ -84,7 +85,7 @@ func (s *simulation) startJob() *WriteBack {
 	for now := time.Now(); !ReadFileClock().After(now); {
 		time.Sleep(time.Millisecond)
 	}
-	writeBack := &WriteBack{StartTime: ReadFileClock(), Suffix: testSuffix}
+	writeBack := &WriteBack{StartTime: ReadFileClock(), Suffix: testSuffix, FindCopies: resources.FindCopies}
 	for _, name := range []string{"home", "tmp", "state"} {
 		lower, upper, work := filepath.Join(s.host, name), filepath.Join(s.upper, name), s.upper+"-work-"+name
 		for _, path := range []string{upper, work, s.job} {
@@ -207,4 +208,16 @@ func TestRandomOperationsKeepTheInvariantsOfTheWriteBack(t *testing.T) {
 			s.checkInvariants(seed%8 >= 2)
 		})
 	}
+}
+
+func TestEveryEntryMayBeACopyIfFindCopiesFails(t *testing.T) {
+	t.Parallel()
+	s, writeBack := startOutputJob(t)
+	writeBack.FindCopies = func(int, []string) ([]bool, error) { return nil, os.ErrDeadlineExceeded }
+	require.NoError(t, os.Remove(s.host+"/tmp/ci/latest"))
+	outcome, err := writeBack.Apply(s.plan.Private, s.views)
+	require.NoError(t, err)
+	directory := s.host + "/tmp/ci/"
+	require.Equal(t, []string{directory + "latest" + testSuffix, directory + "result" + testSuffix},
+		outcome.ConflictPaths)
 }

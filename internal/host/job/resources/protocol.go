@@ -5,7 +5,8 @@
 // daemon answers with one fd.SendMessage in place of an HTTP response. Both ends must be of one release.
 //
 // The runner gets nothing that it could not reach already: the fork is its own, the device is in a namespace that its
-// user owns, and each directory is one that its user may write to.
+// user owns, and each directory is one that its user may write to. The daemon also tells it which of its changed
+// files are copies.
 package resources
 
 import (
@@ -35,7 +36,10 @@ const (
 	retryDelay     = 100 * time.Millisecond
 )
 
-// Request is what the runner of a mount asks for. Unless it is for a device, it releases the runner's Overlays.
+var errOldDaemon = errcode.Unsupported.Errorf("the daemon is older than this command: run `tine host upgrade`")
+
+// Request is what the runner of a mount asks for. Unless it is for a device or has Names, it releases the runner's
+// Overlays.
 type Request struct {
 	// MountID is empty in a request that only releases.
 	MountID string
@@ -46,6 +50,9 @@ type Request struct {
 	NetworkNamespace int
 	// Directories are paths of the runner without symlinks. Each gets an Overlay.
 	Directories []string
+	// Names are entries of the runner's descriptor UpperDirectory, for FindCopies. Only FetchCopies sets them.
+	Names          [][]byte
+	UpperDirectory int
 }
 
 // Overlay is a private view of a directory, without the mounts below that.
@@ -65,16 +72,20 @@ type Grant struct {
 type reply struct {
 	Code    errcode.Code
 	Message string
+	// IsCopy answers Request.Names.
+	IsCopy []bool
+
+	descriptors []int
 }
 
 // Fetch sends request to the daemon that listens on socket. It needs none of the job's namespaces.
 func Fetch(socket string, request Request) (Grant, error) {
-	descriptors, err := repeatRequest(socket, request)
+	received, err := repeatRequest(socket, request)
 	if err != nil {
 		return Grant{}, err
 	}
-	grant := Grant{Fork: descriptors[0]}
-	for descriptors = descriptors[1:]; len(descriptors) > 0; descriptors = descriptors[2:] {
+	grant := Grant{Fork: received.descriptors[0]}
+	for descriptors := received.descriptors[1:]; len(descriptors) > 0; descriptors = descriptors[2:] {
 		grant.Overlays = append(grant.Overlays, Overlay{Mount: descriptors[0], Upper: descriptors[1]})
 	}
 	return grant, nil
@@ -82,21 +93,21 @@ func Fetch(socket string, request Request) (Grant, error) {
 
 // FetchDevice returns an open /dev/net/tun of networkNamespace with no interface yet, or -1 and an error.
 func FetchDevice(socket, mountID string, networkNamespace int) (device int, err error) {
-	descriptors, err := repeatRequest(socket, Request{MountID: mountID, NetworkNamespace: networkNamespace})
+	received, err := repeatRequest(socket, Request{MountID: mountID, NetworkNamespace: networkNamespace})
 	if err != nil {
 		return -1, err
 	}
-	return descriptors[0], nil
+	return received.descriptors[0], nil
 }
 
-func repeatRequest(socket string, request Request) (descriptors []int, err error) {
+func repeatRequest(socket string, request Request) (received reply, err error) {
 	deadline := time.Now().Add(fetchTimeout)
-	descriptors, err = sendRequest(socket, request, fetchTimeout)
+	received, err = sendRequest(socket, request, fetchTimeout)
 	for errors.Is(err, errcode.Unavailable) && time.Until(deadline) > 2*retryDelay {
 		time.Sleep(retryDelay)
-		descriptors, err = sendRequest(socket, request, time.Until(deadline))
+		received, err = sendRequest(socket, request, time.Until(deadline))
 	}
-	return descriptors, err
+	return received, err
 }
 
 // Release lets the daemon delete the changes in this process's Overlays, at once unless retainsFiles. Without a Release
@@ -107,39 +118,38 @@ func Release(socket string, retainsFiles bool) error {
 }
 
 // sendRequest returns errcode.Unavailable if a repetition may succeed.
-func sendRequest(socket string, request Request, timeout time.Duration) (descriptors []int, err error) {
+func sendRequest(socket string, request Request, timeout time.Duration) (received reply, err error) {
 	body, err := json.Marshal(request)
 	if err != nil {
-		return nil, err
+		return reply{}, err
 	}
 	post, err := http.NewRequestWithContext(
 		context.Background(), http.MethodPost, "http://tine"+URLPath, bytes.NewReader(body))
 	if err != nil {
-		return nil, err
+		return reply{}, err
 	}
 	connection, err := net.DialUnix("unix", nil, &net.UnixAddr{Name: socket})
 	if err != nil {
-		return nil, errcode.Unavailable.Errorf("connect to the daemon: %w", err)
+		return reply{}, errcode.Unavailable.Errorf("connect to the daemon: %w", err)
 	}
 	defer connection.Close() //nolint:errcheck // The reply has arrived.
 	if err := errors.Join(connection.SetDeadline(time.Now().Add(timeout)), post.Write(connection)); err != nil {
-		return nil, errcode.Unavailable.Errorf("write to the daemon: %w", err)
+		return reply{}, errcode.Unavailable.Errorf("write to the daemon: %w", err)
 	}
-	var received reply
 	raw, _ := connection.SyscallConn() // It fails only for a nil connection.
 	waitErr := raw.Read(func(socket uintptr) (isDone bool) {
-		descriptors, err = fd.ReceiveMessage(int(socket), &received)
+		received.descriptors, err = fd.ReceiveMessage(int(socket), &received)
 		return !errors.Is(err, syscall.EAGAIN)
 	})
 	if _, isHTTP := errors.AsType[*json.SyntaxError](err); isHTTP {
-		return nil, errcode.Unsupported.Errorf("the daemon is older than this command: run `tine host upgrade`")
+		return reply{}, errOldDaemon
 	} else if errors.Is(err, fd.ErrDescriptorsDropped) {
-		return nil, err
+		return reply{}, err
 	} else if err := cmp.Or(waitErr, err); err != nil {
-		return nil, errcode.Unavailable.Errorf("read the daemon's reply: %w", err)
+		return reply{}, errcode.Unavailable.Errorf("read the daemon's reply: %w", err)
 	}
 	if received.Code != "" {
-		return nil, received.Code.Errorf("%s", received.Message)
+		return reply{}, received.Code.Errorf("%s", received.Message)
 	}
-	return descriptors, nil
+	return received, nil
 }

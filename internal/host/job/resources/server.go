@@ -48,38 +48,40 @@ func (s *Server) ServeHTTP(response http.ResponseWriter, post *http.Request) {
 		return
 	}
 	defer connection.Close()
-	descriptors, err := s.answerRequest(connection.(*net.UnixConn), request)
-	defer fd.CloseAll(descriptors)
-	answer := reply{}
+	answer, err := s.answerRequest(connection.(*net.UnixConn), request)
+	defer fd.CloseAll(answer.descriptors)
 	if err != nil {
 		answer = reply{Code: errcode.Classify(err), Message: err.Error()}
-		descriptors = nil
 	}
 	// The socket's buffer is empty, so the send does not wait. A runner that gets no reply repeats its request.
 	raw, _ := connection.(*net.UnixConn).SyscallConn()
-	_ = raw.Control(func(socket uintptr) { _ = fd.SendMessage(int(socket), answer, descriptors...) })
+	_ = raw.Control(func(socket uintptr) { _ = fd.SendMessage(int(socket), answer, answer.descriptors...) })
 }
 
 // answerRequest returns the descriptors that it has opened, also after an error.
-func (s *Server) answerRequest(connection *net.UnixConn, request Request) (descriptors []int, err error) {
+func (s *Server) answerRequest(connection *net.UnixConn, request Request) (answer reply, err error) {
 	peer, err := caller.NewPeer(connection)
 	if err != nil {
-		return nil, err
+		return answer, err
 	}
 	runner := peer.FindProcess()
 	if runner == nil {
-		return nil, errcode.PermissionDenied.Errorf("the daemon cannot identify the process that opened the connection")
+		return answer, errcode.PermissionDenied.Errorf(
+			"the daemon cannot identify the process that opened the connection")
 	}
-	if request.NetworkNamespace != 0 {
-		descriptors, err = s.grantDevice(peer, *runner, request)
-	} else {
-		descriptors, err = s.grantMounts(peer, *runner, request)
+	switch {
+	case len(request.Names) > 0:
+		answer.IsCopy, err = findPeerCopies(peer, request)
+	case request.NetworkNamespace != 0:
+		answer.descriptors, err = s.grantDevice(peer, *runner, request)
+	default:
+		answer.descriptors, err = s.grantMounts(peer, *runner, request)
 	}
 	// This comes last, since only then is it certain that /proc has described peer.
 	if err == nil && runner.HasExited() {
 		err = errcode.NotFound.Errorf("process %d has exited", runner.ID)
 	}
-	return descriptors, err
+	return answer, err
 }
 
 func (s *Server) grantDevice(peer caller.Peer, runner caller.Process, request Request) ([]int, error) {
