@@ -91,6 +91,7 @@ var xfsTests = []string{"TestHeadroomSurvivesRestartOnXFS"}
 var recentKernelTests = []string{
 	"TestDirectWriteInFlightIsSaved",
 	"TestHardLinkKeepsItsCountAfterACopyUpInAFullLayer",
+	"TestHardLinkKeepsItsCountIfItIsEvictedBeforeItsRepair",
 	"TestOverrunEndsWithItsUnlinkedFiles",
 	"TestOverrunIsSuspendedDuringARestore",
 }

@@ -12,6 +12,7 @@ import (
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sys/unix"
 
+	"github.com/nuvola-labs/tine/internal/dev/knownbug"
 	"github.com/nuvola-labs/tine/internal/host/layer/overlay"
 	"github.com/nuvola-labs/tine/internal/host/layer/volume"
 	"github.com/nuvola-labs/tine/internal/linux/fd"
@@ -73,7 +74,7 @@ func (f *fixture) requireEditOutlastsItsName() {
 	require.NoError(f, errors.Join(os.Remove(f.getPath("filler")), f.layer.Sync(1), f.layer.mount.EvictInodes()))
 	f.writeFile("first/0", "edit")
 	require.NoError(f, errors.Join(os.Remove(f.getPath("first/0")), f.layer.mount.EvictInodes()))
-	require.Equal(f, "edit", f.readFile("second/0"))
+	require.Equal(f, "edit", f.readFile("second/0"), "the edit is reverted")
 }
 
 // startWithUncountedEntry returns a full layer with inodes of 256 bytes, whose manager runs no periodic check.
@@ -115,6 +116,13 @@ func TestHardLinkKeepsItsCountAfterACopyUpInAFullLayer(t *testing.T) {
 		require.Eventually(t, func() bool { return f.countUncountedEntries() == 0 }, conditionTimeout, time.Millisecond)
 		f.requireEditOutlastsItsName()
 	})
+}
+
+func TestHardLinkKeepsItsCountIfItIsEvictedBeforeItsRepair(t *testing.T) {
+	if knownbug.ExpectFailure(t, "evicted-link-loses-count", "the edit is reverted") {
+		return
+	}
+	startWithUncountedEntry(t).requireEditOutlastsItsName()
 }
 
 // The second names of the index's entries take more than the space that the kernel's own directories get.
