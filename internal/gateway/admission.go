@@ -17,6 +17,7 @@ import (
 
 	"github.com/nuvola-labs/tine/api/controlv1"
 	"github.com/nuvola-labs/tine/internal/base/errcode"
+	"github.com/nuvola-labs/tine/internal/protocol/access"
 	"github.com/nuvola-labs/tine/internal/protocol/token"
 )
 
@@ -184,13 +185,13 @@ func (a *admission) newLimits() *tokenLimits {
 	}}
 }
 
-// checkValid fails once the token has expired or has been revoked. A stream repeats it for each message.
+// checkValid fails once the token has expired or the gateway knows that it has been revoked.
 func (a *admission) checkValid(caller *credential) error {
 	switch {
 	case !time.Now().Before(caller.claims.ExpiresAt.Time):
 		return token.NewExpiryError(caller.claims)
 	case a.fleet.isRevoked(caller.claims.ID):
-		return errcode.PermissionDenied.Errorf("token %s has been revoked", caller.claims.ID)
+		return access.NewRevocationError(caller.claims.ID)
 	default:
 		return a.fleet.checkCurrent()
 	}

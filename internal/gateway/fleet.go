@@ -27,7 +27,7 @@ const (
 	hostPollTimeout  = 3 * time.Second
 	// outageAge is below the 5 s after which a host's call reports an outage of the control service.
 	outageAge = 4 * time.Second
-	// maxFleetAge is the default grace window. Until then, calls that need no control service work without it.
+	// maxFleetAge is the time without contact after which calls are rejected at once, and paused streams end.
 	maxFleetAge = 2 * time.Minute
 )
 
@@ -58,7 +58,9 @@ type fleet struct {
 	revokedIDs sync.Map
 	// updateTime is when the last successful GetFleet began, or nil.
 	updateTime atomic.Pointer[time.Time]
-	pollers    sync.WaitGroup
+	// updated and revoked announce a change of updateTime and of revokedIDs.
+	updated, revoked broadcast
+	pollers          sync.WaitGroup
 
 	mutex  sync.Mutex
 	byName map[string]*host
@@ -92,6 +94,9 @@ func (f *fleet) run(ctx context.Context) {
 		for _, id := range response.GetRevokedTokenIds() {
 			f.revokedIDs.Store(id, struct{}{})
 		}
+		if len(response.GetRevokedTokenIds()) > 0 {
+			f.revoked.notifyAll()
+		}
 		if response.GetHostVersion() != request.GetHostVersion() {
 			f.setHosts(ctx, response.GetHosts())
 		}
@@ -99,6 +104,7 @@ func (f *fleet) run(ctx context.Context) {
 			HostVersion: response.GetHostVersion(), RevocationVersion: response.GetRevocationVersion(),
 		}
 		f.updateTime.Store(&startTime)
+		f.updated.notifyAll()
 	}
 }
 
@@ -202,8 +208,7 @@ func (f *fleet) isRevoked(tokenID string) bool {
 
 func (f *fleet) checkCurrent() error {
 	if updateTime := f.updateTime.Load(); updateTime == nil || time.Since(*updateTime) > maxFleetAge {
-		return errcode.Unavailable.Errorf(
-			"this gateway has no contact with the control service, and so cannot tell which tokens are revoked")
+		return errNoContact
 	}
 	return nil
 }

@@ -11,11 +11,12 @@
 //     has sent the call to the host that holds its lease. A lease that has only expired still counts.
 //  3. A change to a mount that is selected by name, a read-only mount and a move first bind their request id to a
 //     route in the catalog. Every try follows that route, to the host whose request log has the outcome.
-//  4. A mount id contains its host's name, so it needs no lookup and works while the control service is down.
+//  4. A mount id contains its host's name, so it needs no lookup.
 //  5. Every other change is one command of the catalog, which recognizes its request id from any host.
 //  6. What a gateway knows of the hosts' load only orders its choices. A host enforces its own limits, and the catalog
 //     those of a token.
-//  7. A gateway that has not heard from the servers for maxFleetAge may have missed a revocation, and serves no call.
+//  7. A call or a stream's message passes only after a poll that began less than control.RevocationDelay before it, so
+//     no gateway has missed a revocation that has succeeded. A call that is running by then is canceled.
 //
 // Locks: fleet.mutex guards the hosts and their load, and no other lock is taken under it.
 package gateway
@@ -119,8 +120,8 @@ func New(config Config) (*Gateway, error) {
 
 // ServeHealth responds with status 200 while the gateway can serve calls.
 func (g *Gateway) ServeHealth(writer http.ResponseWriter, _ *http.Request) {
-	if err := g.fleet.checkCurrent(); err != nil {
-		http.Error(writer, err.Error(), http.StatusServiceUnavailable)
+	if g.fleet.isInOutage() {
+		http.Error(writer, errNoContact.Error(), http.StatusServiceUnavailable)
 		return
 	}
 	_, _ = writer.Write([]byte("ok\n")) // The caller may be gone.

@@ -141,7 +141,7 @@ func (h *methodHandler) runCall(ctx context.Context, c *call, peer connect.Peer)
 	original := c.request
 	if err == nil {
 		c.request = proto.Clone(original)
-		err = c.classifyFailure(h.rule.route(h.Gateway, ctx, c))
+		err = c.classifyFailure(h.routeWhileValid(ctx, c))
 	}
 	if err == nil && c.response != nil {
 		redactResponse(c.grant, c.hostName, c.response.ProtoReflect())
@@ -186,7 +186,10 @@ func (h *methodHandler) serveUnary(
 	if h.rule.class == eventClass {
 		// An event may have come after the end of the token.
 		c.exchange = func(ctx context.Context, c *call, target *host) error {
-			return cmp.Or(h.hosts.exchangeUnary(ctx, c, target), h.admission.checkValid(getCredential(ctx)))
+			if err := h.hosts.exchangeUnary(ctx, c, target); err != nil {
+				return err
+			}
+			return h.admission.confirmValid(ctx, getCredential(ctx), contactTimeout)
 		}
 	}
 	if err := h.runCall(ctx, c, request.Peer()); err != nil {
@@ -200,7 +203,7 @@ func (h *methodHandler) serveServerStream(
 ) error {
 	exchange := func(ctx context.Context, c *call, target *host) error {
 		return h.hosts.receiveStream(ctx, c, target, func(response proto.Message) error {
-			if err := h.admission.checkValid(getCredential(ctx)); err != nil {
+			if err := h.admission.confirmValid(ctx, getCredential(ctx), maxFleetAge); err != nil {
 				return err
 			}
 			if !c.hasStreamed {
@@ -225,11 +228,14 @@ func (h *methodHandler) serveClientStream(
 	c := &call{request: stream.Msg().Message, header: stream.RequestHeader()}
 	receiveNext := func() (proto.Message, error) {
 		c.hasStreamed = true
-		if !stream.Receive() {
-			return nil, classifyReceiveError(stream.Err())
+		hasNext := stream.Receive()
+		// The end of the stream needs the check too, since it makes the host commit.
+		err := h.admission.confirmValid(ctx, getCredential(ctx), maxFleetAge)
+		if err != nil || !hasNext {
+			return nil, cmp.Or(err, classifyReceiveError(stream.Err()))
 		}
 		next := stream.Msg().Message
-		return next, cmp.Or(wire.CheckContinuation(next.ProtoReflect()), h.admission.checkValid(getCredential(ctx)))
+		return next, wire.CheckContinuation(next.ProtoReflect())
 	}
 	c.exchange = func(ctx context.Context, c *call, target *host) error {
 		return h.hosts.sendStream(ctx, c, target, receiveNext)

@@ -22,9 +22,6 @@ import (
 //     store fails.
 //  4. The leader copies what either side lacks, which completes 2 and 3 after an outage. Neither set ever shrinks.
 
-// revocationDelay lets every gateway that is in contact with the servers learn of a revocation before it returns.
-const revocationDelay = 5 * control.FleetPollInterval
-
 func newRevocation(tokenID string) *catalogv1.Command {
 	request := &controlv1.RevokeTokenRequest{TokenId: tokenID}
 	return &catalogv1.Command{
@@ -41,14 +38,17 @@ func (s *server) RevokeToken(
 		return nil, err
 	}
 	s.config.Logger.Info("revoked a token", "token_id", tokenID, "caller", getIdentity(ctx).Name)
-	propagationTime := time.Now().Add(revocationDelay)
+	propagationTime := time.Now().Add(control.RevocationDelay)
 	recordCtx, cancel := context.WithTimeout(ctx, removalRecordTimeout)
 	defer cancel()
 	if err := s.getBackups().RecordRevokedToken(recordCtx, tokenID); err != nil {
 		return nil, errcode.OutcomeUnknown.Errorf("token %s is revoked, but a restore of the catalog would undo that "+
 			"until the store has its record; repeat the call: %w: %s", tokenID, errStoreFailure, err.Error())
 	}
-	tick.Sleep(ctx, time.Until(propagationTime))
+	if !tick.Sleep(ctx, time.Until(propagationTime)) {
+		return nil, errcode.OutcomeUnknown.Errorf(
+			"token %s is revoked, but a gateway may not know that yet; repeat the call", tokenID)
+	}
 	return response, nil
 }
 

@@ -182,16 +182,15 @@ func TestGatewayPlacesAroundFailures(t *testing.T) {
 
 func TestGatewayInAControlOutage(t *testing.T) {
 	t.Parallel()
-	first, second := startHosts(t, devcluster.Options{MinGatewayCount: 1, ServerCount: 1})
+	first, _ := startHosts(t, devcluster.Options{MinGatewayCount: 1, ServerCount: 1})
 	first.importScript("main", "echo text > file")
 	remote := first.throughGateway(0, first.createToken("--write", "*").Token)
-	mount := remote.runTine("fork", "main")
+	mount := remote.runTine("fork", "main", "--name", "job", "--host", "host0")
 	require.NoError(t, first.cluster.Kill(t.Context(), "server0"))
 
-	require.Equal(t, "writable", remote.runTine("status", mount.MountID).State)
+	// The fork outlasts the time for which the gateway's revoked tokens are current.
 	remote.requireError("unavailable", "control service", "fork", "main")
-	failures := append(first.readAudit(first.node, "Fork", "unavailable"),
-		first.readAudit(second.node, "Fork", "unavailable")...)
-	require.Len(t, failures, 1, "each further host makes the caller wait for the outage again")
-	remote.runTine("discard", mount.MountID)
+	remote.requireError("unavailable", "which tokens are revoked", "discard", mount.MountID)
+	remote.requireError("outcome_unknown", "which tokens are revoked", "discard", mount.MountID, "--request-id", "id")
+	first.runTine("discard", "job")
 }

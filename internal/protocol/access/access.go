@@ -150,3 +150,8 @@ func GetGrant(ctx context.Context) *controlv1.Grant {
 	grant, _ := ctx.Value(contextKey{}).(*controlv1.Grant)
 	return grant
 }
+
+// NewRevocationError returns the rejection of a call whose token has been revoked.
+func NewRevocationError(tokenID string) error {
+	return errcode.PermissionDenied.Errorf("token %s has been revoked", tokenID)
+}

@@ -10,6 +10,10 @@ import (
 // FleetPollInterval is how often a gateway calls GetFleet.
 const FleetPollInterval = 100 * time.Millisecond
 
+// RevocationDelay is the least time from the commit of a revocation to the success of RevokeToken. So a GetFleet that
+// began less than this before a call lists every token whose revocation had succeeded by the time of that call.
+const RevocationDelay = 5 * FleetPollInterval
+
 // GetFleet returns the hosts and the revoked tokens, if they have changed.
 func (c *Client) GetFleet(
 	ctx context.Context, request *controlv1.GetFleetRequest,
