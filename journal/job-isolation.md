@@ -86,6 +86,17 @@ evicts the dentry, and the exact record, the `origin` attribute, needs root. So 
 - The request for the descriptors had no timeout, and hung while the daemon had no worker.
 - In a nested job every overwrite became a conflict. The write-back opened the enclosing job's file for writing, whose copy-up gave it a new ctime. The ctime is now read first.
 
+## Three earlier caveats, tried again
+
+| Case | With isolation | Without |
+|---|---|---|
+| One job at an imported path compiles through the user's sccache server | The checkout keeps its `main.o`, and the job gets its own | With `--no-isolation` the two are swapped |
+| `run` is killed, and a child in its own session writes to a later workspace | No child survived in 8 runs | With `--no-isolation` and shared mounts it wrote there in 4 of 4, once the job's mount was gone. A job without a namespace can write to any chosen path, before the kill as after it |
+| A job writes below `~/src/late`, which the host has mounted since | With shared mounts it gets `EROFS` in a workspace, and reaches a tmpfs. With private mounts the file is beneath the mount, and shows after the unmount | The same with `--no-isolation` |
+
+A model tester reported the last as a hidden write. It is what any mount namespace does when no mount propagates, and no byte is lost.
+`TestDaemonServesOnlyOneOfTheTreesAtAPath` and `TestKilledRunLeavesNoProcessOfAnIsolatedJob` cover the first two.
+
 ## What remains
 
 A daemon whose socket and state are outside the private directories is still shared. Making the whole filesystem private would close that, at the price of every output appearing only at the job's end.

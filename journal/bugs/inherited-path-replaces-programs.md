@@ -14,7 +14,7 @@ The daemon knows only a fixed list of system directories, and not the job's envi
 `run` rejects an inherited path that contains the command's `HOME`, a directory of its `PATH`, or one of `/home`,
 `/opt`, `/root`, `/run`, `/tmp`, `/var/lib` and `/var/tmp`, or that is a hidden directory of the home or lies in its
 `.config`. It discards the fork and names `--at` as the remedy. A path inside a workspace is accepted, and so is a
-project with a virtualenv on `PATH` if the caller works in it. Other variables, such as `PYTHONPATH`, are not examined.
+project with a virtualenv on `PATH` if the caller works in it. [Library paths](inherited-path-runs-foreign-code.md) came later.
 
 ## Alternatives and wrong guesses
 

@@ -40,6 +40,29 @@ func TestCheckpointCannotReplaceTheProgramsOrSettingsOfAJob(t *testing.T) {
 	require.Empty(t, f.listWorkspaces("--local"))
 }
 
+func TestCheckpointCannotReplaceTheLibrariesOfAJob(t *testing.T) {
+	t.Parallel()
+	f := newSmallFixture(t)
+	f.runScript(`mkdir -p home modules/package environment/{bin,lib} empty
+		touch modules/package/own environment/lib/own
+		export HOME=$PWD/home
+		while read -r path variable; do
+			ref=$(tine run main --at $path --json -- touch planted </dev/null | jq -r .workspace)
+			expect_status 125 env "$variable" tine run $ref --name rejected -- true </dev/null 2>&1 |
+				grep "would replace the command's programs"
+			env "$variable" tine run $ref --rm --at $path -- test -e $PWD/$path/planted </dev/null
+		done <<-END
+			modules PYTHONPATH=/missing:$PWD/modules
+			modules LD_LIBRARY_PATH=$PWD/modules/package
+			modules NODE_OPTIONS=--no-warnings --require=$PWD/modules/package/own
+			modules/sitecustomize PYTHONPATH=$PWD/modules
+			environment/lib/python PATH=$PWD/environment/bin:$PATH
+		END
+		tine run main --at empty --name project -- touch planted
+		PYTHONPATH=$PWD/empty:relative: PROJECT_PATH=$PWD/empty tine run project --rm -- test -e $PWD/empty/planted`)
+	require.Empty(t, f.listWorkspaces("--local"))
+}
+
 func TestImportThroughASymlinkRecordsThatPath(t *testing.T) {
 	t.Parallel()
 	f := newSmallFixture(t)

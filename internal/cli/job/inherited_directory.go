@@ -59,7 +59,7 @@ func (j Job) findReplacedPath() string {
 			return entry
 		}
 	}
-	return ""
+	return findReplacedLibrary(j.Directory, home, variables)
 }
 
 // getVariables returns the last value of each name in environment.
