@@ -46,3 +46,22 @@ func TestForkImportsItsCommitAgainAfterTheDerivedWorkspaceIsDeleted(t *testing.T
 		tine delete --selector tine/derived-from=main; rm $step.pause; wait $!
 		expect $inner $(git -C job rev-parse HEAD)`)
 }
+
+func TestAdvanceOfADigestInheritsNothingFromTheJobThatRetainsIt(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t, gittest.Shell{})
+	f.run(setupScript)
+	f.runCommits(`
+		# check_fork forks with its arguments, and prints the digest of the result.
+		check_fork() {
+			tine fork "$@" --name job --label job=1 --no-mount --json | jq -r .digest
+			expect '[".env"]' "$(tine list --selector job --json | jq -c '.workspaces[].exclude')"; tine delete job >&2
+		}
+		tine set main --exclude .env --keep-last 1
+		digest=$(tine fork main --name other --exclude dist/ --no-mount --json | jq -r .digest)
+		push 'echo 1 >d1/f1'; tine import --git author target
+		expect_error not_found 'give two refs' diff $digest
+		check_fork $digest; advanced=$(check_fork $digest --advance target); check_fork $advanced
+		tine delete main; tine delete --selector tine/derived-from
+		check_fork $digest; advanced=$(check_fork $digest --advance target); check_fork $advanced`)
+}

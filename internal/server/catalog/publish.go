@@ -175,7 +175,7 @@ func (t *transaction) putPublishedHead(
 		Digest: request.GetDigest(), Root: request.GetRoot(), Message: request.GetMessage(),
 		GitCommit: request.GetGitCommit(), MountPath: request.GetMountPath(),
 		CheckoutCommit: request.GetCheckoutCommit(), IsRepair: request.GetIsRepair() && t.has(repairCheckpoints),
-		Labels: request.GetLabels(),
+		Labels: request.GetLabels(), Author: t.findRepeatedAuthor(workspace, request.GetDigest()),
 	}
 	t.putHead(workspace, checkpoint)
 	for _, added := range request.GetPacks() {

@@ -16,6 +16,9 @@ func (r *Reader) Resolve(request *controlv1.ResolveRequest) (*controlv1.ResolveR
 		return nil, r.finish(err)
 	}
 	response := &controlv1.ResolveResponse{Checkpoint: checkpoint, Workspace: r.describeWorkspace(workspace)}
+	if isDigestRef(request.GetRef()) {
+		response.Author = r.describeAuthor(workspace, checkpoint)
+	}
 	return response, r.err
 }
 

@@ -197,6 +197,7 @@ func (t *transaction) appendCopy(
 	workspace *catalogv1.Workspace, origin *controlv1.Checkpoint, message string,
 ) *controlv1.Checkpoint {
 	checkpoint := copyCheckpoint(origin, message)
+	checkpoint.Author = t.findRepeatedAuthor(workspace, origin.GetDigest())
 	t.advanceEpoch(workspace)
 	t.advanceHead(workspace)
 	t.markUpdated(workspace)
@@ -208,6 +209,7 @@ func copyCheckpoint(origin *controlv1.Checkpoint, message string) *controlv1.Che
 	return &controlv1.Checkpoint{
 		Digest: origin.GetDigest(), Root: origin.GetRoot(), GitCommit: origin.GetGitCommit(),
 		MountPath: origin.GetMountPath(), CheckoutCommit: origin.GetCheckoutCommit(), Message: message,
+		Author: origin.GetAuthor(),
 	}
 }
 

@@ -56,6 +56,8 @@ const (
 	finalRejections behavior = 5
 	// exactSequenceZero makes NAME@0 of a new fork no alias of a start above a restore.
 	exactSequenceZero behavior = 5
+	// snapshotAuthors makes a fork by digest inherit from the workspace that first saved the snapshot.
+	snapshotAuthors behavior = 5
 	// eventLog records the changes of workspaces.
 	eventLog behavior = 5
 	// formerNames lets a name find the fenced mounts of a deleted workspace.

@@ -158,13 +158,14 @@ func (t *transaction) executeFork(request *controlv1.ForkRequest) (*catalogv1.Re
 		return nil, nil, err
 	}
 	options := proto.CloneOf(cmp.Or(request.GetOptions(), &controlv1.WorkspaceOptions{}))
-	options.ExcludePatterns = appendPatterns(t.getInheritedPatterns(source, origin), options.GetExcludePatterns())
+	inherited := t.getInheritance(request.GetRef(), source, origin)
+	options.ExcludePatterns = appendPatterns(inherited.excludePatterns, options.GetExcludePatterns())
 	if err := limits.CheckOptionCounts(options); err != nil {
 		return nil, nil, err
 	}
 	name := request.GetName()
 	if name == "" {
-		name = t.generateName(source.GetName())
+		name = t.generateName(inherited.namePrefix)
 	} else if t.findWorkspace(name) != nil {
 		return nil, nil, newNameTakenError(name)
 	}
@@ -195,7 +196,8 @@ func (t *transaction) executeFork(request *controlv1.ForkRequest) (*catalogv1.Re
 		Root:           origin.GetRoot(),
 		GitCommit:      origin.GetGitCommit(),
 		ForkedFrom:     workspace.GetForkedFrom(),
-		MountPath:      origin.GetMountPath(),
+		MountPath:      inherited.mountPath,
+		Author:         inherited.author,
 		CheckoutCommit: origin.GetCheckoutCommit(),
 	}
 	t.putHead(workspace, checkpoint)
@@ -220,17 +222,22 @@ func getDerivedFrom(workspace *catalogv1.Workspace) string {
 	return workspace.GetOptions().GetLabels()[naming.DerivedFromLabel]
 }
 
-// getInheritedPatterns returns the exclude patterns for a fork of origin, a checkpoint of source. A derived workspace
+// getDerivedPatterns returns the exclude patterns for a fork of origin, a checkpoint of source. A derived workspace
 // also passes on those of the workspace that it names or, if that is gone, of a user's workspace with origin's digest.
-func (t *transaction) getInheritedPatterns(source *catalogv1.Workspace, origin *controlv1.Checkpoint) []string {
+// If that checkpoint has recorded an author, the author's patterns count instead.
+func (r *Reader) getDerivedPatterns(source *catalogv1.Workspace, origin *controlv1.Checkpoint) []string {
 	patterns := source.GetOptions().GetExcludePatterns()
-	for depth := 0; getDerivedFrom(source) != "" && depth < maxDerivationDepth && t.has(derivedPatterns); depth++ {
-		source = t.findWorkspace(getDerivedFrom(source))
+	for depth := 0; getDerivedFrom(source) != "" && depth < maxDerivationDepth; depth++ {
+		source = r.findWorkspace(getDerivedFrom(source))
 		if source == nil {
-			source = t.getWorkspace(t.findByDigest(origin.GetDigest(), func(id *controlv1.CheckpointID) bool {
-				workspace := t.getWorkspace(id.GetWorkspaceId())
+			id := r.findByDigest(origin.GetDigest(), func(id *controlv1.CheckpointID) bool {
+				workspace := r.getWorkspace(id.GetWorkspaceId())
 				return getDerivedFrom(workspace) == "" && !workspace.GetIsDeleted()
-			}).GetWorkspaceId())
+			})
+			if author := r.getCheckpointByID(id).GetAuthor(); author != nil {
+				return appendPatterns(author.GetExcludePatterns(), patterns)
+			}
+			source = r.getWorkspace(id.GetWorkspaceId())
 		}
 		patterns = appendPatterns(source.GetOptions().GetExcludePatterns(), patterns)
 	}
