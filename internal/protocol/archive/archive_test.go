@@ -3,9 +3,11 @@ package archive
 import (
 	"archive/tar"
 	"bytes"
+	"io"
 	"os"
 	"path/filepath"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -64,4 +66,35 @@ func TestExtractStaysInsideItsRootAndItsLimit(t *testing.T) {
 	entries, err := os.ReadDir(outside)
 	require.NoError(t, err)
 	require.Len(t, entries, 1)
+}
+
+// hookWriter discards its input, and calls onWrite with the number of bytes so far.
+type hookWriter struct {
+	byteCount int
+	onWrite   func(byteCount int)
+}
+
+func (w *hookWriter) Write(data []byte) (int, error) {
+	w.byteCount += len(data)
+	w.onWrite(w.byteCount)
+	return len(data), nil
+}
+
+func TestWriteRejectsAFileThatIsRewrittenInPlace(t *testing.T) {
+	directory := t.TempDir()
+	path := filepath.Join(directory, "database")
+	require.NoError(t, os.WriteFile(path, make([]byte, 1<<20), 0o600))
+	require.NoError(t, os.Chtimes(path, time.Unix(1, 0), time.Unix(1, 0)))
+	require.NoError(t, Write(io.Discard, directory, nil))
+
+	file, err := os.OpenFile(path, os.O_WRONLY, 0)
+	require.NoError(t, err)
+	err = Write(&hookWriter{onWrite: func(byteCount int) {
+		if byteCount > 1<<19 {
+			_, err := file.WriteAt([]byte("new"), 0)
+			require.NoError(t, err)
+		}
+	}}, directory, nil)
+	require.ErrorIs(t, err, errcode.FailedPrecondition)
+	require.NoError(t, file.Close())
 }

@@ -35,11 +35,15 @@ func Write(output io.Writer, directory string, skip func(name string)) error {
 			skip(name)
 			return nil
 		}
-		header, err := newHeader(path, name, firstNames)
+		info, err := os.Lstat(path)
 		if err != nil {
 			return err
 		}
-		return writeMember(writer, header, path)
+		header, err := newHeader(path, name, info, firstNames)
+		if err != nil {
+			return err
+		}
+		return writeMember(writer, header, path, info)
 	})
 	if err != nil {
 		return err
@@ -48,13 +52,9 @@ func Write(output io.Writer, directory string, skip func(name string)) error {
 }
 
 // newHeader adds the first name of each hard link to firstNames, and describes the others as links to it.
-func newHeader(path, name string, firstNames map[fileID]string) (*tar.Header, error) {
-	info, err := os.Lstat(path)
-	if err != nil {
-		return nil, err
-	}
+func newHeader(path, name string, info fs.FileInfo, firstNames map[fileID]string) (header *tar.Header, err error) {
 	status := info.Sys().(*syscall.Stat_t)
-	header := &tar.Header{Format: tar.FormatPAX, Name: name, Mode: int64(status.Mode & 0o7777), ModTime: info.ModTime()}
+	header = &tar.Header{Format: tar.FormatPAX, Name: name, Mode: int64(status.Mode & 0o7777), ModTime: info.ModTime()}
 	id := fileID{status.Dev, status.Ino}
 	switch {
 	case info.IsDir():
@@ -76,7 +76,8 @@ func newHeader(path, name string, firstNames map[fileID]string) (*tar.Header, er
 	return header, err
 }
 
-func writeMember(writer *tar.Writer, header *tar.Header, path string) error {
+// writeMember fails if the file at path has changed since info, from which header was made.
+func writeMember(writer *tar.Writer, header *tar.Header, path string, info fs.FileInfo) error {
 	if err := writer.WriteHeader(header); err != nil || header.Typeflag != tar.TypeReg {
 		return err
 	}
@@ -86,10 +87,19 @@ func writeMember(writer *tar.Writer, header *tar.Header, path string) error {
 	}
 	defer func() { _ = file.Close() }() // It was opened read-only.
 	count, err := io.Copy(writer, file)
-	if errors.Is(err, tar.ErrWriteTooLong) || (err == nil && count != header.Size) {
+	var current fs.FileInfo
+	if err == nil {
+		current, err = file.Stat()
+	}
+	if errors.Is(err, tar.ErrWriteTooLong) || (err == nil && (count != header.Size || !isSameVersion(info, current))) {
 		return errcode.FailedPrecondition.Errorf("%q changed while it was read", path)
 	} else if err != nil {
 		return fmt.Errorf("archive %q: %w", path, err)
 	}
 	return nil
+}
+
+func isSameVersion(before, after fs.FileInfo) bool {
+	return os.SameFile(before, after) && before.ModTime().Equal(after.ModTime()) &&
+		before.Sys().(*syscall.Stat_t).Ctim == after.Sys().(*syscall.Stat_t).Ctim
 }
