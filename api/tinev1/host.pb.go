@@ -2531,6 +2531,8 @@ type WriteFileResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The size of the file after the call.
 	Size uint64 `protobuf:"varint,1,opt,name=size,proto3" json:"size,omitempty"`
+	// The mount that has the file. Append the rest of a large file by this id, since a name may pass to another mount.
+	MountId string `protobuf:"bytes,2,opt,name=mount_id,json=mountId,proto3" json:"mount_id,omitempty"`
 	// The host that ran the call. Only a gateway sets it.
 	Host          *string `protobuf:"bytes,61,opt,name=host,proto3,oneof" json:"host,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -2572,6 +2574,13 @@ func (x *WriteFileResponse) GetSize() uint64 {
 		return x.Size
 	}
 	return 0
+}
+
+func (x *WriteFileResponse) GetMountId() string {
+	if x != nil {
+		return x.MountId
+	}
+	return ""
 }
 
 func (x *WriteFileResponse) GetHost() string {
@@ -6708,9 +6717,10 @@ const file_tine_v1_host_proto_rawDesc = "" +
 	"\x05mount\x18\x02 \x01(\tR\x05mount\x12\x1b\n" +
 	"\tfile_path\x18\x03 \x01(\tR\bfilePath\x12\x12\n" +
 	"\x04data\x18\x04 \x01(\fR\x04data\x12\x16\n" +
-	"\x06append\x18\x05 \x01(\bR\x06append\"I\n" +
+	"\x06append\x18\x05 \x01(\bR\x06append\"d\n" +
 	"\x11WriteFileResponse\x12\x12\n" +
-	"\x04size\x18\x01 \x01(\x04R\x04size\x12\x17\n" +
+	"\x04size\x18\x01 \x01(\x04R\x04size\x12\x19\n" +
+	"\bmount_id\x18\x02 \x01(\tR\amountId\x12\x17\n" +
 	"\x04host\x18= \x01(\tH\x00R\x04host\x88\x01\x01B\a\n" +
 	"\x05_host\"p\n" +
 	"\x0eDiscardRequest\x12\x1d\n" +

@@ -189,6 +189,9 @@ func redactResponse(grant *controlv1.Grant, hostName string, response protorefle
 			typed.MountId = new(naming.FormatRoutedMountID(hostName, typed.GetMountId()))
 			typed.Host = &hostName
 		}
+	case *tinev1.WriteFileResponse:
+		typed.MountId = naming.FormatRoutedMountID(hostName, typed.GetMountId())
+		typed.Host = &hostName
 	case *tinev1.GetStatusResponse:
 		typed.MountOptions = nil
 	default:

@@ -2,31 +2,22 @@ package gateway
 
 import (
 	"context"
-	"crypto/sha256"
 	"errors"
 	"fmt"
 	"slices"
-	"strings"
 
-	"github.com/google/uuid"
 	"google.golang.org/protobuf/proto"
 
 	"github.com/nuvola-labs/tine/api/controlv1"
 	"github.com/nuvola-labs/tine/api/tinev1"
 	"github.com/nuvola-labs/tine/internal/base/errcode"
 	"github.com/nuvola-labs/tine/internal/protocol/access"
+	"github.com/nuvola-labs/tine/internal/protocol/naming"
 )
 
 // A move binds its request id to the old mount and that mount's options, unmounts it with a checkpoint, and mounts the
 // workspace again. The two steps have request ids that follow from the move's, so a repetition on any replica gets the
 // stored result of each step that is done, and runs the rest. At no point does the workspace have two mounts.
-
-// deriveRequestID keeps a leading UUID, from which the catalog reads the request's age.
-func deriveRequestID(requestID, step string) string {
-	digest := sha256.Sum256([]byte(step + " " + requestID))
-	prefix := strings.ToValidUTF8(requestID[:min(len(requestID), len(uuid.Nil.String()))], "")
-	return fmt.Sprintf("%s/%s-%x", prefix, step, digest[:12])
-}
 
 func (g *Gateway) moveWorkspace(ctx context.Context, c *call) error {
 	request := c.request.(*tinev1.MoveWorkspaceRequest)
@@ -42,8 +33,8 @@ func (g *Gateway) moveWorkspace(ctx context.Context, c *call) error {
 		return err
 	}
 	unmount := g.newStep(c, "Unmount", &tinev1.UnmountRequest{
-		RequestId: deriveRequestID(request.GetRequestId(), "unmount"), Mount: route.GetMountId(), Checkpoint: true,
-		DiscardExcluded: request.GetDiscardExcluded(), Message: request.GetMessage(),
+		RequestId: naming.DeriveRequestID(request.GetRequestId(), "unmount"), Mount: route.GetMountId(),
+		Checkpoint: true, DiscardExcluded: request.GetDiscardExcluded(), Message: request.GetMessage(),
 	})
 	err = g.sendToHost(ctx, unmount, route.GetHostName())
 	c.hostName = unmount.hostName
@@ -54,8 +45,8 @@ func (g *Gateway) moveWorkspace(ctx context.Context, c *call) error {
 	}
 	c.isInDoubt = true
 	mount := g.newStep(c, "MountWorkspace", &tinev1.MountWorkspaceRequest{
-		RequestId: deriveRequestID(request.GetRequestId(), "mount"), Ref: route.GetWorkspace(), MountOptions: options,
-		Host: request.GetHost(), // The host binds it to the request id.
+		RequestId: naming.DeriveRequestID(request.GetRequestId(), "mount"), Ref: route.GetWorkspace(),
+		MountOptions: options, Host: request.GetHost(), // The host binds it to the request id.
 	})
 	source, _ := g.fleet.findHost(ctx, route.GetHostName()) // A host that is gone needs no exclusion.
 	err = g.placeLease(ctx, mount, request.GetHost(), []*host{source})
@@ -77,7 +68,7 @@ func (g *Gateway) moveWorkspace(ctx context.Context, c *call) error {
 func (g *Gateway) bindMove(
 	ctx context.Context, c *call, request *tinev1.MoveWorkspaceRequest,
 ) (*controlv1.Route, error) {
-	binding := &controlv1.RouteRequest{RequestId: deriveRequestID(c.progressID, "move")}
+	binding := &controlv1.RouteRequest{RequestId: naming.DeriveRequestID(c.progressID, "move")}
 	route := parseMountID(request.GetMount())
 	if route == nil {
 		binding.Workspace = request.GetMount()

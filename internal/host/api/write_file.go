@@ -3,6 +3,7 @@ package api
 import (
 	"context"
 	"errors"
+	"fmt"
 	"os"
 	"path/filepath"
 	"syscall"
@@ -26,7 +27,7 @@ func (s *Service) WriteFile(
 			message.GetFilePath())
 	}
 	if c.MayHaveCommitted && message.GetAppend() {
-		return nil, errcode.FailedPrecondition.Errorf("an earlier try of this request was interrupted, and may have "+
+		return nil, errcode.FailedPrecondition.Errorf("an earlier try of this request did not finish, and may have "+
 			"appended to %q: write the whole file, with a new request id", message.GetFilePath())
 	}
 	root, err := s.openMountRoot(c, message.GetMount())
@@ -37,9 +38,9 @@ func (s *Service) WriteFile(
 	if err := c.Request.RecordIntent(); err != nil {
 		return nil, err
 	}
-	response := &tinev1.WriteFileResponse{}
+	response := &tinev1.WriteFileResponse{MountId: c.Request.GetMountID()}
 	err = c.Identity.Do(func() (err error) {
-		response.Size, err = writeFile(root, message)
+		response.Size, err = writeFile(c, root, message)
 		return err
 	})
 	if err != nil && errcode.Classify(err) == errcode.Internal {
@@ -80,7 +81,8 @@ func isOverlay(root *os.Root) bool {
 	return unix.Fstatfs(int(directory.Fd()), &status) == nil && status.Type == unix.OVERLAYFS_SUPER_MAGIC
 }
 
-func writeFile(root *os.Root, message *tinev1.WriteFileRequest) (size uint64, err error) {
+// writeFile sets c.MayHaveCommitted once the content has changed, so that a failure does not free the request id.
+func writeFile(c *call.Call, root *os.Root, message *tinev1.WriteFileRequest) (size uint64, err error) {
 	if err := root.MkdirAll(filepath.Dir(message.GetFilePath()), 0o755); err != nil {
 		return 0, err
 	}
@@ -102,5 +104,11 @@ func writeFile(root *os.Root, message *tinev1.WriteFileRequest) (size uint64, er
 		return 0, errcode.FailedPrecondition.Errorf("%q is not a regular file", message.GetFilePath())
 	}
 	count, err := file.Write(message.GetData())
-	return uint64(info.Size()) + uint64(count), err
+	if count > 0 || !message.GetAppend() {
+		c.MayHaveCommitted = true
+	}
+	if err != nil {
+		return 0, fmt.Errorf("wrote %d of %d bytes: %w", count, len(message.GetData()), err)
+	}
+	return uint64(info.Size()) + uint64(count), nil
 }

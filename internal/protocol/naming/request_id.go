@@ -4,6 +4,7 @@ import (
 	"crypto/sha256"
 	"encoding/binary"
 	"fmt"
+	"strings"
 	"time"
 
 	"github.com/google/uuid"
@@ -24,3 +25,11 @@ func ParseIssueTime(requestID string) int64 {
 
 // GetRunClaimID returns the request id that a run uses before it starts its command. runID is that of its fork.
 func GetRunClaimID(runID string) string { return fmt.Sprintf("run-%x", sha256.Sum256([]byte(runID))) }
+
+// DeriveRequestID returns the id of one step of a request, with a length that does not grow with that of requestID.
+// It keeps a leading UUID, from which the catalog reads the request's age.
+func DeriveRequestID(requestID, step string) string {
+	digest := sha256.Sum256([]byte(step + " " + requestID))
+	prefix := strings.ToValidUTF8(requestID[:min(len(requestID), uuidLength)], "")
+	return fmt.Sprintf("%s/%s-%x", prefix, step, digest[:12])
+}

@@ -522,6 +522,9 @@ class WriteFileResponse:
     size: int = 0
     """The size of the file after the call.
     """
+    mount_id: str = ""
+    """The mount that has the file. Append the rest of a large file by this id, since a name may pass to another mount.
+    """
     host: str | None = None
     """The host that ran the call. Only a gateway sets it.
     """

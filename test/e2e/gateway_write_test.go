@@ -1,0 +1,86 @@
+package e2e
+
+import (
+	"bytes"
+	"encoding/json"
+	"os"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/nuvola-labs/tine/internal/dev/devcluster"
+	"github.com/nuvola-labs/tine/internal/protocol/wire"
+)
+
+// writeInTwoParts runs `tine write` of two parts, and calls interrupt between them.
+func (h host) writeInTwoParts(interrupt func(), arguments ...string) (result reply) {
+	h.Helper()
+	command := h.newCommand("", append([]string{"tine", "--json", "write"}, arguments...)...)
+	var output bytes.Buffer
+	command.Stdout = &output
+	input, err := command.StdinPipe()
+	require.NoError(h, err)
+	require.NoError(h, command.Start())
+	// The second part exceeds a pipe's capacity, so this returns only after the command has the reply to the first.
+	_, err = input.Write(make([]byte, 2*wire.MaxDataBytes-1))
+	require.NoError(h, err)
+	interrupt()
+	require.NoError(h, input.Close())
+	_ = command.Wait() // The reply has the error.
+	require.NoError(h, json.Unmarshal(output.Bytes(), &result), output.String())
+	return result
+}
+
+func TestWriteOfSeveralPartsSurvivesInterruptions(t *testing.T) {
+	t.Parallel()
+	first, _ := startHosts(t, devcluster.Options{MinGatewayCount: 1, ServerCount: 1})
+	first.importScript("main", "echo old > file")
+	remote := first.throughGateway(0, first.createToken("--write", "*").Token)
+	mount := remote.runTine("fork", "main", "--name", "job", "--host", "host0", "--max-bytes", "32MiB")
+
+	t.Run("a later mount of the name", func(t *testing.T) {
+		remote := remote.withTest(t)
+		remote.runTine("fork", "main", "--name", "replaced")
+		var later reply
+		result := remote.writeInTwoParts(func() {
+			remote.runTine("discard", "replaced")
+			later = remote.runTine("mount", "replaced")
+		}, "replaced", "file")
+		require.Equal(t, "old\n", first.withTest(t).runScript(later.Path, "head -c 100 file"))
+		require.Equal(t, "not_found", result.Error.Code)
+	})
+	t.Run("a truncation", func(t *testing.T) {
+		result := remote.withTest(t).writeInTwoParts(func() {
+			require.NoError(t, os.Truncate(mount.Path+"/truncated", 0))
+		}, "job", "truncated")
+		require.Contains(t, result.Error.Message, "changed while it was written")
+	})
+	t.Run("a full layer", func(t *testing.T) {
+		// The filler leaves room for a fraction of the only part.
+		first.withTest(t).runScript(mount.Path, `echo old > full; chmod 666 full; head -c 100K /dev/zero > reserve
+			for _ in 1 2 3; do sync -f . || true; cat /dev/zero >> filler || true; done; rm reserve; sync -f . || true`)
+		script := `head -c 500K /dev/zero | tine write job full --append --request-id full || true`
+		require.Contains(t, remote.withTest(t).runScript("", script), "no_space")
+		require.NoError(t, os.Remove(mount.Path+"/filler"))
+		first.withTest(t).runScript(mount.Path, "sync -f .")
+		remote.withTest(t).runScript("", script)
+		info, err := os.Stat(mount.Path + "/full")
+		require.NoError(t, err)
+		require.LessOrEqual(t, info.Size(), int64(len("old\n")+500<<10))
+	})
+	t.Run("the loss of the gateway", func(t *testing.T) {
+		remote := remote.withTest(t)
+		arguments := []string{"job", "appended", "--append", "--request-id", strings.Repeat("i", 80)}
+		result := remote.writeInTwoParts(func() {
+			require.NoError(t, first.cluster.Kill(t.Context(), "gateway0"))
+		}, arguments...)
+		require.Equal(t, "outcome_unknown", result.Error.Code)
+		require.NoError(t, first.cluster.Start(t.Context(), "gateway0"))
+		remote.waitUntil("the gateway", func() bool { return remote.tryTine("status", "job").exitStatus == 0 })
+		require.Empty(t, remote.writeInTwoParts(func() {}, arguments...).Error.Code)
+		info, err := os.Stat(mount.Path + "/appended")
+		require.NoError(t, err)
+		require.EqualValues(t, 2*wire.MaxDataBytes-1, info.Size())
+	})
+}
