@@ -43,6 +43,12 @@ type fixture struct {
 }
 
 func newFixture(t testing.TB, options servertest.Options) *fixture {
+	f := newFixtureWithoutHost(t, options)
+	f.host = f.cluster.NewHost(t, "host0")
+	return f
+}
+
+func newFixtureWithoutHost(t testing.TB, options servertest.Options) *fixture {
 	f := &fixture{t: t, store: options.Store}
 	if f.store == nil {
 		var err error
@@ -61,7 +67,6 @@ func newFixture(t testing.TB, options servertest.Options) *fixture {
 		options.Grace = time.Hour
 	}
 	f.cluster = servertest.Start(t, options)
-	f.host = f.cluster.NewHost(t, "host0")
 	return f
 }
 

@@ -44,7 +44,12 @@ func newStagingFixture(t *testing.T, serverCount int, edits ...func(index int, c
 			edit(index, config)
 		}
 	}
-	f := &stagingFixture{fixture: newFixture(t, servertest.Options{Size: serverCount, Configure: configure})}
+	return wrapStagingFixture(newFixture(t, servertest.Options{Size: serverCount, Configure: configure}))
+}
+
+// wrapStagingFixture needs servers with staging files.
+func wrapStagingFixture(base *fixture) *stagingFixture {
+	f := &stagingFixture{fixture: base}
 	f.job = f.importContents("main", contents{"first": "file"}).fork("job")
 	f.job.reader = snapshot.NewReader(hostSource{storeSource{f.fixture}, &f.hostCopies}, snapshot.ReaderConfig{})
 	f.setInterceptor(func(_ context.Context, operation store.Operation, key string, proceed func() error) error {
@@ -53,7 +58,7 @@ func newStagingFixture(t *testing.T, serverCount int, edits ...func(index int, c
 		}
 		return proceed()
 	})
-	for index := range serverCount {
+	for index := range f.cluster.Members {
 		f.waitForRepair(index)
 	}
 	f.stopReports = f.startRenewals(func(*controlv1.Pack) bool { return true })

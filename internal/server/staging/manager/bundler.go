@@ -104,8 +104,10 @@ func (b *bundler) startTask(ctx context.Context, task func() (applyResult func()
 	})
 }
 
+// queueNewPacks does nothing until the cluster has bundles. The random id of a pack of release 0.3.0 may name a bundle,
+// and the flusher leaves that pack to the bundler from then on, so nextIndex must not have passed it.
 func (b *bundler) queueNewPacks() error {
-	for !b.queue.isFull() {
+	for b.state.Load().cluster.GetHasBundles() && !b.queue.isFull() {
 		rows, lastIndex, err := b.listPage(b.nextIndex)
 		if err != nil {
 			return err
