@@ -119,13 +119,23 @@ func (s *server) flushLogForDeletion(ctx context.Context) error {
 
 func (s *server) closeDeletedLog(ctx context.Context) error { return s.shipper.CloseDeletedLog(ctx) }
 
+// getBackupLagSeconds returns the age of the oldest change that a restore would lose, or 0 on a follower.
+// The log has the command of a staged pack, but not its data.
+func (s *server) getBackupLagSeconds(ctx context.Context) float64 {
+	if leadership, _ := s.node.GetLeadership(); !leadership.IsLeader || !s.shipsLog(ctx) {
+		return 0
+	}
+	staged, _ := s.staging.GetStatus(nil) // A replica that fails stops the server.
+	return max(s.shipper.GetStatus().Lag.Seconds(), staged.GetOldestSeconds())
+}
+
 // describeBackups returns nil if this server ships no log.
 func (s *server) describeBackups(ctx context.Context) *controlv1.BackupStatus {
 	if !s.shipsLog(ctx) {
 		return nil
 	}
 	status := s.shipper.GetStatus()
-	described := &controlv1.BackupStatus{LagSeconds: status.Lag.Seconds()}
+	described := &controlv1.BackupStatus{LagSeconds: s.getBackupLagSeconds(ctx)}
 	if !status.ChangedAt.IsZero() {
 		described.NewestChangeAt = timestamppb.New(status.ChangedAt)
 	}
@@ -139,8 +149,8 @@ func (s *server) newBackupGauges() []prometheus.Collector {
 	return []prometheus.Collector{
 		prometheus.NewGaugeFunc(prometheus.GaugeOpts{
 			Name: "tine_server_backup_lag_seconds",
-			Help: "Age of the oldest change of the catalog that is not backed up. It is 0 on a follower.",
-		}, func() float64 { return s.shipper.GetStatus().Lag.Seconds() }),
+			Help: "Age of the oldest change of the catalog or staged pack that the store lacks. It is 0 on a follower.",
+		}, func() float64 { return s.getBackupLagSeconds(context.Background()) }),
 		prometheus.NewGaugeFunc(prometheus.GaugeOpts{
 			Name: "tine_server_backed_up_change_timestamp_seconds",
 			Help: "Time of the newest change of the catalog that is backed up. It is 0 on a follower.",

@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/prometheus/client_golang/prometheus"
 	"github.com/stretchr/testify/require"
 
 	"github.com/nuvola-labs/tine/api/controlv1"
@@ -173,4 +174,33 @@ func TestStagedHeadAtTheEndOfTheLogIsFoundOrRolledBack(t *testing.T) {
 			require.Equal(t, reachesStore, len(f.getStatus().GetStaging().GetRolledBackRefs()) == 0)
 		})
 	}
+}
+
+func TestBackupLagCoversAStagedPack(t *testing.T) {
+	t.Parallel()
+	registry := prometheus.NewRegistry()
+	f := newStagingFixture(t, 1, func(_ int, config *server.Config) {
+		config.BackupInterval = time.Hour
+		config.BackupLogInterval = 10 * time.Millisecond
+		config.Registerer = registry
+	})
+	f.saveStaged(0)
+	f.waitForLog()
+	stagedSeconds := f.getStatus().GetStaging().GetOldestSeconds()
+	require.Positive(t, stagedSeconds)
+	require.GreaterOrEqual(t, f.getStatus().GetBackup().GetLagSeconds(), stagedSeconds)
+	families, err := registry.Gather()
+	require.NoError(t, err)
+	var gaugeSeconds float64
+	for _, family := range families {
+		if family.GetName() == "tine_server_backup_lag_seconds" {
+			gaugeSeconds = family.GetMetric()[0].GetGauge().GetValue()
+		}
+	}
+	require.GreaterOrEqual(t, gaugeSeconds, stagedSeconds)
+
+	f.endOutage()
+	f.cluster.WaitForStatus(func(status *controlv1.GetClusterStatusResponse) bool {
+		return status.GetBackup().GetLagSeconds() == 0
+	})
 }
