@@ -212,6 +212,9 @@ func (r *reconciler) recoverMount(ctx context.Context, found recovered) error {
 	} else if !saved.HasBase() {
 		return errcode.Corrupt.Errorf("the record of mount %s has no base", r.id)
 	}
+	if stage == record.Mounted && saved.Restore.HasReplays() {
+		r.setStage(record.Opening) // Release 0.3.0 removes its marker before the replays.
+	}
 	m, err := g.newMount(r, saved)
 	if err != nil {
 		return err

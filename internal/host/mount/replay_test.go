@@ -11,6 +11,7 @@ import (
 	"github.com/nuvola-labs/tine/api/tinev1"
 	"github.com/nuvola-labs/tine/internal/base/errcode"
 	"github.com/nuvola-labs/tine/internal/host/checkpoint"
+	"github.com/nuvola-labs/tine/internal/host/record"
 )
 
 // failReplay mounts the restored workspace "job" under the request id "mount", and fails its replay.
@@ -106,4 +107,28 @@ func TestFailedReplayLeavesAMountOnlyWithAnUnknownOutcome(t *testing.T) {
 	require.Equal(t, errcode.OutcomeUnknown, errcode.Classify(f.failReplay(true)))
 	require.NoError(t, runMount(false)(f, f.newCall("mount"), "job"))
 	require.Equal(t, "base", f.checkStatus("job"))
+}
+
+// Release 0.3.0 has no record.Opening during a replay.
+func TestRecoveredMountIsNotReadyBeforeItsReplay(t *testing.T) {
+	t.Parallel()
+	f := startWithRestoredWorkspace(t)
+	ctx, cancel := context.WithCancel(t.Context())
+	defer cancel()
+	f.faults.setHook("OpenRoot#1", func() {
+		f.faults.hasCrashed.Store(true)
+		cancel()
+	})
+	f.faults.start("")
+	_, err := f.MountWorkspace(ctx, f.newCall("mount"), &tinev1.MountWorkspaceRequest{RequestId: "mount", Ref: "job"})
+	require.Equal(t, errcode.OutcomeUnknown, errcode.Classify(err), "%v", err)
+	id := f.mounts.list()[0].record.ID
+	require.NoError(t, f.Records.MarkMounted(id))
+	f.restartWorker()
+
+	// The task's replay may end before the repetition, so only the stage shows that the call would wait.
+	require.Equal(t, record.Opening, f.mounts.list()[0].reconciler.getState().stage)
+	require.NoError(t, runMount(false)(f, f.newCall("mount"), "job"))
+	requireReplayedModTime(t, f)
+	require.Equal(t, record.Mounted, f.mounts.list()[0].reconciler.getState().stage)
 }
