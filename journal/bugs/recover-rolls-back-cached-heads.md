@@ -21,3 +21,7 @@ A staged pack's row is longer by the host's id. A rolled-back head is listed as 
 
 **Tests.** `gc.TestRecoveryWaitsForAHostThatHasNotAnswered`, `TestRolledBackHeadReturnsWithItsPack` and `TestRecoveryDoesNotWaitForARemovedHost`; `manager.TestSearchFailsOnlyOnceTheWriterIsNotExpectedToAnswer` and `TestRenewalsListEachMissingPackOfTheirHostInTurn`.
 The host of the staging fixture now reports missing packs as absent, since its grace window is an hour. The tester's reproduction loses no pack, also with the survivor's staging file deleted and the host paused for 40 s.
+
+**Under random faults.** A model tester's load ran with 22 recoveries on the leader, 16 full disks of hosts, and paused and isolated hosts. About 300 packs were staged at each recovery, and the servers' logs show no lost pack, corrupt checkpoint or roll-back.
+That harness hung in its final read of all checkpoints, so its own check did not run. A run with every fault and two recoveries lost 45 packs, all of one host. That host lost power a few seconds after it had written them and before the recovery had ended,
+and its disk was emptied a minute later. Its copies are not synced that early, which is the likely cause. The same run met an uncertain checkpoint whose call ended as `fenced`, and kept it from the head.
