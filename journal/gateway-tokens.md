@@ -14,7 +14,7 @@ One client made 5,000 forks in 7 s, since every limit was per mount or per host.
 | Format | A JSON Web Token, by `golang-jwt`. It is verified once per replica, and then cached | Random strings in the catalog: a lookup in each call, or a copy of all of them in each gateway |
 | Key | The CA's. Every cluster directory of an earlier release has it, gateways already follow `ca.pem`, and replacing the CA after a compromise ends all tokens | A key of its own, with its own distribution and rotation. With the CA's key, only the CA's own certificate may sign, since a host's certificate also verifies against the bundle |
 | Trust in the gateway | The token's header has the CA's certificate, so a URL and a token are enough | A fingerprint in the URL, which breaks every client that appends a path; a public certificate only, which `dev up` cannot have |
-| Revocation | A row in the catalog, which gateways poll every 100 ms | A check in each command. A rejection there would have to be ordered against earlier tries of the same request id, and calls by mount id reach no command |
+| Revocation | A row in the catalog, which gateways poll every 100 ms. That alone [was not enough](bugs/revoked-token-commits-later.md) | A check in each command. A rejection there would have to be ordered against earlier tries of the same request id, and calls by mount id reach no command |
 | Limits | Two counters in the catalog, changed by the command that checks them | Counting in the gateway, which two replicas would both pass; counting rows at each fork, which costs the limit's size in the applier |
 
 ## Revocations and restores

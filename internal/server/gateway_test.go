@@ -7,6 +7,7 @@ import (
 
 	"github.com/nuvola-labs/tine/api/controlv1"
 	"github.com/nuvola-labs/tine/internal/base/errcode"
+	"github.com/nuvola-labs/tine/internal/protocol/access"
 	"github.com/nuvola-labs/tine/internal/protocol/control"
 	"github.com/nuvola-labs/tine/internal/protocol/pki"
 	"github.com/nuvola-labs/tine/internal/server/servertest"
@@ -26,4 +27,25 @@ func TestGatewayCertificateReachesOnlyItsMethods(t *testing.T) {
 	require.ErrorIs(t, err, errcode.PermissionDenied)
 	_, err = gateway.RevokeToken(t.Context(), &controlv1.RevokeTokenRequest{TokenId: "id"})
 	require.ErrorIs(t, err, errcode.PermissionDenied)
+}
+
+// A gateway that is cut off cannot interrupt the calls that it has passed to a host.
+func TestServersRejectTheRunningCallsOfARevokedToken(t *testing.T) {
+	_, host := startParallel(t, servertest.Options{})
+	grant := &controlv1.Grant{TokenId: "TOKEN", WritePatterns: []string{"*"}, Uid: 1, Gid: 1}
+	ctx := access.WithGrant(t.Context(), grant)
+	running, err := host.StartImport(ctx, "main")
+	require.NoError(t, err)
+	_, err = running.Publish(ctx, running.StartAttempt())
+	require.NoError(t, err)
+
+	_, err = host.RevokeToken(t.Context(), &controlv1.RevokeTokenRequest{TokenId: "TOKEN"})
+	require.NoError(t, err)
+	_, err = running.Publish(ctx, running.StartAttempt())
+	require.ErrorContains(t, err, "has been revoked")
+	_, err = host.Resolve(ctx, &controlv1.ResolveRequest{Ref: "main"})
+	require.ErrorContains(t, err, "has been revoked")
+	_, err = host.ForkMount(ctx, &controlv1.ForkRequest{Ref: "main", Name: "job"})
+	require.ErrorContains(t, err, "has been revoked")
+	require.NoError(t, running.Release(ctx))
 }

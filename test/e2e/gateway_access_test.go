@@ -61,3 +61,17 @@ func TestRejectedCallsOfATokenLeaveTheMount(t *testing.T) {
 	require.NotEqual(t, forked.Host, owner.runTine("move", "job").Host, "a token at its limit moves its own mount")
 	owner.runTine("discard", readOnly.MountID)
 }
+
+func TestMountOutlastsTheRevocationOfItsToken(t *testing.T) {
+	t.Parallel()
+	first, _ := startHosts(t, devcluster.Options{MinGatewayCount: 1, ServerCount: 1})
+	first.importScript("main", "true")
+	token := first.createToken("--write", "*")
+	remote := first.throughGateway(0, token.Token)
+	mount := remote.runTine("fork", "main", "--name", "job", "--host", "host0")
+	first.runTine("token", "revoke", "--dir", first.cluster.Directory(), token.ID)
+	remote.requireError("permission_denied", "has been revoked", "discard", mount.MountID)
+	first.runScript(mount.Path, "echo text > file")
+	require.EqualValues(t, 1, first.runTine("checkpoint", "job").Sequence)
+	first.runTine("unmount", "job")
+}

@@ -6,6 +6,7 @@ import (
 
 	"github.com/nuvola-labs/tine/api/controlv1"
 	"github.com/nuvola-labs/tine/internal/base/errcode"
+	"github.com/nuvola-labs/tine/internal/protocol/access"
 )
 
 // ErrAttemptOutdated reports that the epoch or the head changed after BeginAttempt. Nothing was published, and a new
@@ -56,6 +57,9 @@ func (l *Lease) Publish(
 	request.Attempt = attempt.Number
 	request.ParentSequence = attempt.Head.GetSequence()
 	request.Nonce = attempt.Nonce
+	if l.isRecorded {
+		ctx = access.WithGrant(ctx, nil) // Unlike an import, a mount outlasts the token that has made it.
+	}
 	err = l.call(ctx, func(ctx context.Context, identity *controlv1.MountIdentity) (err error) {
 		state := l.GetState()
 		isOutdated := state.Epoch != attempt.Epoch || state.Head.GetSequence() != request.GetParentSequence()

@@ -71,7 +71,8 @@ func (c *Client) Release(ctx context.Context, request *controlv1.ReleaseRequest)
 
 // Publish appends a checkpoint.
 func (c *Client) Publish(ctx context.Context, request *controlv1.PublishRequest) (*controlv1.PublishResponse, error) {
-	return invoke(ctx, c, policy{name: "Publish", isMutating: true}, service.Publish, ensureRequestID(request))
+	p := policy{name: "Publish", sendsGrant: true, isMutating: true}
+	return invoke(ctx, c, p, service.Publish, ensureRequestID(request))
 }
 
 // RetainHead exempts a mount's head from keep_last.

@@ -3,6 +3,7 @@ package catalog
 import (
 	"github.com/nuvola-labs/tine/api/controlv1"
 	"github.com/nuvola-labs/tine/internal/base/errcode"
+	"github.com/nuvola-labs/tine/internal/protocol/access"
 	"github.com/nuvola-labs/tine/internal/protocol/contract"
 	"github.com/nuvola-labs/tine/internal/server/catalog/catalogv1"
 )
@@ -17,8 +18,11 @@ type HostState struct {
 	IsLive bool
 }
 
-// CheckCaller rejects the certificate name of a host that an operator has removed.
+// CheckCaller rejects the certificate name of a host that an operator has removed, and the grant of a revoked token.
 func (r *Reader) CheckCaller(name string) error {
+	if r.grant != nil && r.hasRow(newKey(revokedTokenTable).addStrings(r.grant.GetTokenId())) {
+		return r.finish(access.NewRevocationError(r.grant.GetTokenId()))
+	}
 	if name != "" && r.hasRow(newKey(removedNameTable).addStrings(name)) {
 		return r.finish(errcode.PermissionDenied.Errorf(
 			"host %q %w; issue it a certificate with a new name", name, contract.ErrHostRemoved,
