@@ -86,6 +86,19 @@ func (p *flushProgress) observe(response *controlv1.WaitForStoredResponse) (hasA
 func (t *Catalog) CopyStagedPacks(
 	ctx context.Context, c *call.Call, checkpoint *controlv1.Checkpoint, needed *controlv1.NeededPacks,
 ) error {
+	return t.copyStagedPacks(ctx, c, t.Control, checkpoint, needed)
+}
+
+// stagingService is the part of the control service that copyStagedPacks calls.
+type stagingService interface {
+	WaitForStored(context.Context, *controlv1.WaitForStoredRequest) (*controlv1.WaitForStoredResponse, error)
+	CheckCopies(context.Context, *controlv1.CheckCopiesRequest) (*controlv1.CheckCopiesResponse, error)
+}
+
+func (t *Catalog) copyStagedPacks(
+	ctx context.Context, c *call.Call, service stagingService,
+	checkpoint *controlv1.Checkpoint, needed *controlv1.NeededPacks,
+) error {
 	if needed == nil {
 		return nil
 	}
@@ -101,9 +114,16 @@ func (t *Catalog) CopyStagedPacks(
 			return nil
 		}
 		// After an error the response is nil, and the next try follows.
-		response, _ := t.Control.WaitForStored(ctx, &controlv1.WaitForStoredRequest{Ref: FormatRef(checkpoint)})
+		response, _ := service.WaitForStored(ctx, &controlv1.WaitForStoredRequest{Ref: FormatRef(checkpoint)})
 		if response.GetIsStored() {
 			return nil
+		}
+		// A pack of needed may have become garbage, or a restore of the catalog may have lost it with its checkpoint.
+		latest, listErr := service.CheckCopies(ctx, &controlv1.CheckCopiesRequest{Checkpoint: checkpoint})
+		if listErr == nil {
+			if needed = latest.GetNeededPacks(); needsNoCopy(needed) {
+				return nil
+			}
 		}
 		if flush.observe(response) {
 			progressCount.Add(1)
@@ -128,10 +148,15 @@ func (t *Catalog) RecopyStagedPacks(ctx context.Context, c *call.Call, checkpoin
 		return err
 	}
 	needed := response.GetNeededPacks()
-	if len(needed.GetStaged()) == 0 && !needed.GetIsOverLimit() {
-		return nil // The checkpoint has become complete.
+	if needsNoCopy(needed) {
+		return nil
 	}
 	return t.CopyStagedPacks(ctx, c, checkpoint, needed)
+}
+
+// needsNoCopy reports whether the checkpoint of needed has become complete, or is gone.
+func needsNoCopy(needed *controlv1.NeededPacks) bool {
+	return len(needed.GetStaged()) == 0 && !needed.GetIsOverLimit()
 }
 
 // AddPin adds ref to the pins of held, once all of that checkpoint is in the store.
