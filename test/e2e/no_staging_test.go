@@ -25,7 +25,7 @@ func TestMountWithoutStagingBuildsOnNoStagedCheckpoint(t *testing.T) {
 	}
 	h.runTine("fork", "job", "--name", "idle", "--no-mount")
 	for _, command := range commands {
-		h.requireError("unavailable", "not yet in the object store", append(command, "--timeout", "3s")...)
+		h.requireError("unavailable", "not yet in the object store", append(command, "--timeout", "8s")...)
 	}
 	h.applyToRole(devcluster.RoleStore, h.cluster.Start)
 	for _, command := range commands {
