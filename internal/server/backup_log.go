@@ -93,7 +93,12 @@ func (s *server) pruneLog(ctx context.Context) {
 	s.pruneLogInSlot(ctx)
 }
 
+// pruneLogInSlot deletes nothing while collection is suspended. Each restore writes a base, and the operator may still
+// return to the end of the log from before the first.
 func (s *server) pruneLogInSlot(ctx context.Context) {
+	if cluster, err := readLatest(ctx, s, (*catalog.Reader).GetCluster); err != nil || cluster.GetCollectionSuspended() {
+		return
+	}
 	if err := s.getBackups().PruneLog(ctx); err != nil && ctx.Err() == nil {
 		s.config.Logger.Warn("cannot delete the old parts of the backups' log", "error", err)
 	}
