@@ -143,6 +143,9 @@ func Restore(ctx context.Context, config Config, backupName string, members []co
 	ctx = store.WithConfirmedListing(ctx)
 	clusterID := config.Credentials.Identity().ClusterID
 	replay, err := config.getBackups().PlanReplay(ctx, backupName)
+	if err == nil && backupName == "" && config.StopsAtGap {
+		replay, err = replay.PreferFullBackup(ctx)
+	}
 	if err != nil {
 		return err
 	}
