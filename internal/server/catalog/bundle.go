@@ -70,13 +70,14 @@ func LocatePack(clusterID string, id pack.ID, row *catalogv1.Pack) (storeKey str
 }
 
 // enableBundles sets Cluster.has_bundles unless a host that cannot read them is live, or may return for its mounts.
+// A fence ends every session, so a host counts as live until it has lapsed.
 func (t *transaction) enableBundles() {
 	if t.cluster.GetHasBundles() {
 		return
 	}
 	hosts, _ := t.ListHosts() // The error stays in t.
 	t.cluster.HasBundles = !slices.ContainsFunc(hosts, func(host HostState) bool {
-		isInUse := host.IsLive || host.GetMountCount() > 0
+		isInUse := host.GetSession() > host.GetLapseIndex() || host.GetMountCount() > 0
 		return isInUse && !host.GetIsPinOnly() && !host.GetReadsBundles()
 	})
 }

@@ -124,16 +124,28 @@ func TestOnlyAnOpenNumberIsRecorded(t *testing.T) {
 	require.Zero(t, f.beginTestBundle())
 }
 
+// upgradeHost starts a session of host in which that reads bundles.
+func (f *fixture) upgradeHost(host *testHost) (hasBundles bool) {
+	request := host.buildReconcile()
+	request.ReadsBundles = true
+	host.session = requireResponse[*controlv1.ReconcileResponse](f, host.name, request).GetSession()
+	hasBundles, err := f.newReader().AcceptsStagedPacks(testBundle)
+	require.NoError(f.t, err)
+	return hasBundles
+}
+
+func TestBundlesWaitForAnOldHostThatAFenceHasEnded(t *testing.T) {
+	f := newFixture(t)
+	first, old := f.newHost("first"), f.newHost("old")
+	f.requireApplied("", &catalogv1.Fence{})
+	require.False(t, f.upgradeHost(first))
+	old.reconcile()
+	require.True(t, f.upgradeHost(old))
+}
+
 func TestBundlesWaitForEveryOldHostAndThenRejectOne(t *testing.T) {
 	f := newFixture(t)
-	upgrade := func(host *testHost) (hasBundles bool) {
-		request := host.buildReconcile()
-		request.ReadsBundles = true
-		host.session = requireResponse[*controlv1.ReconcileResponse](f, host.name, request).GetSession()
-		hasBundles, err := f.newReader().AcceptsStagedPacks(testBundle)
-		require.NoError(t, err)
-		return hasBundles
-	}
+	upgrade := f.upgradeHost
 	first, idle, mounted := f.newHost("first"), f.newHost("idle"), f.mountNew("w").testHost
 	mounted.lapse()
 	idle.lapse()
