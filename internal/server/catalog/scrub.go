@@ -88,15 +88,31 @@ func (t *transaction) recordScrub(command *catalogv1.RecordScrub) {
 		if row == nil || row.GetStagedIndex() != 0 || hasMoved {
 			continue
 		}
-		if row.Crc32C == nil && check.Crc32C != nil {
-			row.Crc32C = new(check.GetCrc32C())
-			t.put(newPackKey(id), row)
+		if t.updateDerivedChecksum(id, row, check) {
+			t.setPackCondition(id, check.GetCondition(), command.GetProgress() != nil)
 		}
-		t.setPackCondition(id, check.GetCondition(), command.GetProgress() != nil)
 	}
 	if command.GetProgress() != nil {
 		t.put(newKey(scrubProgressTable), command.GetProgress())
 	}
+}
+
+// updateDerivedChecksum returns false if check must be ignored: it has no verified objects, and finds a suspect intact
+// that has no checksum. Such a check began before a report.
+func (t *transaction) updateDerivedChecksum(id pack.ID, row *catalogv1.Pack, check *catalogv1.PackCheck) bool {
+	isIntact := check.GetCondition() == catalogv1.PackCondition_PACK_CONDITION_INTACT
+	switch {
+	case row.Crc32C != nil && !row.GetIsCrc32CDerived():
+	case isIntact && row.Crc32C == nil && !check.GetAreObjectsVerified() && t.hasRow(newSuspectPackKey(id)):
+		return false
+	case check.GetCondition() == catalogv1.PackCondition_PACK_CONDITION_REPORTED:
+		row.Crc32C, row.IsCrc32CDerived = nil, false
+		t.put(newPackKey(id), row)
+	case check.Crc32C != nil && (row.Crc32C == nil || check.GetAreObjectsVerified()):
+		row.Crc32C, row.IsCrc32CDerived = new(check.GetCrc32C()), true
+		t.put(newPackKey(id), row)
+	}
+	return true
 }
 
 // setPackCondition queues a search if the pack's damage begins or ends. Each pass repeats it while the damage lasts.

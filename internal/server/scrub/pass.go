@@ -185,15 +185,18 @@ func (s *Scrubber) checkPacks(ctx context.Context, rows []catalog.PackRow) ([]*c
 		return row.GetStagedIndex() != 0 || row.GetIsLost()
 	})
 	checks := make([]*catalogv1.PackCheck, len(rows))
-	group, ctx := errgroup.WithContext(ctx)
+	group, groupCtx := errgroup.WithContext(ctx)
 	group.SetLimit(readConcurrency)
 	for index, row := range rows {
 		group.Go(func() (err error) {
-			checks[index], err = s.checkPack(ctx, row)
+			checks[index], err = s.checkPack(groupCtx, row)
 			return err
 		})
 	}
-	return checks, group.Wait()
+	if err := group.Wait(); err != nil {
+		return nil, err
+	}
+	return checks, s.verifyOldPacks(ctx, rows, checks)
 }
 
 func (s *Scrubber) checkPack(ctx context.Context, row catalog.PackRow) (*catalogv1.PackCheck, error) {

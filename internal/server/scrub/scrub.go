@@ -29,6 +29,8 @@
 //  3. No loss is forgotten. The cursor commits together with the suspects before it, and a suspect with its search.
 //     A search leaves the queue only when it is complete, and was not queued again meanwhile.
 //  4. A move is no loss. A check names the object that it has read, and the catalog ignores it if the pack has left.
+//  5. A derived checksum, which a pack of release 0.3.0 gets from its first read, may be that of corrupt bytes. A
+//     report deletes it. A suspect that has none or does not match it is intact only once its objects are verified.
 package scrub
 
 import (
@@ -37,6 +39,7 @@ import (
 	"sync"
 	"time"
 
+	lru "github.com/hashicorp/golang-lru/v2"
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
 	"golang.org/x/time/rate"
@@ -88,6 +91,8 @@ type Config struct {
 type Scrubber struct {
 	config  Config
 	limiter *rate.Limiter
+	// badChecksums has the checksum of the bytes in which verifyOldPacks has found a bad object, by pack.
+	badChecksums *lru.Cache[pack.ID, uint32]
 
 	readBytes, markedCheckpoints prometheus.Counter
 }
@@ -95,8 +100,10 @@ type Scrubber struct {
 // New returns a Scrubber, which does nothing until Run.
 func New(config Config) *Scrubber {
 	factory := promauto.With(config.Registerer)
+	badChecksums, _ := lru.New[pack.ID, uint32](maxKnownPackCount) // It rejects only a size below 1.
 	return &Scrubber{
 		config: config, limiter: rate.NewLimiter(rate.Limit(config.BytesPerSecond), MinRequestBytes),
+		badChecksums: badChecksums,
 		readBytes: factory.NewCounter(prometheus.CounterOpts{
 			Name: "tine_scrub_read_bytes_total", Help: "Bytes that the scrub has read from the store.",
 		}),

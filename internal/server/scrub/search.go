@@ -95,8 +95,18 @@ func (s *searcher) searchWithDependents(ctx context.Context, workspaceID uint64)
 }
 
 func (s *searcher) searchDependents(ctx context.Context, ownerID uint64) error {
+	return s.visitDependents(ctx, ownerID, func(id uint64) error {
+		if s.searchedIDs[id] {
+			return nil
+		}
+		return s.searchWithDependents(ctx, id)
+	})
+}
+
+// visitDependents may repeat an id.
+func (s *Scrubber) visitDependents(ctx context.Context, ownerID uint64, visit func(id uint64) error) error {
 	for cursor := []byte{}; cursor != nil; {
-		ids, err := readCatalog(ctx, s.Scrubber, func(reader *catalog.Reader) (ids []uint64, err error) {
+		ids, err := readCatalog(ctx, s, func(reader *catalog.Reader) (ids []uint64, err error) {
 			ids, cursor, err = reader.ListDependents(ownerID, cursor, searchPageSize)
 			return ids, err
 		})
@@ -104,10 +114,7 @@ func (s *searcher) searchDependents(ctx context.Context, ownerID uint64) error {
 			return err
 		}
 		for _, id := range ids {
-			if s.searchedIDs[id] {
-				continue
-			}
-			if err := s.searchWithDependents(ctx, id); err != nil {
+			if err := visit(id); err != nil {
 				return err
 			}
 		}

@@ -35,6 +35,8 @@ type tracer struct {
 	// results is true for the nodes and blobs that are or reach a lost object.
 	results      *simplelru.LRU[pack.Locator, bool]
 	damagedPacks *simplelru.LRU[pack.ID, bool]
+	// verification, if set, has the packs that count as damaged. It gets each bad object, which does not end the trace.
+	verification *verification
 }
 
 func newTracer(s *Scrubber, cluster *catalogv1.Cluster) (*tracer, error) {
@@ -82,17 +84,29 @@ func (t *tracer) reachesLoss(ctx context.Context, ref tree.Ref, entryType tree.T
 		_, err = t.reader.ReadBlob(ctx, ref)
 	}
 	// A bad node of any other pack is garbage, or a pass will find its pack and queue another search.
-	isLost := isDamaged
+	isLost := false
 	if err == nil {
 		isLost, err = t.hasLostChild(ctx, node, entryType, depth)
 	} else if baseErr, hasBadBase := errors.AsType[*snapshot.DeltaBaseError](err); hasBadBase {
-		isLost, err = t.isPackDamaged(ctx, baseErr.Delta.Base.Locator.Pack)
+		isLost, err = t.isBadObjectLost(ctx, baseErr.Delta.Base.Locator.Pack, ref.IsNode(entryType))
+	} else if errors.Is(err, errcode.Corrupt) {
+		isLost, err = t.isBadObjectLost(ctx, ref.Locator.Pack, ref.IsNode(entryType))
 	}
-	if err != nil && !errors.Is(err, errcode.Corrupt) {
+	if err != nil {
 		return false, err
 	}
 	t.results.Add(ref.Locator, isLost)
 	return isLost, nil
+}
+
+// isBadObjectLost is for an object that cannot be read because of the pack id.
+func (t *tracer) isBadObjectLost(ctx context.Context, id pack.ID, isNode bool) (bool, error) {
+	if t.verification == nil {
+		return t.isPackDamaged(ctx, id)
+	}
+	t.verification.badPacks[id] = true
+	t.verification.isIncomplete = t.verification.isIncomplete || isNode
+	return false, nil
 }
 
 func (t *tracer) hasLostChild(ctx context.Context, node *tree.Node, entryType tree.Type, depth int) (bool, error) {
@@ -111,6 +125,9 @@ func (t *tracer) hasLostChild(ctx context.Context, node *tree.Node, entryType tr
 }
 
 func (t *tracer) isPackDamaged(ctx context.Context, id pack.ID) (bool, error) {
+	if t.verification != nil {
+		return t.verification.packs[id] != nil, nil
+	}
 	if isDamaged, isKnown := t.damagedPacks.Get(id); isKnown {
 		return isDamaged, nil
 	}

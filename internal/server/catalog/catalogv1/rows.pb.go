@@ -1491,6 +1491,8 @@ type Pack struct {
 	IsLost bool `protobuf:"varint,8,opt,name=is_lost,json=isLost,proto3" json:"is_lost,omitempty"`
 	// From its writer, or for a pack of release 0.3.0 or earlier from the scrub's first read.
 	Crc32C *uint32 `protobuf:"fixed32,9,opt,name=crc32c,proto3,oneof" json:"crc32c,omitempty"`
+	// crc32c is from the scrub, so it may be that of corrupt bytes.
+	IsCrc32CDerived bool `protobuf:"varint,10,opt,name=is_crc32c_derived,json=isCrc32cDerived,proto3" json:"is_crc32c_derived,omitempty"`
 	// The object of its bundle that has the pack, and where. The number is 0 if the pack is staged or has its own key.
 	BundleNumber  uint64 `protobuf:"varint,20,opt,name=bundle_number,json=bundleNumber,proto3" json:"bundle_number,omitempty"`
 	BundleOffset  uint32 `protobuf:"varint,21,opt,name=bundle_offset,json=bundleOffset,proto3" json:"bundle_offset,omitempty"`
@@ -1596,6 +1598,13 @@ func (x *Pack) GetCrc32C() uint32 {
 		return *x.Crc32C
 	}
 	return 0
+}
+
+func (x *Pack) GetIsCrc32CDerived() bool {
+	if x != nil {
+		return x.IsCrc32CDerived
+	}
+	return false
 }
 
 func (x *Pack) GetBundleNumber() uint64 {
@@ -2884,7 +2893,7 @@ const file_tine_catalog_v1_rows_proto_rawDesc = "" +
 	"\x0efirst_sequence\x18\x03 \x01(\x04R\rfirstSequence\"=\n" +
 	"\vSequenceGap\x12\x1a\n" +
 	"\bprevious\x18\x01 \x01(\x04R\bprevious\x12\x12\n" +
-	"\x04next\x18\x02 \x01(\x04R\x04next\"\x9a\x03\n" +
+	"\x04next\x18\x02 \x01(\x04R\x04next\"\xc6\x03\n" +
 	"\x04Pack\x12\x12\n" +
 	"\x04size\x18\x01 \x01(\x04R\x04size\x12\x1b\n" +
 	"\tis_sparse\x18\x02 \x01(\bR\bisSparse\x12!\n" +
@@ -2897,7 +2906,9 @@ const file_tine_catalog_v1_rows_proto_rawDesc = "" +
 	"\n" +
 	"dead_index\x18\a \x01(\x04R\tdeadIndex\x12\x17\n" +
 	"\ais_lost\x18\b \x01(\bR\x06isLost\x12\x1b\n" +
-	"\x06crc32c\x18\t \x01(\aH\x00R\x06crc32c\x88\x01\x01\x12#\n" +
+	"\x06crc32c\x18\t \x01(\aH\x00R\x06crc32c\x88\x01\x01\x12*\n" +
+	"\x11is_crc32c_derived\x18\n" +
+	" \x01(\bR\x0fisCrc32cDerived\x12#\n" +
 	"\rbundle_number\x18\x14 \x01(\x04R\fbundleNumber\x12#\n" +
 	"\rbundle_offset\x18\x15 \x01(\rR\fbundleOffsetB\t\n" +
 	"\a_crc32c\"y\n" +

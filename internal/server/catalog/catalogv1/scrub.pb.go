@@ -294,10 +294,12 @@ type PackCheck struct {
 	KeyNumber    uint64        `protobuf:"varint,2,opt,name=key_number,json=keyNumber,proto3" json:"key_number,omitempty"`
 	BundleNumber uint64        `protobuf:"varint,5,opt,name=bundle_number,json=bundleNumber,proto3" json:"bundle_number,omitempty"`
 	Condition    PackCondition `protobuf:"varint,3,opt,name=condition,proto3,enum=tine.catalog.v1.PackCondition" json:"condition,omitempty"`
-	// Set for an intact pack whose row has no checksum.
-	Crc32C        *uint32 `protobuf:"fixed32,4,opt,name=crc32c,proto3,oneof" json:"crc32c,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// Set for an intact pack whose row has no checksum, and with are_objects_verified.
+	Crc32C *uint32 `protobuf:"fixed32,4,opt,name=crc32c,proto3,oneof" json:"crc32c,omitempty"`
+	// Every object that a held checkpoint needs of the pack has its digest. crc32c then replaces a derived checksum.
+	AreObjectsVerified bool `protobuf:"varint,6,opt,name=are_objects_verified,json=areObjectsVerified,proto3" json:"are_objects_verified,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *PackCheck) Reset() {
@@ -363,6 +365,13 @@ func (x *PackCheck) GetCrc32C() uint32 {
 		return *x.Crc32C
 	}
 	return 0
+}
+
+func (x *PackCheck) GetAreObjectsVerified() bool {
+	if x != nil {
+		return x.AreObjectsVerified
+	}
+	return false
 }
 
 // RecordScrub records the checks of packs.
@@ -502,14 +511,15 @@ const file_tine_catalog_v1_scrub_proto_rawDesc = "" +
 	"\fworkspace_id\x18\x01 \x01(\x04R\vworkspaceId\x12\x14\n" +
 	"\x05index\x18\x02 \x01(\x04R\x05index\x12%\n" +
 	"\x0efirst_sequence\x18\x03 \x01(\x04R\rfirstSequence\x12&\n" +
-	"\x0fhas_pack_change\x18\x04 \x01(\bR\rhasPackChange\"\xde\x01\n" +
+	"\x0fhas_pack_change\x18\x04 \x01(\bR\rhasPackChange\"\x90\x02\n" +
 	"\tPackCheck\x12'\n" +
 	"\x02id\x18\x01 \x01(\v2\x17.tine.control.v1.PackIDR\x02id\x12\x1d\n" +
 	"\n" +
 	"key_number\x18\x02 \x01(\x04R\tkeyNumber\x12#\n" +
 	"\rbundle_number\x18\x05 \x01(\x04R\fbundleNumber\x12<\n" +
 	"\tcondition\x18\x03 \x01(\x0e2\x1e.tine.catalog.v1.PackConditionR\tcondition\x12\x1b\n" +
-	"\x06crc32c\x18\x04 \x01(\aH\x00R\x06crc32c\x88\x01\x01B\t\n" +
+	"\x06crc32c\x18\x04 \x01(\aH\x00R\x06crc32c\x88\x01\x01\x120\n" +
+	"\x14are_objects_verified\x18\x06 \x01(\bR\x12areObjectsVerifiedB\t\n" +
 	"\a_crc32c\"}\n" +
 	"\vRecordScrub\x122\n" +
 	"\x06checks\x18\x01 \x03(\v2\x1a.tine.catalog.v1.PackCheckR\x06checks\x12:\n" +
