@@ -45,7 +45,8 @@ func (p *Replay) findLaterFullBackup(ctx context.Context) (*Manifest, error) {
 		case errors.Is(err, errcode.NotFound) || errors.Is(err, errcode.Corrupt):
 		case err != nil:
 			return nil, err
-		case manifest.Log == nil && manifest.Generation == p.Manifest.Generation && manifest.StoreID == p.Manifest.StoreID:
+		case manifest.Generation != p.Manifest.Generation || manifest.StoreID != p.Manifest.StoreID:
+		case manifest.Log == nil:
 			return manifest, nil
 		}
 	}
