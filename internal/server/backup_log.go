@@ -96,7 +96,8 @@ func (s *server) pruneLog(ctx context.Context) {
 // pruneLogInSlot deletes nothing while collection is suspended. Each restore writes a base, and the operator may still
 // return to the end of the log from before the first.
 func (s *server) pruneLogInSlot(ctx context.Context) {
-	if cluster, err := readLatest(ctx, s, (*catalog.Reader).GetCluster); err != nil || cluster.GetCollectionSuspended() {
+	cluster, err := readLatest(ctx, s, (*catalog.Reader).GetCluster)
+	if err != nil || cluster.GetCollectionSuspended() {
 		return
 	}
 	if err := s.getBackups().PruneLog(ctx); err != nil && ctx.Err() == nil {
