@@ -19,6 +19,10 @@ import (
 // workspace again. The two steps have request ids that follow from the move's, so a repetition on any replica gets the
 // stored result of each step that is done, and runs the rest. At no point does the workspace have two mounts.
 
+// noMoveOptions is the Route.MountOptions of a move that has found its mount on the named host. No message has this
+// encoding.
+const noMoveOptions = "\x00"
+
 func (g *Gateway) moveWorkspace(ctx context.Context, c *call) error {
 	request := c.request.(*tinev1.MoveWorkspaceRequest)
 	route, err := g.bindMove(ctx, c, request)
@@ -27,6 +31,16 @@ func (g *Gateway) moveWorkspace(ctx context.Context, c *call) error {
 			c.markUnansweredRepetition(nil, err)
 		}
 		return err
+	}
+	isInPlace := string(route.GetMountOptions()) == noMoveOptions
+	selected := parseMountID(request.GetMount())
+	if (selected != nil && selected.GetMountId() != route.GetMountId()) ||
+		isInPlace != (request.GetHost() == route.GetHostName()) {
+		return errcode.InvalidArgument.Errorf(
+			"request id %q was used for another mount or host: choose a new one", request.GetRequestId())
+	}
+	if isInPlace {
+		return g.describeUnmovedMount(ctx, c, route)
 	}
 	options := &tinev1.MountOptions{}
 	if err := proto.Unmarshal(route.GetMountOptions(), options); err != nil {
@@ -63,8 +77,19 @@ func (g *Gateway) moveWorkspace(ctx context.Context, c *call) error {
 	return nil
 }
 
-// bindMove returns the route of the move's first try. If the mount is on the named host already, it sets the response
-// of c and returns nil.
+// describeUnmovedMount sets the response of a move whose first try has found the mount of route on the named host.
+func (g *Gateway) describeUnmovedMount(ctx context.Context, c *call, route *controlv1.Route) error {
+	c.hostName = route.GetHostName()
+	status, err := g.getMovableStatus(ctx, c, route)
+	if err != nil {
+		return fmt.Errorf("the request has found workspace %q on host %q already, and a later mount needs a new "+
+			"request id: %w", route.GetWorkspace(), route.GetHostName(), err)
+	}
+	c.response = &tinev1.MoveWorkspaceResponse{Mount: status.GetMount()}
+	return nil
+}
+
+// bindMove returns the route of the move's first try.
 func (g *Gateway) bindMove(
 	ctx context.Context, c *call, request *tinev1.MoveWorkspaceRequest,
 ) (*controlv1.Route, error) {
@@ -90,12 +115,13 @@ func (g *Gateway) bindMove(
 		}
 		return nil, err
 	}
-	if request.GetHost() == route.GetHostName() {
-		c.hostName = route.GetHostName()
-		c.response = &tinev1.MoveWorkspaceResponse{Mount: status.GetMount()}
-		return nil, nil
-	}
 	route.Workspace = status.GetMount().GetCheckpoint().GetWorkspace()
+	binding.Workspace = route.GetWorkspace()
+	binding.Route = route
+	if request.GetHost() == route.GetHostName() {
+		route.MountOptions = []byte(noMoveOptions)
+		return g.bindRoute(ctx, binding)
+	}
 	source, _ := g.fleet.findHost(ctx, route.GetHostName()) // A host that is gone needs no exclusion.
 	target, err := g.reserveAcceptingHost(ctx, request.GetHost(), route.GetWorkspace(), []*host{source})
 	if err != nil {
@@ -106,8 +132,6 @@ func (g *Gateway) bindMove(
 	if route.MountOptions, err = proto.Marshal(status.GetMountOptions()); err != nil {
 		return nil, err
 	}
-	binding.Workspace = route.GetWorkspace()
-	binding.Route = route
 	binding.IsMove = true
 	return g.bindRoute(ctx, binding)
 }
