@@ -159,6 +159,10 @@ func (h *methodHandler) runCall(ctx context.Context, c *call, peer connect.Peer)
 	if c.hostName != "" {
 		converted.Meta().Set(wire.HostHeader, c.hostName)
 	}
+	if _, isBroken := errors.AsType[*connectionError](err); isBroken && c.hasStreamed && !c.isChange() {
+		// Without a code the error is no host's final reply, so a client resumes the stream.
+		converted.Meta().Del(errcode.Header)
+	}
 	return converted
 }
 
