@@ -4,7 +4,6 @@ import (
 	"bufio"
 	"cmp"
 	"context"
-	"errors"
 	"io"
 	"os"
 
@@ -85,17 +84,5 @@ func extractArchive(directory string, input *bufio.Reader) error {
 	if _, err := input.Peek(1); err != nil {
 		return err
 	}
-	if err := os.MkdirAll(directory, 0o755); err != nil {
-		return err
-	}
-	root, err := os.OpenRoot(directory)
-	if err != nil {
-		return err
-	}
-	acceptAnySize := func(int64) error { return nil }
-	if err := errors.Join(archive.Extract(root, input, acceptAnySize), root.Close()); err != nil {
-		return err
-	}
-	_, err = io.Copy(io.Discard, input)
-	return err
+	return archive.ExtractWhole(directory, input)
 }

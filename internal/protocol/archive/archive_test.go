@@ -7,6 +7,7 @@ import (
 	"os"
 	"path/filepath"
 	"testing"
+	"testing/iotest"
 	"time"
 
 	"github.com/stretchr/testify/require"
@@ -97,4 +98,28 @@ func TestWriteRejectsAFileThatIsRewrittenInPlace(t *testing.T) {
 	}}, directory, nil)
 	require.ErrorIs(t, err, errcode.FailedPrecondition)
 	require.NoError(t, file.Close())
+}
+
+func TestExtractWholeLeavesNothingAfterAFailure(t *testing.T) {
+	modTime := time.Unix(1000, 0)
+	encoded := encodeArchive(t, tar.Header{Name: ".", Typeflag: tar.TypeDir, Mode: 0o550, ModTime: modTime},
+		tar.Header{Name: "directory", Typeflag: tar.TypeDir, Mode: 0o550, ModTime: modTime},
+		tar.Header{Name: "directory/file", Size: 4096})
+	directory := filepath.Join(t.TempDir(), "new")
+	for _, length := range []int{2048, len(encoded)} {
+		input := io.MultiReader(bytes.NewReader(encoded[:length]), iotest.ErrReader(errcode.Unavailable))
+		require.ErrorIs(t, ExtractWhole(directory, input), errcode.Unavailable)
+		require.NoDirExists(t, directory)
+	}
+
+	require.NoError(t, ExtractWhole(directory, bytes.NewReader(encoded)))
+	require.FileExists(t, directory+"/directory/file")
+	for _, path := range []string{directory, directory + "/directory"} {
+		entries, err := os.ReadDir(path)
+		require.NoError(t, err)
+		require.Len(t, entries, 1)
+		info, err := os.Stat(path)
+		require.NoError(t, err)
+		require.Equal(t, []any{os.FileMode(0o550), modTime.Unix()}, []any{info.Mode().Perm(), info.ModTime().Unix()})
+	}
 }
