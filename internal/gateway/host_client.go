@@ -29,6 +29,10 @@ const (
 	// It is below the Go client's own.
 	responseGracePeriod = 300 * time.Millisecond
 	deadlineHeader      = "Connect-Timeout-Ms"
+
+	// These bound the wait for each message of an upload.
+	defaultUploadIdleTimeout = time.Minute
+	maxUploadIdleTimeout     = 10 * time.Minute
 )
 
 // connectionError is a try that got no response from its host.
@@ -162,6 +166,14 @@ func (h *hostClient) receiveStream(
 	return t.convertError(stream.Err())
 }
 
+func getUploadIdleTimeout(header http.Header) time.Duration {
+	milliseconds, err := strconv.ParseUint(header.Get(wire.IdleTimeoutHeader), 10, 32)
+	if err != nil || milliseconds == 0 {
+		return defaultUploadIdleTimeout
+	}
+	return min(time.Duration(milliseconds)*time.Millisecond, maxUploadIdleTimeout)
+}
+
 // sendStream sends c.request and then the results of receiveNext, up to a nil one. After an error of receiveNext the
 // host sees a broken stream, not its end.
 func (h *hostClient) sendStream(
@@ -170,6 +182,7 @@ func (h *hostClient) sendStream(
 	ctx, t, cancel := startTry(ctx, c, target)
 	defer cancel()
 	stream := h.methods[c.method.Name()].CallClientStream(ctx)
+	timeout := getUploadIdleTimeout(c.header)
 	for next := c.request; next != nil; {
 		err := stream.Send(&envelope{next})
 		if errors.Is(err, io.EOF) {
@@ -177,7 +190,13 @@ func (h *hostClient) sendStream(
 		} else if err != nil {
 			return t.convertError(err)
 		}
-		if next, err = receiveNext(); err != nil {
+		// The host has reserved space that other tokens' uploads need, and frees it when its stream breaks.
+		timer := time.AfterFunc(timeout, cancel)
+		next, err = receiveNext()
+		if !timer.Stop() && err == nil {
+			err = errcode.Unavailable.Errorf("the upload has sent nothing for %s", timeout)
+		}
+		if err != nil {
 			return err
 		}
 	}
