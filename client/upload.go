@@ -13,6 +13,7 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
+	"unicode/utf8"
 
 	"connectrpc.com/connect"
 
@@ -89,6 +90,14 @@ func (c *Client) importThroughGateway(
 	}
 	if request.GetGit() {
 		return c.uploadCommit(ctx, request.GetPath(), upload)
+	}
+	// archive.Write reports a path that cannot be resolved.
+	if path, err := filepath.Abs(request.GetPath()); err == nil {
+		resolved, _ := filepath.EvalSymlinks(path)
+		if utf8.ValidString(path) && utf8.ValidString(resolved) {
+			upload.SourcePath = path
+			upload.ResolvedSourcePath = resolved
+		}
 	}
 	var skipped []string
 	response, err := c.Upload(ctx, upload, func(output io.Writer) error {

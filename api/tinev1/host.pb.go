@@ -1162,8 +1162,11 @@ type UploadRequest struct {
 	// Either may be empty. They choose the import's branch.
 	RevisionRef string `protobuf:"bytes,13,opt,name=revision_ref,json=revisionRef,proto3" json:"revision_ref,omitempty"`
 	HeadBranch  string `protobuf:"bytes,14,opt,name=head_branch,json=headBranch,proto3" json:"head_branch,omitempty"`
-	// With `git`, the absolute path of the source. It replaces an `origin_url` that is empty, relative or malformed.
+	// The absolute path of the source. With `git` it replaces an `origin_url` that is empty, relative or malformed.
 	SourcePath string `protobuf:"bytes,15,opt,name=source_path,json=sourcePath,proto3" json:"source_path,omitempty"`
+	// Without `git`, `source_path` with its symlinks resolved. The checkpoint's `mount_path` is this or else that path,
+	// if a file mentions it.
+	ResolvedSourcePath string `protobuf:"bytes,16,opt,name=resolved_source_path,json=resolvedSourcePath,proto3" json:"resolved_source_path,omitempty"`
 	// The next 512 KiB at most of a tar archive or, with `git`, of a pack that has the commit and all that it reaches.
 	Data          []byte `protobuf:"bytes,20,opt,name=data,proto3" json:"data,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -1287,6 +1290,13 @@ func (x *UploadRequest) GetHeadBranch() string {
 func (x *UploadRequest) GetSourcePath() string {
 	if x != nil {
 		return x.SourcePath
+	}
+	return ""
+}
+
+func (x *UploadRequest) GetResolvedSourcePath() string {
+	if x != nil {
+		return x.ResolvedSourcePath
 	}
 	return ""
 }
@@ -6579,7 +6589,7 @@ const file_tine_v1_host_proto_rawDesc = "" +
 	"\x11unapplied_filters\x18\x03 \x03(\tR\x10unappliedFilters\x12\x1a\n" +
 	"\bwarnings\x18< \x03(\tR\bwarnings\x12\x17\n" +
 	"\x04host\x18= \x01(\tH\x00R\x04host\x88\x01\x01B\a\n" +
-	"\x05_host\"\xb0\x03\n" +
+	"\x05_host\"\xe2\x03\n" +
 	"\rUploadRequest\x12\x1d\n" +
 	"\n" +
 	"request_id\x18\x01 \x01(\tR\trequestId\x12\x12\n" +
@@ -6597,7 +6607,8 @@ const file_tine_v1_host_proto_rawDesc = "" +
 	"\vhead_branch\x18\x0e \x01(\tR\n" +
 	"headBranch\x12\x1f\n" +
 	"\vsource_path\x18\x0f \x01(\tR\n" +
-	"sourcePath\x12\x12\n" +
+	"sourcePath\x120\n" +
+	"\x14resolved_source_path\x18\x10 \x01(\tR\x12resolvedSourcePath\x12\x12\n" +
 	"\x04data\x18\x14 \x01(\fR\x04data\"\xa2\x03\n" +
 	"\vForkRequest\x12\x1d\n" +
 	"\n" +

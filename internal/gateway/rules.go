@@ -132,7 +132,7 @@ var fieldRules = map[protoreflect.Name]messageRules{
 	"UploadRequest": {
 		"request_id": allow, "name": writeName, "git": allow, "revision": allow, "force": allow, "base": readRef,
 		"message": allow, "workspace_options": checkNested, "detached": allow, "origin_url": allow, "data": allow,
-		"revision_ref": allow, "head_branch": allow, "source_path": allow,
+		"revision_ref": allow, "head_branch": allow, "source_path": allow, "resolved_source_path": allow,
 	},
 
 	"WorkspaceOptions": {"labels": checkLabels, "keep_last": allow, "ttl": allow, "exclude": allow},

@@ -84,3 +84,16 @@ func TestWriteOfSeveralPartsSurvivesInterruptions(t *testing.T) {
 		require.EqualValues(t, 2*wire.MaxDataBytes-1, info.Size())
 	})
 }
+
+func TestUploadRecordsThePathThatItsFilesMention(t *testing.T) {
+	t.Parallel()
+	first, _ := startHosts(t, devcluster.Options{MinGatewayCount: 1, ServerCount: 1})
+	remote := first.throughGateway(0, first.createToken("--write", "*").Token)
+	work := first.newDirectory()
+	first.runScript(work, "mkdir source; ln -s source link")
+	for name, path := range map[string]string{"resolved": work + "/source", "given": work + "/link", "none": ""} {
+		first.runScript(work, "echo cd "+path+" > source/build.sh")
+		recorded := remote.runScript(work, "tine import link "+name+` --json | jq -j '.mount_path // ""'`)
+		require.Equal(t, path, recorded, name)
+	}
+}

@@ -43,7 +43,8 @@ func (s *Service) Upload(
 		},
 		Options: options, MaxBytes: s.Mounts.MaxLayerBytes, OriginURL: first.GetOriginUrl(),
 		RevisionRef: first.GetRevisionRef(), HeadBranch: first.GetHeadBranch(), SourcePath: first.GetSourcePath(),
-		Content: &uploadReader{stream: stream, progress: c.Progress, pending: first.GetData()},
+		ResolvedSourcePath: first.GetResolvedSourcePath(),
+		Content:            &uploadReader{stream: stream, progress: c.Progress, pending: first.GetData()},
 	})
 	if errcode.Classify(err) == errcode.Unavailable && c.MayHaveCommitted {
 		err = errcode.OutcomeUnknown.Errorf("%w", err)

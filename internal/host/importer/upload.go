@@ -7,6 +7,7 @@ import (
 	"io"
 	"os"
 	"path/filepath"
+	"slices"
 	"sync/atomic"
 
 	"golang.org/x/sys/unix"
@@ -31,6 +32,8 @@ type Upload struct {
 	MaxBytes int64
 	// These are those of a gitrepo.Pack.
 	OriginURL, SourcePath, RevisionRef, HeadBranch string
+	// ResolvedSourcePath is SourcePath without symlinks. Both are paths of the caller's machine, and may be empty.
+	ResolvedSourcePath string
 }
 
 // ImportUpload unpacks an upload into a scratch directory, with the caller's rights, and imports that.
@@ -74,7 +77,10 @@ func (i *Importer) ImportUpload(ctx context.Context, c *call.Call, upload Upload
 	if err != nil {
 		return checkpoint.Outcome{}, err
 	}
-	return i.Import(ctx, c, upload.Request, upload.Options)
+	callerPaths := slices.DeleteFunc([]string{upload.ResolvedSourcePath, upload.SourcePath}, func(path string) bool {
+		return !filepath.IsAbs(path) || path != filepath.Clean(path)
+	})
+	return i.Import(ctx, c, upload.Request, upload.Options, slices.Compact(callerPaths)...)
 }
 
 func extractUpload(upload Upload, space *uploadSpace) error {

@@ -1,6 +1,6 @@
 // Turns an import of a path on this machine into an upload to a gateway.
 import { spawn } from "node:child_process";
-import { stat } from "node:fs/promises";
+import { realpath, stat } from "node:fs/promises";
 import { resolve as resolvePath } from "node:path";
 import { buffer, text } from "node:stream/consumers";
 
@@ -43,6 +43,8 @@ async function uploadDirectory(caller: Caller, path: string, upload: pb.UploadRe
   const names = await buffer(readOutput(path, ["find", ".", ...savedTypes, "-print0"], options.signal));
   const skippedNames = await text(readOutput(path, ["find", ".", "!", ...savedTypes, "-print0"], options.signal));
   const command = ["tar", "--format=pax", "--no-recursion", "-cf", "-", "--null", "-T", "-"];
+  upload.sourcePath = resolvePath(path);
+  upload.resolvedSourcePath = await realpath(path);
   const response = await caller.upload(upload, (signal) => readOutput(path, command, signal, names), options);
   const skipped = skippedNames.split("\0").slice(0, -1);
   if (skipped.length > 0) {

@@ -46,6 +46,9 @@ class GatewayCaller(Caller):
         names = _read_text(path, ["find", ".", *saved_types, "-print0"])
         skipped = _read_text(path, ["find", ".", "!", *saved_types, "-print0"]).split("\0")[:-1]
         command = ["tar", "--format=pax", "--no-recursion", "-cf", "-", "--null", "-T", "-"]
+        paths = os.path.abspath(path), os.path.realpath(path)
+        if not re.search("[\udc80-\udcff]", "".join(paths)):  # A request cannot have a path that is not UTF-8.
+            upload.source_path, upload.resolved_source_path = paths
         response = self.upload(upload, lambda: _read_output(path, command, names))
         if skipped:
             response.warnings.append(f"{len(skipped)} sockets, FIFOs or devices are not saved, such as {skipped[0]!r}")

@@ -277,7 +277,11 @@ class UploadRequest:
     """
     head_branch: str = ""
     source_path: str = ""
-    """With `git`, the absolute path of the source. It replaces an `origin_url` that is empty, relative or malformed.
+    """The absolute path of the source. With `git` it replaces an `origin_url` that is empty, relative or malformed.
+    """
+    resolved_source_path: str = ""
+    """Without `git`, `source_path` with its symlinks resolved. The checkpoint's `mount_path` is this or else that path,
+    if a file mentions it.
     """
     data: bytes = b""
     """The next 512 KiB at most of a tar archive or, with `git`, of a pack that has the commit and all that it reaches.
