@@ -172,13 +172,23 @@ func (g *Gateway) bindRoute(ctx context.Context, request *controlv1.RouteRequest
 	return route, err
 }
 
-// routeToRunningCall finds only the calls of this replica. A caller that polls another just misses that update.
+// routeToRunningCall asks the host of a call of this replica. A load balancer may have sent the call to another, and
+// then only a host that follows from the request id is found.
 func (g *Gateway) routeToRunningCall(ctx context.Context, c *call) error {
-	requestID := c.getString(requestIDField)
-	running, isRunning := g.runningCalls.Load(access.ScopeRequestID(c.grant, requestID))
-	if !isRunning {
-		return errcode.NotFound.Errorf("no call with request id %q is running on this gateway", requestID)
+	scopedID := access.ScopeRequestID(c.grant, c.getString(requestIDField))
+	if running, isRunning := g.runningCalls.Load(scopedID); isRunning {
+		c.setString(requestIDField, running.(*progressTarget).requestID)
+		return g.send(ctx, c, running.(*progressTarget).host)
 	}
-	c.setString(requestIDField, running.(*progressTarget).requestID)
-	return g.send(ctx, c, running.(*progressTarget).host)
+	var target *host
+	route, err := g.control.FindRoute(ctx, &controlv1.RouteRequest{RequestId: scopedID})
+	if err == nil {
+		target, err = g.fleet.findHost(ctx, route.GetHostName())
+	} else if errors.Is(err, errcode.NotFound) {
+		target, err = g.fleet.selectByKey(scopedID, nil)
+	}
+	if err != nil {
+		return err
+	}
+	return g.send(ctx, c, target)
 }

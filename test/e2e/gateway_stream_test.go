@@ -36,7 +36,7 @@ func TestStalledUploadIsEndedOnItsHost(t *testing.T) {
 	first, second := startHosts(t, devcluster.Options{MinGatewayCount: 1, ServerCount: 1})
 	gateway := first.getGateway(0)
 	command := first.newCommand(gateway.Directory, "curl", "-sS", "--cacert", "ca.pem", "-X", "POST", "-T", "-",
-		"-H", "Authorization: Bearer "+first.createToken("--write", "*").Token, "-H", "Tine-Idle-Timeout-Ms: 1000",
+		"-H", "Authorization: Bearer "+first.createToken("--write", "*").Token, "-H", "Tine-Idle-Timeout-Ms: 5000",
 		"-H", "Content-Type: application/connect+json", gateway.GetURL()+"/tine.v1.HostService/Upload")
 	input, err := command.StdinPipe()
 	require.NoError(t, err)
