@@ -13,14 +13,16 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/nuvola-labs/tine/internal/base/lazyregexp"
+	"github.com/nuvola-labs/tine/internal/host/restore/view"
 	"github.com/nuvola-labs/tine/internal/linux/fd"
 )
 
 // removalTimeout bounds the attempts to delete a staging directory in which a job keeps creating entries.
 const removalTimeout = 10 * time.Second
 
-// ownName matches the slots and the other files that a restore creates in its staging directory.
-var ownName = lazyregexp.New(`^(\d+|` + journalName + `\.(draft|final)|\.tine-links-.*|` + verifiedPrefix + `.*)$`)
+// ownName matches the slots, the grafts and the other files that a restore creates in its staging directory.
+var ownName = lazyregexp.New(`^((` + view.GraftPrefix + `)?\d+|` + journalName + `\.(draft|final)|\.tine-links-.*|` +
+	verifiedPrefix + `.*)$`)
 
 // removeDirectory deletes the staging directory, once deleteSlots has handled planned. That directory is ".." for a job
 // whose working directory is a slot, so whatever else it holds is moved into the mount.

@@ -169,6 +169,9 @@ func (s slotStager) stageDirectory(ctx context.Context, parent *os.File, name st
 	if index, isGraft := s.plan.graftIndexes[d.Path]; isGraft {
 		d.Old = &s.plan.view.Grafts[index].Entry
 		err = renameAt(s.staging.directory, view.GetGraftName(index), parent, name, 0)
+		if errors.Is(err, unix.EXDEV) {
+			err = unix.ENOSPC // Overlayfs gives EXDEV if it cannot store the redirect, whose length is no cause here.
+		}
 	} else if d.Old == nil {
 		err = unix.Mkdirat(getDescriptor(parent), name, 0o700)
 	}

@@ -24,7 +24,8 @@ import (
 
 const (
 	mountPrefixLength = 8
-	graftPrefix       = "graft-"
+	// GraftPrefix and an index make the name of a graft in the staging directory.
+	GraftPrefix = "graft-"
 )
 
 // ID names a View. Its first half identifies the mount, and the other is random.
@@ -115,11 +116,11 @@ func (v *View) getStoredTime(live tree.Timestamp) tree.Timestamp {
 }
 
 // GetGraftName returns the name of Grafts[index] in the staging directory.
-func GetGraftName(index int) string { return graftPrefix + strconv.Itoa(index) }
+func GetGraftName(index int) string { return GraftPrefix + strconv.Itoa(index) }
 
 // FindGraft is the inverse of GetGraftName. It returns nil for any other name.
 func (v *View) FindGraft(name string) *Graft {
-	index, err := strconv.Atoi(strings.TrimPrefix(name, graftPrefix))
+	index, err := strconv.Atoi(strings.TrimPrefix(name, GraftPrefix))
 	if err != nil || index < 0 || index >= len(v.Grafts) || name != GetGraftName(index) {
 		return nil
 	}
