@@ -117,6 +117,25 @@ func (g *Manager) forkWithoutMount(
 func (g *Manager) MountWorkspace(
 	ctx context.Context, c *call.Call, message *tinev1.MountWorkspaceRequest,
 ) (Info, error) {
+	mayHaveFenced := c.MayHaveCommitted && message.GetForce()
+	info, err := g.tryMount(ctx, c, message)
+	if err == nil || !mayHaveFenced {
+		return info, err
+	}
+	const effect = "an earlier try may have fenced the workspace's mount"
+	switch errcode.Classify(err) {
+	case errcode.OutcomeUnknown:
+		return info, err
+	case errcode.LeaseHeld, errcode.Fenced, errcode.Corrupt: // No repetition changes these.
+		return info, fmt.Errorf("%s: %w", effect, err)
+	default:
+		return info, addEffect(effect, err)
+	}
+}
+
+func (g *Manager) tryMount(
+	ctx context.Context, c *call.Call, message *tinev1.MountWorkspaceRequest,
+) (Info, error) {
 	if message.GetReadOnly() && (message.GetForce() || message.GetMountOptions().GetAutosave().AsDuration() != 0) {
 		return Info{}, errcode.InvalidArgument.Errorf(
 			"a read-only mount takes no lease, so force and autosave do not apply")

@@ -114,8 +114,7 @@ func (g *Manager) openMount(ctx context.Context, c *call.Call, request openReque
 	return m.describe(), nil
 }
 
-// addLastingEffects adds to err each effect of the failed opening that no undo removes. The result is an
-// errcode.OutcomeUnknown, unless the request itself causes err: each repetition would then get the same reply.
+// addLastingEffects adds to err each effect of the failed opening that no undo removes.
 func (o *opening) addLastingEffects(err error) error {
 	var effect string
 	switch {
@@ -128,6 +127,12 @@ func (o *opening) addLastingEffects(err error) error {
 	default:
 		return err
 	}
+	return addEffect(effect, err)
+}
+
+// addEffect returns err with effect before its message. The result is an errcode.OutcomeUnknown, unless the request
+// itself causes err: each repetition would then get the same reply.
+func addEffect(effect string, err error) error {
 	switch errcode.Classify(err) {
 	case errcode.InvalidArgument, errcode.FailedPrecondition, errcode.NotFound, errcode.AlreadyExists,
 		errcode.PermissionDenied, errcode.Unsupported:
