@@ -8,7 +8,7 @@
 Exempting the head only after the exchange would leave it unprotected if the rollback fails.
 
 **Cost.** One more commit for a rejected restore. At first the try still counted if an outage or a crash prevented that commit.
-The mount's record has the ended restore, so the next save now sends the withdrawal again. The try counts only if that fails too and the same save then publishes.
+The mount's record has the ended restore, so the next save now sends the withdrawal again. The try still counted if that failed too, until [a later fix](rejected-restore-evicts-history.md).
 
 **Test.** `TestRejectedRestoresTrimNothingThatARestoreOverwrote`. The tester's reproduction passes.
 `TestCrashAfterARollBackTrimsNothingThatARestoreOverwrote` loses the checkpoint without the repetition.

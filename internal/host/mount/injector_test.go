@@ -146,6 +146,12 @@ func (s faultyService) Release(ctx context.Context, r *controlv1.ReleaseRequest)
 	return runCommit(ctx, s.injector, "Release", s.Service.Release, r)
 }
 
+func (s faultyService) RetainHead(
+	ctx context.Context, r *controlv1.RetainHeadRequest,
+) (*controlv1.RetainHeadResponse, error) {
+	return runCommit(ctx, s.injector, "RetainHead", s.Service.RetainHead, r)
+}
+
 func (s faultyService) ConfirmLease(
 	ctx context.Context, r *controlv1.ConfirmLeaseRequest,
 ) (*controlv1.ConfirmLeaseResponse, error) {

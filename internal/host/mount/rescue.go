@@ -137,6 +137,8 @@ func (m *Mount) publishRescue(
 	if intent := cmp.Or(m.record.Restore, m.record.EndedRestore); conflicts.HasMoves() && !intent.IsApplied {
 		p.Call.AddWarnings(fmt.Sprintf("a restore or an advance was interrupted, so the rescue may have files of both "+
 			"its target and %s, which has the earlier contents", checkpoint.FormatRef(intent.From.Checkpoint)))
+	} else if unpublished := m.getRestorer().DescribeUnpublished(); unpublished != "" {
+		p.Call.AddWarnings(unpublished)
 	}
 	capture, err := m.layer.Capture(ctx, options)
 	if err != nil {

@@ -2,6 +2,8 @@ package mount
 
 import (
 	"context"
+	"errors"
+	"fmt"
 	"math"
 
 	"github.com/nuvola-labs/tine/api/controlv1"
@@ -82,6 +84,11 @@ func (m *Mount) runRestoreCall(ctx context.Context, c *call.Call, run func(ctx c
 	return m.runLocked(ctx, c, func(ctx context.Context) error {
 		hasResumer := m.getRestorer().IsPending(c) // The earlier try, or the recovery, has started one.
 		err := run(ctx)
+		if errors.Is(err, errcode.Fenced) {
+			if unpublished := m.getRestorer().DescribeUnpublished(); unpublished != "" {
+				err = fmt.Errorf("%w; %s", err, unpublished)
+			}
+		}
 		if err == nil || !m.getRestorer().IsPending(c) || !m.getLifecycle().IsListed() {
 			return err
 		}

@@ -89,6 +89,8 @@ func (m *Mount) buildStatus(ctx context.Context, c *call.Call, page StatusPage) 
 	}
 	if m.lease.GetState().Phase != lease.Lost {
 		m.getRestorer().AddPendingWarning(c)
+	} else if unpublished := m.getRestorer().DescribeUnpublished(); unpublished != "" {
+		c.AddWarnings(unpublished)
 	}
 	layerBytes, err := m.layer.UsedBytes()
 	if err != nil {

@@ -89,6 +89,7 @@ func (r *Restorer) runCall(ctx context.Context, c *call.Call, plan planRestoreFu
 		retention.RestoreTime = timestamppb.New(startTime)
 		retention.IsUnordered = mode == restore.CurrentTimes
 	}
+	r.unusedRetention = intent.From.Checkpoint // The stored intent ends this.
 	if _, err := call.Control(ctx, c, r.Lease.RetainHead, retention); err != nil {
 		return checkpoint.Outcome{}, err
 	}
@@ -98,6 +99,9 @@ func (r *Restorer) runCall(ctx context.Context, c *call.Call, plan planRestoreFu
 	intent.RequestID = c.RequestID
 	intent.StartTime = startTime
 	if err := r.saveRestoreIntent(intent); err != nil {
+		if errcode.Classify(err) != errcode.NoSpace {
+			r.unusedRetention = nil // The disk may have the intent, which the next worker would then carry out.
+		}
 		return checkpoint.Outcome{}, err
 	}
 	failpoint.Reach("restore-after-intent")
@@ -116,7 +120,7 @@ func (r *Restorer) saveRestoreIntent(intent *record.Restore) error {
 	}
 	r.Record.Restore = intent
 	r.Record.EndedRestore = updated.EndedRestore
-	r.isRetentionReleased = false
+	r.loadLatestIntent()
 	r.lastFailure.Store(nil)
 	r.Layer.SetRestoring(intent != nil)
 	return nil
@@ -144,7 +148,7 @@ func (r *Restorer) Finish(ctx context.Context, c *call.Call) (checkpoint.Outcome
 	saveErr := r.saveRestoreIntent(nil)
 	if isRolledBack {
 		failpoint.Pause("restore-after-rollback")
-		r.releaseRetainedHead(r.Lifetime, c)
+		_ = r.releaseRetainedHead(r.Lifetime, c) // PrepareSave repeats it.
 	}
 	return result, errors.Join(err, saveErr)
 }

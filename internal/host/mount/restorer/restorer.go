@@ -13,10 +13,11 @@
 // While an intent exists, nothing but its own checkpoint is published: PrepareSave precedes every other save. So a head
 // that differs from the intent's From proves that step 5 is done, and Finish can repeat steps 4 to 6 after any crash.
 //
-// A Restorer has no lock. Each method but AddPendingWarning needs the mount's operation lock.
+// A Restorer has no lock. Each method but AddPendingWarning and DescribeUnpublished needs the mount's operation lock.
 package restorer
 
 import (
+	"cmp"
 	"context"
 	"log/slog"
 	"os"
@@ -112,15 +113,46 @@ type Config struct {
 // Restorer belongs to one mount.
 type Restorer struct {
 	Config
-	// isRetentionReleased is true once releaseRetainedHead has succeeded for Record.EndedRestore.
-	isRetentionReleased bool
-	rootTimeRepair      restore.RootTimeRepair
+	// unusedRetention is a head that may be exempt from keep_last for an operation that overwrote nothing, or nil.
+	unusedRetention *controlv1.Checkpoint
+	// overwrittenHead is the From of the latest operation, if that has changed the files and has not succeeded.
+	overwrittenHead atomic.Pointer[controlv1.Checkpoint]
+	rootTimeRepair  restore.RootTimeRepair
 	// lastFailure is the latest error of Finish that the present intent has outlasted, or nil.
 	lastFailure atomic.Pointer[error]
 }
 
 // New returns a Restorer that continues from config.Record.
-func New(config Config) *Restorer { return &Restorer{Config: config} }
+func New(config Config) *Restorer {
+	r := &Restorer{Config: config}
+	r.loadLatestIntent()
+	return r
+}
+
+// loadLatestIntent sets the fields that follow from Record.Restore and Record.EndedRestore.
+func (r *Restorer) loadLatestIntent() {
+	var overwrittenHead *controlv1.Checkpoint
+	r.unusedRetention = nil
+	isEnded := r.Record.Restore == nil
+	switch intent := cmp.Or(r.Record.Restore, r.Record.EndedRestore); {
+	case intent == nil || intent.HasReplays():
+	case intent.IsApplied && (!isEnded || intent.HasFailed):
+		overwrittenHead = intent.From.Checkpoint
+	case !intent.IsApplied && isEnded:
+		r.unusedRetention = intent.From.Checkpoint
+	}
+	r.overwrittenHead.Store(overwrittenHead)
+}
+
+// DescribeUnpublished returns "", unless the mount has the files of an operation whose checkpoint is not its head.
+func (r *Restorer) DescribeUnpublished() string {
+	head := r.overwrittenHead.Load()
+	if head == nil || !checkpoint.IsSame(head, r.Lease.GetState().Head) {
+		return ""
+	}
+	return "a restore or an advance has replaced files of the mount, and may have no checkpoint; " +
+		checkpoint.FormatRef(head) + " has the earlier contents"
+}
 
 // IsPending reports whether the mount has the intent of c's request id.
 func (r *Restorer) IsPending(c *call.Call) bool {
@@ -143,8 +175,7 @@ func (r *Restorer) PrepareSave(ctx context.Context, c *call.Call) error {
 		}
 	}
 	r.RemoveLeftovers(ctx, c)
-	r.releaseRetainedHead(ctx, c) // An outage or a crash may have prevented that after the rollback.
-	return nil
+	return r.releaseRetainedHead(ctx, c)
 }
 
 func (r *Restorer) getName() string { return r.Record.Base.GetWorkspace() }

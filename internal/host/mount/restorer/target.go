@@ -95,20 +95,22 @@ func (r *Restorer) releaseRestoreTarget(ctx context.Context, c *call.Call, targe
 }
 
 // releaseRetainedHead acts if the last restore has overwritten nothing, and so must not count among the last restores,
-// whose checkpoints keep_last retains.
-func (r *Restorer) releaseRetainedHead(ctx context.Context, c *call.Call) {
-	ended := r.Record.EndedRestore
-	if ended == nil || ended.IsApplied || ended.HasReplays() || r.isRetentionReleased {
-		return
-	}
+// whose checkpoints keep_last retains. No checkpoint may follow an error, since it would evict the oldest of them.
+func (r *Restorer) releaseRetainedHead(ctx context.Context, c *call.Call) error {
 	state := r.Lease.GetState()
-	if state.CheckHeld() != nil || !checkpoint.IsSame(state.Head, ended.From.Checkpoint) {
-		return
+	if r.unusedRetention == nil || state.CheckHeld() != nil || !checkpoint.IsSame(state.Head, r.unusedRetention) {
+		return nil //nolint:nilerr // A mount that has lost its lease publishes nothing.
 	}
 	request := &controlv1.RetainHeadRequest{Sequence: state.Head.GetSequence(), IsRolledBack: true}
 	_, err := call.Control(ctx, c, r.Lease.RetainHead, request)
-	r.isRetentionReleased = err == nil
-	if err != nil {
+	switch code := errcode.Classify(err); {
+	case err == nil:
+		r.unusedRetention = nil
+	case code == errcode.Unavailable || code == errcode.OutcomeUnknown:
+		return errcode.Unavailable.Errorf("withdraw the exemption of %s for a rejected restore: %s",
+			checkpoint.FormatRef(state.Head), err.Error())
+	default: // A final error must not block every later checkpoint.
 		r.Logger.Info("a restore that was rolled back still counts", "workspace", r.getName(), "error", err)
 	}
+	return nil
 }
