@@ -30,10 +30,15 @@ import (
 type packReadInterceptor struct {
 	store.Store
 	beforeRead atomic.Pointer[func(ctx context.Context) error]
+	// probeCount counts the reads of one byte of a pack.
+	probeCount atomic.Int64
 }
 
 func (s *packReadInterceptor) Get(ctx context.Context, key string, offset, length int64) ([]byte, error) {
 	if beforeRead := s.beforeRead.Load(); beforeRead != nil && strings.Contains(key, "/packs/") {
+		if length == 1 {
+			s.probeCount.Add(1)
+		}
 		if err := (*beforeRead)(ctx); err != nil {
 			return nil, err
 		}
@@ -237,7 +242,7 @@ func TestForksOfOneBaseReadItsPackOnce(t *testing.T) {
 		return nil
 	}
 	objects.beforeRead.Store(&countRead)
-	for _, name := range []string{"first", "second", "third"} {
+	for index, name := range []string{"first", "second", "third"} {
 		f.forkWithWork(name)
 		f.writeWork(f.getPath(name), "base")
 		c := f.newCall(rand.Text())
@@ -245,7 +250,8 @@ func TestForksOfOneBaseReadItsPackOnce(t *testing.T) {
 		_, err := f.Unmount(t.Context(), c, request)
 		require.NoError(t, err)
 		f.waitForCleanup()
-		require.EqualValues(t, 1, readCount.Load(), name)
+		require.EqualValues(t, index, objects.probeCount.Load(), name)
+		require.EqualValues(t, 1, readCount.Load()-objects.probeCount.Load(), name)
 	}
 }
 

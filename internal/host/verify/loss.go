@@ -35,6 +35,7 @@ const (
 	// Reads of more than maxUrgentRangeBytes wait behind the reads of jobs.
 	maxUrgentRangeBytes = 1 << 20
 	// An object in another workspace's pack is read once in sharedResultValidity, since all forks of a base share it.
+	// Meanwhile each check reads only the last byte of its range.
 	sharedResultValidity = 10 * time.Minute
 	maxSharedResultCount = 1 << 17
 )
@@ -156,6 +157,12 @@ func (l *LossChecker) lacksSharedResult(object snapshot.Object) bool {
 	return !isKnown || time.Since(checkedAt) >= sharedResultValidity
 }
 
+// hasLastByte is false if the pack of extent has been deleted or truncated since its last check, or cannot be read.
+func (l *LossChecker) hasLastByte(ctx context.Context, extent pack.Extent) bool {
+	data, err := l.stored.Fetch(ctx, pack.Extent{Pack: extent.Pack, Offset: extent.End() - 1, Length: 1})
+	return err == nil && len(data) == 1
+}
+
 func (l *LossChecker) checkRange(ctx context.Context, checked *objectRange, isShared bool) error {
 	byteCount := min(int64(checked.extent.Length), maxLossCheckBytes)
 	if err := l.runningBytes.Acquire(ctx, byteCount); err != nil {
@@ -163,7 +170,7 @@ func (l *LossChecker) checkRange(ctx context.Context, checked *objectRange, isSh
 	}
 	defer l.runningBytes.Release(byteCount)
 	// This follows the wait, in which another mount's check may have read the range.
-	if isShared && !slices.ContainsFunc(checked.objects, l.lacksSharedResult) {
+	if isShared && !slices.ContainsFunc(checked.objects, l.lacksSharedResult) && l.hasLastByte(ctx, checked.extent) {
 		return nil
 	}
 	if byteCount > maxUrgentRangeBytes {
