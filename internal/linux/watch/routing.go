@@ -47,20 +47,37 @@ func (f *filesystem) findLayer(directory Inode) (layer Inode, err error) {
 		return cached, nil
 	}
 	current, err := f.open(directory, unix.O_PATH)
-	var child, inode Inode
+	if err != nil {
+		return 0, err
+	}
+	return f.walkToLayer(current, directory)
+}
+
+// walkToLayer closes current, which is a descriptor of directory. It stops at the first ancestor whose layer is known,
+// and caches those that it passes, so the lookups in a tree cost one step for each directory.
+func (f *filesystem) walkToLayer(current int, directory Inode) (layer Inode, err error) {
+	var visited []Inode
+	var inode Inode
 	for err == nil {
 		parent := current
 		switch inode, err = ReadInode(parent, ""); {
 		case err != nil:
-		case inode == f.rootInode:
+		case inode == f.rootInode || f.layers[inode] != 0:
 			fd.Close(parent)
+			layer = f.layers[inode]
+			if inode == f.rootInode && len(visited) >= 2 {
+				visited = visited[:len(visited)-1] // A child of the root is in no layer.
+				layer = visited[len(visited)-1]
+			}
+			for _, passed := range visited {
+				f.addDirectory(passed, layer)
+			}
 			f.addDirectory(directory, layer)
 			return layer, nil
-		case inode == child:
+		case len(visited) > 0 && inode == visited[len(visited)-1]:
 			err = unix.ESTALE // A deleted directory can be its own parent.
 		default:
-			layer = child
-			child = inode
+			visited = append(visited, inode)
 			current, err = unix.Openat(parent, "..", unix.O_PATH|unix.O_CLOEXEC, 0)
 		}
 		fd.Close(parent)
