@@ -268,7 +268,7 @@ func (c *Capture) copyFiles(ctx context.Context, files []changedFile) error {
 	for _, file := range files {
 		if c.spool.findCopy(file.node.signature) == nil {
 			missing = append(missing, file)
-			missingBytes += file.node.size
+			missingBytes += c.tracker.getAllocatedBytes(file)
 		}
 	}
 	if missingBytes > maxMemoryBytes {

@@ -11,6 +11,9 @@ import (
 	"github.com/nuvola-labs/tine/internal/snapshot"
 )
 
+// minSparseBytes is the size from which a search for holes costs little beside a file's copy.
+const minSparseBytes = 256 << 10
+
 // sparseContent is what the spool copies.
 type sparseContent interface {
 	snapshot.SparseContent
@@ -68,6 +71,24 @@ func (t *Tracker) openUnchecked(file changedFile) (*fileContent, error) {
 		fd.Close(descriptor)
 	}
 	return nil, fmt.Errorf("%q: %w", file.path, snapshot.ErrChanged)
+}
+
+// getAllocatedBytes returns the size of file without its holes. A file below minSparseBytes counts whole, and so does
+// one that cannot be examined.
+func (t *Tracker) getAllocatedBytes(file changedFile) int64 {
+	if file.node.size < minSparseBytes {
+		return file.node.size
+	}
+	content, err := t.openUnchecked(file)
+	if err != nil {
+		return file.node.size
+	}
+	defer fd.Close(content.descriptor)
+	var stat unix.Stat_t
+	if unix.Fstat(content.descriptor, &stat) != nil {
+		return file.node.size
+	}
+	return min(stat.Blocks*512, file.node.size)
 }
 
 func (t *Tracker) checkSignature(descriptor int, file changedFile) error {

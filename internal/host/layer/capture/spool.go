@@ -20,11 +20,13 @@ const (
 	maxMemoryBytes  = 8 << 20
 	spoolAlignment  = 4096
 	copyBufferBytes = 1 << 20
+	// maxSpoolFileBytes is the apparent size beyond which a spool file takes no further copy. ext4 allows 16 TiB.
+	maxSpoolFileBytes = 2 << 40
 )
 
 var copyBuffers = sync.Pool{New: func() any { return new([copyBufferBytes]byte) }}
 
-// spool holds one copy of each file: small ones in memory, the others in ranges of one unlinked sparse file.
+// spool holds one copy of each file: small ones in memory, the others in ranges of unlinked sparse files.
 // While the disk is full, those are in memory too, as far as budget allows, and compressed if they exceed it or
 // have holes.
 type spool struct {
@@ -34,8 +36,9 @@ type spool struct {
 	mutex       sync.Mutex
 	copies      map[watch.Inode]*spooledCopy
 	memoryBytes int64
-	file        *os.File
-	fileBytes   int64
+	// Only the last of files takes new ranges, and fileBytes is its size.
+	files     []*os.File
+	fileBytes int64
 }
 
 type spooledCopy struct {
@@ -100,7 +103,7 @@ func copyToMemory(source sparseContent, size int64) (func() (snapshot.Content, e
 func (s *spool) copyContent(
 	ctx context.Context, source sparseContent, size int64,
 ) (func() (snapshot.Content, error), error) {
-	target, err := s.allocateRange(size)
+	file, target, err := s.allocateRange(size)
 	if err != nil {
 		return nil, fmt.Errorf("allocate a spool of %d bytes in %s: %w", size, s.directory, err)
 	}
@@ -117,45 +120,47 @@ func (s *spool) copyContent(
 		}
 		offset = min(end, start+copyBufferBytes)
 		section := io.NewSectionReader(source, start, offset-start)
-		if _, err := io.CopyBuffer(io.NewOffsetWriter(s.file, target.start+start), section, buffer[:]); err != nil {
+		if _, err := io.CopyBuffer(io.NewOffsetWriter(file, target.start+start), section, buffer[:]); err != nil {
 			return nil, fmt.Errorf("write the spool in %s: %w", s.directory, err)
 		}
 	}
 	return func() (snapshot.Content, error) { return target, nil }, nil
 }
 
-// allocateRange returns an empty range of the spool file, or nil if the copy fits within maxMemoryBytes.
-func (s *spool) allocateRange(size int64) (*fileContent, error) {
+// allocateRange returns a spool file and an empty range of it, or nil if the copy fits within maxMemoryBytes.
+func (s *spool) allocateRange(size int64) (*os.File, *fileContent, error) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	if s.memoryBytes+size <= maxMemoryBytes {
 		s.memoryBytes += size
-		return nil, nil
+		return nil, nil, nil
 	}
-	if s.file == nil {
-		var err error
-		s.file, err = os.OpenFile(s.directory, os.O_RDWR|unix.O_TMPFILE, 0o600)
+	if len(s.files) == 0 || s.fileBytes+size > maxSpoolFileBytes {
+		added, err := os.OpenFile(s.directory, os.O_RDWR|unix.O_TMPFILE, 0o600)
 		if err != nil {
-			return nil, err
+			return nil, nil, err
 		}
+		s.files = append(s.files, added)
+		s.fileBytes = 0
 	}
+	file := s.files[len(s.files)-1]
 	allocated := &fileContent{
-		descriptor: int(s.file.Fd()),
+		descriptor: int(file.Fd()),
 		start:      s.fileBytes,
 		size:       size,
 		close:      func() error { return nil },
 	}
 	s.fileBytes += (size + spoolAlignment - 1) / spoolAlignment * spoolAlignment
-	return allocated, s.file.Truncate(s.fileBytes)
+	return file, allocated, file.Truncate(s.fileBytes)
 }
 
 func (s *spool) close() {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	if s.file != nil {
-		_ = s.file.Close() // The data is no longer needed.
+	for _, file := range s.files {
+		_ = file.Close() // The data is no longer needed.
 	}
-	s.file = nil
+	s.files = nil
 	for _, removed := range s.copies {
 		if removed != nil {
 			s.budget.Release(removed.budgetBytes)

@@ -120,3 +120,18 @@ func TestHolesTakeNoMemoryOnFullDisk(t *testing.T) {
 	defer captured.Close()
 	require.True(t, tracker.config.SpoolMemory.TryAcquire(fileBytes/2), "the copy holds memory for the file's holes")
 }
+
+func TestHolesReserveNoDiskSpace(t *testing.T) {
+	t.Parallel()
+	const dataBytes = maxMemoryBytes + 1<<20
+	tracker, upper := newUnpausedTracker(t, &gate.Gate{})
+	var reservedBytes int64
+	tracker.config.ReserveSpace = func(byteCount int64) { reservedBytes += byteCount }
+	require.NoError(t, os.WriteFile(upper+"/image", getRandomBytes(dataBytes), 0o644))
+	require.NoError(t, os.Truncate(upper+"/image", 1<<40))
+	captured, err := tracker.Capture(t.Context(), Options{CopyAll: true})
+	require.NoError(t, err)
+	captured.Close()
+	require.GreaterOrEqual(t, reservedBytes, int64(dataBytes))
+	require.Less(t, reservedBytes, int64(2*dataBytes))
+}
