@@ -46,7 +46,7 @@ func (l *Layer) estimateInodeCount() int64 {
 		return l.volume.GetSpace().InodeCount
 	}
 	grownCount := l.manager.usageLimiter.getGrowth().inodes
-	return l.measure(0, time.Time{}, func(last *usage, counts watch.Counts) bool {
+	return l.measure(&l.usage.reported, 0, time.Time{}, func(last *measurement, counts watch.Counts) bool {
 		isUnchanged := l.subscription != nil && counts == last.counts
 		return !last.measuredAt.IsZero() && (isUnchanged || grownCount-last.growth.inodes < minCountedInodeCount)
 	}).inodes

@@ -40,6 +40,13 @@ type usage struct {
 	overrun     atomic.Pointer[error]
 	isRestoring atomic.Bool
 
+	// The limits follow the embedded measurement. reported serves all other callers, and omits unlinked files.
+	measurement
+	reported measurement
+}
+
+// measurement is the result of the last walk of a layer.
+type measurement struct {
 	// mutex is held during a walk, and guards the fields below. counts and growth are those at its start.
 	mutex    sync.Mutex
 	measured amount
@@ -66,10 +73,11 @@ func (l *Layer) getLimit() amount {
 	return amount{limit.bytes + l.usage.extraBytes.Load(), limit.inodes + l.usage.extraInodes.Load()}
 }
 
-// measure walks the layer unless isCurrent accepts the last result. If device is the overlay's number, it also counts
+// measure walks the layer and updates u, unless isCurrent accepts u. If device is the overlay's number, it also counts
 // the files that jobs had unlinked and still used at some time after since.
-func (l *Layer) measure(device uint64, since time.Time, isCurrent func(last *usage, counts watch.Counts) bool) amount {
-	u := &l.usage
+func (l *Layer) measure(
+	u *measurement, device uint64, since time.Time, isCurrent func(last *measurement, counts watch.Counts) bool,
+) amount {
 	u.mutex.Lock()
 	defer u.mutex.Unlock()
 	counts := l.subscription.GetCounts(true)
@@ -122,7 +130,7 @@ func (l *Layer) getUsage() amount {
 		space := l.volume.GetSpace()
 		return amount{max(space.UsedBytes, 0), space.InodeCount}
 	}
-	return l.measure(0, time.Time{}, func(last *usage, counts watch.Counts) bool {
+	return l.measure(&l.usage.reported, 0, time.Time{}, func(last *measurement, counts watch.Counts) bool {
 		return counts == last.counts && time.Since(last.measuredAt) < time.Second // A mapping causes no event.
 	})
 }
@@ -144,7 +152,7 @@ func (l *Layer) GetFreeSpace() (byteCount, inodeCount int64, err error) {
 
 // isOverLimit measures the layer again only if a job may have freed space.
 func (l *Layer) isOverLimit(device uint64) bool {
-	return l.measure(device, time.Now(), func(last *usage, counts watch.Counts) bool {
+	return l.measure(&l.usage.measurement, device, time.Now(), func(last *measurement, counts watch.Counts) bool {
 		return counts.Removals == last.counts.Removals && !last.measuredAt.IsZero()
 	}).exceeds(l.getLimit())
 }

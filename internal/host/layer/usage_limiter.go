@@ -143,7 +143,8 @@ func (w *usageLimiter) measure(l *Layer) (measured amount) {
 	var device uint64
 	l.useOverlay(func(mount *overlay.Mount) { device = uint64(mount.GetSuperblock()) })
 	_ = l.useVolume(func() error { // A closed layer has no usage.
-		measured = l.measure(device, w.startedAt, func(*usage, watch.Counts) bool { return false })
+		measured = l.measure(&l.usage.measurement, device, w.startedAt,
+			func(*measurement, watch.Counts) bool { return false })
 		return nil
 	})
 	return measured

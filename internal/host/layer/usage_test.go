@@ -206,3 +206,17 @@ func TestOverrunIsSuspendedDuringARestore(t *testing.T) {
 	f.waitForOverrun(false)
 	f.writeFile("accepted", "data")
 }
+
+func TestUsedBytesHideNoUnlinkedFileFromTheLimiter(t *testing.T) {
+	const fileBytes = 4 << 20
+	f := startMemoryFixture(t, nil)
+	file := f.openFile("unlinked", os.O_WRONLY|os.O_CREATE)
+	require.NoError(t, errors.Join(os.Remove(file.Name()), fd.Fallocate(int(file.Fd()), 0, 0, fileBytes)))
+	limiter := usageLimiter{manager: f.manager, startedAt: time.Now()}
+	require.GreaterOrEqual(t, limiter.measure(f.layer).bytes, int64(fileBytes))
+
+	f.writeFile("other", "data") // The next call must walk the layer again.
+	_, err := f.layer.UsedBytes()
+	require.NoError(t, err)
+	require.GreaterOrEqual(t, f.layer.getMeasured().bytes, int64(fileBytes))
+}
