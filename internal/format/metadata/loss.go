@@ -39,9 +39,24 @@ var warningFormats = map[Loss]string{
 }
 
 // systemPrefixes start the names of attributes that the kernel or the daemon sets by itself.
-var systemPrefixes = []string{
-	"trusted.overlay.", "trusted.tine.", "security.selinux", "security.SMACK64", "security.ima", "security.evm",
-}
+var systemPrefixes = []string{"trusted.tine.", "security.selinux", "security.SMACK64", "security.ima", "security.evm"}
+
+// In an upper directory, overlayfs keeps its own attributes under overlayPrefix, and those that a process has set with
+// that prefix under escapedOverlayPrefix.
+const (
+	overlayPrefix        = "trusted.overlay."
+	escapedOverlayPrefix = overlayPrefix + "overlay."
+)
+
+// Origin is the kind of tree that has an entry.
+type Origin uint8
+
+const (
+	// PlainDirectory is a user's directory.
+	PlainDirectory Origin = iota
+	// UpperDirectory is the upper directory of a layer.
+	UpperDirectory
+)
 
 // CheckOwner returns Owner unless status has that uid and gid.
 func CheckOwner(status *unix.Stat_t, uid, gid uint32) Loss {
@@ -64,27 +79,28 @@ func CheckType(status *unix.Stat_t) Loss {
 const maxListLength = 512
 
 // CheckAttributes returns ExtendedAttributes if an open file or directory has one that a user has set.
-func CheckAttributes(descriptor int) Loss {
+func CheckAttributes(descriptor int, origin Origin) Loss {
 	var names [maxListLength]byte
 	length, err := unix.Flistxattr(descriptor, names[:])
-	return classifyNames(names[:max(length, 0)], err)
+	return classifyNames(names[:max(length, 0)], origin, err)
 }
 
 // CheckAttributesAt is CheckAttributes for a path. It does not follow a final symlink.
-func CheckAttributesAt(path string) Loss {
+func CheckAttributesAt(path string, origin Origin) Loss {
 	var names [maxListLength]byte
 	length, err := unix.Llistxattr(path, names[:])
-	return classifyNames(names[:max(length, 0)], err)
+	return classifyNames(names[:max(length, 0)], origin, err)
 }
 
 // classifyNames takes the result of listxattr. An error other than ERANGE, such as ENOTSUP, counts as an empty list.
-func classifyNames(names []byte, err error) Loss {
+func classifyNames(names []byte, origin Origin, err error) Loss {
 	if errors.Is(err, unix.ERANGE) {
 		return ExtendedAttributes
 	}
 	for len(names) > 0 {
 		isPrefix := func(prefix string) bool { return bytes.HasPrefix(names, []byte(prefix)) }
-		if !slices.ContainsFunc(systemPrefixes, isPrefix) {
+		isOverlayOwned := origin == UpperDirectory && isPrefix(overlayPrefix) && !isPrefix(escapedOverlayPrefix)
+		if !isOverlayOwned && !slices.ContainsFunc(systemPrefixes, isPrefix) {
 			return ExtendedAttributes
 		}
 		_, names, _ = bytes.Cut(names, []byte{0})

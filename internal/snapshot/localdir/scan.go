@@ -135,14 +135,14 @@ func (s *Scan) listDirectory(directory *os.File, path string) ([]snapshot.Change
 	descriptor := int(directory.Fd())
 	var changes []snapshot.Change
 	var subdirectories []*listing
-	s.Losses.AddLoss(path, metadata.CheckAttributes(descriptor))
+	s.Losses.AddLoss(path, metadata.CheckAttributes(descriptor, metadata.PlainDirectory))
 	err := s.visitEntries(directory, path, func(name, childPath string, status *unix.Stat_t) error {
 		change, err := newEntryChange(s.identity, descriptor, name, status)
 		if err != nil {
 			return err
 		}
 		s.Losses.AddLoss(childPath, metadata.CheckOwner(status, s.owner.UID, s.owner.GID))
-		if change.Type == tree.File {
+		if change.Type != tree.Directory {
 			s.checkFileAttributes(directory, childPath, &change)
 		}
 		if change.Type == tree.Directory {
@@ -160,17 +160,18 @@ func (s *Scan) listDirectory(directory *os.File, path string) ([]snapshot.Change
 	return changes, nil
 }
 
-// checkFileAttributes uses the descriptor that the build opens anyway, unless the file is empty and it opens none.
+// checkFileAttributes uses the descriptor that the build opens anyway, but it opens no symlink or empty file.
 func (s *Scan) checkFileAttributes(directory *os.File, path string, change *snapshot.Change) {
-	if change.Size == 0 {
-		s.Losses.AddLoss(path, metadata.CheckAttributesAt(GetDescriptorPath(directory)+"/"+change.Name))
+	if change.Type == tree.Symlink || change.Size == 0 {
+		s.Losses.AddLoss(path,
+			metadata.CheckAttributesAt(GetDescriptorPath(directory)+"/"+change.Name, metadata.PlainDirectory))
 		return
 	}
 	open := change.Open
 	change.Open = func() (snapshot.Content, error) {
 		content, err := open()
 		if err == nil {
-			s.Losses.AddLoss(path, metadata.CheckAttributes(content.(*fileContent).descriptor))
+			s.Losses.AddLoss(path, metadata.CheckAttributes(content.(*fileContent).descriptor, metadata.PlainDirectory))
 		}
 		return content, explainReadError(err)
 	}

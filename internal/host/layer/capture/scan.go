@@ -102,6 +102,7 @@ func (s *scanner) examineEntry(at position, previous *node) (*node, error) {
 		found.link, err = readSymlink(at.parent, at.name)
 		found.size = int64(len(found.link))
 		found.changeTime = 0
+		found.loss = metadata.CheckAttributesAt(fd.GetPath(at.parent)+"/"+at.name, metadata.UpperDirectory)
 		if exclude.IsRepositoryLock(at.name, found.link) {
 			found = attributes{name: at.name, kind: kindHidden}
 		}
@@ -277,7 +278,7 @@ func (p *Policy) readDirectoryAttributes(directory int, name string) (attributes
 	}
 	found.size = 0
 	found.changeTime = 0
-	found.loss = p.checkOwner(&stat) | metadata.CheckAttributes(directory)
+	found.loss = p.checkOwner(&stat) | metadata.CheckAttributes(directory, metadata.UpperDirectory)
 	return found, errors.Join(statErr, opaqueErr, redirectErr)
 }
 

@@ -61,7 +61,7 @@ func (s *scanner) examineFile(at position, found *attributes) error {
 		return unix.ENOENT
 	}
 	found.kind = kindFile
-	found.loss = metadata.CheckAttributes(file)
+	found.loss = metadata.CheckAttributes(file, metadata.UpperDirectory)
 	found.isUnsettled = s.noteTimestamp(found.changeTime, tick) || found.isOpen
 	return err
 }
