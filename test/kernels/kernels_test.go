@@ -89,11 +89,19 @@ var xfsTests = []string{"TestHeadroomSurvivesRestartOnXFS"}
 
 // recentKernelTests have been verified only on recent kernels.
 var recentKernelTests = []string{
+	"TestCopiesOfSparseFilesExceedTheLargestFileOfExt4",
+	"TestCopyUpKeepsAnMtimeOutsideTheRangeOfExt4",
 	"TestDirectWriteInFlightIsSaved",
 	"TestHardLinkKeepsItsCountAfterACopyUpInAFullLayer",
 	"TestHardLinkKeepsItsCountIfItIsEvictedBeforeItsRepair",
+	"TestJobFlagOutlastsTheReadOnlySwitch",
 	"TestOverrunEndsWithItsUnlinkedFiles",
 	"TestOverrunIsSuspendedDuringARestore",
+	"TestSignalDoesNotInterruptACopyUp",
+	"TestTreeDeeperThanTheDescriptorLimitBecomesReadOnly",
+	"TestTreeDeeperThanTheDescriptorLimitBecomesWritable",
+	"TestTrustedAttributeOfAnyEntryGivesAWarning",
+	"TestUsedBytesHideNoUnlinkedFileFromTheLimiter",
 }
 
 // testCase is one top-level test of the package whose import path ends in program.
