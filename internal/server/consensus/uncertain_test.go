@@ -37,6 +37,34 @@ func (c testCluster) recoverDisk(index int, disk *vfs.MemFS) (uncertain []string
 	return uncertain, value
 }
 
+// acknowledgeCommand sets "key" twice, so that a restart has an entry to replay, and returns the last leader.
+func (c testCluster) acknowledgeCommand() (leaderIndex int) {
+	c.WaitUntil("a leader has acknowledged the command", func() bool {
+		var leader *consensus.Node
+		leaderIndex, leader = c.WaitForLeader()
+		_, err := leader.Propose(c.t.Context(), []byte("key=replayed"))
+		if err == nil {
+			_, err = leader.Propose(c.t.Context(), []byte("key=acknowledged"))
+		}
+		return err == nil
+	})
+	return leaderIndex
+}
+
+// restartAlone runs only the server at index, on disk, until it has replayed its log.
+func (c testCluster) restartAlone(index int, disk *vfs.MemFS) {
+	for other := range c.ListMembers() {
+		c.Stop(other)
+	}
+	c.ReplaceDisk(index, disk)
+	c.Start(index)
+	c.WaitUntil("the server has replayed its log", func() bool {
+		value, _ := readLocal(c.GetNode(index), "key")
+		return value != ""
+	})
+	c.Stop(index)
+}
+
 func TestRecoveryDoesNotApplyTheEntriesOfAnIsolatedLeader(t *testing.T) {
 	t.Parallel()
 	cluster := startCluster(t, consensustest.Options{Size: 3})
@@ -64,13 +92,18 @@ func TestRecoveryDoesNotApplyTheEntriesOfAnIsolatedLeader(t *testing.T) {
 func TestRecoveryOfAKilledLeaderAppliesItsLastAcknowledgedCommand(t *testing.T) {
 	t.Parallel()
 	cluster := startCluster(t, consensustest.Options{Size: 3})
-	var leaderIndex int
-	cluster.WaitUntil("a leader has acknowledged the command", func() bool {
-		var leader *consensus.Node
-		leaderIndex, leader = cluster.WaitForLeader()
-		_, err := leader.Propose(t.Context(), []byte("key=acknowledged"))
-		return err == nil
-	})
+	leaderIndex := cluster.acknowledgeCommand()
+	uncertain, value := cluster.recoverDisk(leaderIndex, cluster.copyDisk(leaderIndex, 100))
+	if value != "acknowledged" || len(uncertain) > 0 {
+		t.Fatalf("the value is %q, and the uncertain commands are %q", value, uncertain)
+	}
+}
+
+func TestRestartWithoutAMajorityKeepsTheLastAcknowledgedCommandCertain(t *testing.T) {
+	t.Parallel()
+	cluster := startCluster(t, consensustest.Options{Size: 3})
+	leaderIndex := cluster.acknowledgeCommand()
+	cluster.restartAlone(leaderIndex, cluster.copyDisk(leaderIndex, 100))
 	uncertain, value := cluster.recoverDisk(leaderIndex, cluster.copyDisk(leaderIndex, 100))
 	if value != "acknowledged" || len(uncertain) > 0 {
 		t.Fatalf("the value is %q, and the uncertain commands are %q", value, uncertain)

@@ -15,8 +15,12 @@ import (
 // only leaves more entries in doubt.
 const commitHintName = "commit-hint"
 
-// SaveCommitHint records that the entry at position is committed. Only one goroutine may call it.
+// SaveCommitHint records that the entry at position is committed. It never lowers the hint, which is ahead of a
+// restarted server's replay. Only one goroutine may call it.
 func (d *Directory) SaveCommitHint(position replica.Position) {
+	if position.Index <= d.openedCommitIndex {
+		return
+	}
 	if d.commitHint == nil {
 		file, err := d.fs.OpenReadWrite(d.join(logName, commitHintName), vfs.WriteCategoryUnspecified)
 		if err != nil {

@@ -63,6 +63,8 @@ type Directory struct {
 
 	// commitHint is nil until SaveCommitHint has opened it.
 	commitHint vfs.File
+	// openedCommitIndex is the result of ReadCommitIndex at Open.
+	openedCommitIndex uint64
 
 	mutex sync.Mutex
 	state *State // nil after Close
@@ -99,6 +101,7 @@ func Open(config Config) (_ *Directory, err error) {
 	if err := d.Log.load(); err != nil {
 		return nil, err
 	}
+	d.openedCommitIndex = d.ReadCommitIndex()
 	d.state, err = d.openState(stateName)
 	if err != nil {
 		return nil, err
