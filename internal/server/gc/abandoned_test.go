@@ -1,6 +1,7 @@
 package gc_test
 
 import (
+	"fmt"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -29,5 +30,34 @@ func TestDeletedCycleWithLostPacksIsCollected(t *testing.T) {
 
 	parent.releaseAndDelete()
 	f.collect()
+	f.requireEmpty()
+}
+
+func TestDeletedCycleWithLargeFrontiersIsCollected(t *testing.T) {
+	const parentCount, childCount = 450, 100
+	f, _ := newMemoryFixture(t, servertest.Options{})
+	trunk := f.importContents("main", generateFiles(1, parentCount*childCount, 8, func(index int) string {
+		return fmt.Sprintf("parent%d/child%d/file", index%parentCount, index)
+	}))
+	first, second := trunk.fork("first"), trunk.fork("second")
+	// Each fork then enters the trunk at every child directory.
+	for seed, fork := range []*writer{first, second} {
+		fork.save(generateFiles(uint64(2+seed), parentCount, 8, func(index int) string {
+			return fmt.Sprintf("parent%d/edited", index)
+		}))
+	}
+	firstOutput := generateFiles(4, 3, 5000, func(index int) string { return fmt.Sprintf("first/%d", index) })
+	secondOutput := generateFiles(5, 3, 5000, func(index int) string { return fmt.Sprintf("second/%d", index) })
+	first.save(firstOutput)
+	second.save(secondOutput)
+	firstHead, secondHead := first.getHead(), second.getHead()
+	first.save(secondOutput, secondHead)
+	second.save(firstOutput, firstHead)
+	trunk.releaseAndDelete()
+	first.releaseAndDelete()
+	f.collect()
+	second.requireIntact()
+
+	second.releaseAndDelete()
 	f.requireEmpty()
 }

@@ -14,7 +14,8 @@ import (
 	"github.com/nuvola-labs/tine/internal/server/consensus"
 )
 
-// maxFrontierBytes keeps a narrowing within one command. A workspace with more keeps its references, which is safe.
+// maxFrontierBytes keeps a narrowing within one command. A workspace with more keeps its references, which is safe,
+// until it is abandoned.
 const maxFrontierBytes = consensus.MaxCommandBytes / 2
 
 // plan is what to do about one workspace. Making one changes nothing.
@@ -109,7 +110,9 @@ func (c *cycle) planTrace(ctx context.Context, reader *catalog.Reader, inventory
 	p.addDeadPacks(inventory, marks.own)
 	p.completion.TraceCost = marks.readNodeCount + 1
 	if marks.isNarrowing {
-		p.addFrontiers(inventory, marks.buildFrontiers())
+		if err := p.addFrontiers(reader, inventory, marks.buildFrontiers()); err != nil {
+			return err
+		}
 	}
 	if err := c.planRewrite(ctx, reader, inventory, marks, p.completion); err != nil {
 		return err
@@ -137,14 +140,22 @@ func (c *cycle) handleTraceError(ctx context.Context, reader *catalog.Reader, p 
 	return nil
 }
 
-func (p *plan) addFrontiers(inventory *catalog.Inventory, frontiers []*catalogv1.Frontier) {
+func (p *plan) addFrontiers(
+	reader *catalog.Reader, inventory *catalog.Inventory, frontiers []*catalogv1.Frontier,
+) (err error) {
 	p.completion.Frontiers = frontiers
 	isUnchanged := !inventory.NeedsNarrowing && slices.EqualFunc(frontiers, inventory.Outbound,
 		func(a, b *catalogv1.Frontier) bool { return proto.Equal(a, b) })
-	p.completion.IsNarrowed = !isUnchanged && proto.Size(p.completion) <= maxFrontierBytes
-	if !p.completion.IsNarrowed {
-		p.completion.Frontiers = nil
+	if !isUnchanged && proto.Size(p.completion) <= maxFrontierBytes {
+		p.completion.IsNarrowed = true
+		return nil
 	}
+	p.completion.Frontiers = nil
+	if !isUnchanged {
+		// The references may be part of a cycle, which only empty frontiers can break now.
+		p.completion.IsNarrowed, err = reader.IsAbandoned(p.workspace.GetId())
+	}
+	return err
 }
 
 // isCorruption reports whether err is a property of stored objects, rather than of one request for them.
