@@ -123,6 +123,7 @@ func (w *partWriter) Write(data []byte) (int, error) {
 type Producer func(ctx context.Context, manifest *Manifest, writer io.Writer) error
 
 // Create stores what produce writes as a new backup. After a write in doubt it starts again under a new name.
+// A failed try deletes its parts, unless its manifest may still appear. One process runs one Create at a time in r.
 func (r Repository) Create(ctx context.Context, produce Producer) (*Manifest, error) {
 	for count := 1; ; count++ {
 		manifest, err := r.createOnce(ctx, produce)
@@ -138,8 +139,10 @@ func (r Repository) createOnce(ctx context.Context, produce Producer) (*Manifest
 		return nil, err
 	}
 	manifest := &Manifest{FormatVersion: formatVersion, Name: name, CreatedAt: time.Now().UTC(), StoreID: r.StoreID}
+	var partKeys []string
 	writer := &partWriter{upload: func(part []byte) error {
 		key := r.getPartKey(manifest.Name, len(manifest.PartDigests))
+		partKeys = append(partKeys, key)
 		manifest.Size += int64(len(part))
 		manifest.PartDigests = append(manifest.PartDigests, hashPart(part))
 		return r.Store.Put(ctx, key, part)
@@ -149,6 +152,7 @@ func (r Repository) createOnce(ctx context.Context, produce Producer) (*Manifest
 		err = writer.upload(writer.buffer)
 	}
 	if err != nil {
+		r.deleteFailedBackup(ctx, name, partKeys, err)
 		return nil, fmt.Errorf("write backup %s: %w", manifest.Name, err)
 	}
 	if manifest.Log != nil {
@@ -158,7 +162,11 @@ func (r Repository) createOnce(ctx context.Context, produce Producer) (*Manifest
 	if err != nil {
 		return nil, err
 	}
-	return manifest, r.Store.Put(ctx, r.GetManifestKey(manifest.Name), encoded)
+	err = r.Store.Put(ctx, r.GetManifestKey(manifest.Name), encoded)
+	if err != nil {
+		r.deleteFailedBackup(ctx, name, nil, err)
+	}
+	return manifest, err
 }
 
 // generateName returns a name that sorts after every listed backup and base. By the clock alone, one from a clock that

@@ -12,7 +12,7 @@ import (
 )
 
 const (
-	// The pause after a failed base doubles, since each try may leave parts in the store until one succeeds.
+	// The pause after a failed base doubles, since each try takes the free space of a full store while it runs.
 	minBaseRetryDelay = 250 * time.Millisecond
 	maxBaseRetryDelay = time.Minute
 	basePollInterval  = 20 * time.Millisecond

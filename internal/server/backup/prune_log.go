@@ -21,6 +21,10 @@ type logNeeds struct {
 	startIndexes map[string]uint64
 }
 
+func newLogNeeds() logNeeds {
+	return logNeeds{baseNames: map[string]bool{}, startIndexes: map[string]uint64{}}
+}
+
 // PruneLog deletes all but the newest bases' manifests, and then the parts and segments that no manifest needs. It
 // spares the bases and logs that were begun after the newest base. It must not run while an incremental backup is made.
 func (r Repository) PruneLog(ctx context.Context) error {
@@ -32,7 +36,7 @@ func (r Repository) PruneLog(ctx context.Context) error {
 	if err := bases.deleteManifests(ctx, names[:max(len(names)-keptBaseCount, 0)]); err != nil {
 		return err
 	}
-	needs := logNeeds{baseNames: map[string]bool{}, startIndexes: map[string]uint64{}}
+	needs := newLogNeeds()
 	if err := errors.Join(needs.addManifests(ctx, bases), needs.addManifests(ctx, r.getBackups())); err != nil {
 		return err
 	}
@@ -40,7 +44,8 @@ func (r Repository) PruneLog(ctx context.Context) error {
 	if !needs.baseNames[newestName] {
 		return nil // Its manifest is unreadable or gone, so it is unknown which log is in use.
 	}
-	if err := bases.deleteParts(ctx, newestName, func(name string) bool { return needs.baseNames[name] }); err != nil {
+	err = bases.deleteParts(ctx, func(name string) bool { return name >= newestName || needs.baseNames[name] })
+	if err != nil {
 		return err
 	}
 	return r.deleteSegments(ctx, func(listed listedSegment) bool {
