@@ -85,7 +85,8 @@ func (s *server) createBackup(ctx context.Context, produce backup.Producer) (*ba
 	if err := s.waitForStagedPacks(ctx); err != nil {
 		return nil, err
 	}
-	beginIndex, err := s.beginBackup(ctx)
+	execute := collectedCatalog{s}.Execute
+	beginIndex, err := beginBackup(ctx, execute)
 	if err != nil {
 		return nil, err
 	}
@@ -103,7 +104,7 @@ func (s *server) createBackup(ctx context.Context, produce backup.Producer) (*ba
 	if err == nil {
 		completeName = manifest.Name
 	}
-	if err := s.endBackup(ctx, beginIndex, completeName); err != nil {
+	if err := endBackup(ctx, execute, beginIndex, completeName); err != nil {
 		s.config.Logger.Warn("the packs of the previous backup stay until the next one", "error", err)
 	}
 	if err != nil {

@@ -9,6 +9,7 @@ import (
 	"github.com/nuvola-labs/tine/internal/base/errcode"
 	"github.com/nuvola-labs/tine/internal/server/catalog"
 	"github.com/nuvola-labs/tine/internal/server/catalog/catalogv1"
+	"github.com/nuvola-labs/tine/internal/server/gc"
 )
 
 // The catalog records when each backup begins and ends, so that the collector keeps the packs of the newest one.
@@ -16,26 +17,31 @@ import (
 // endBackupTimeout applies after the backup's own context, which may have ended.
 const endBackupTimeout = 5 * time.Second
 
-func (s *server) beginBackup(ctx context.Context) (beginIndex uint64, err error) {
+func beginBackup(ctx context.Context, execute gc.Executor) (beginIndex uint64, err error) {
 	operation := &catalogv1.Command_BeginBackup{BeginBackup: &catalogv1.BeginBackup{}}
-	result, err := s.proposeCommand(ctx, 0, &catalogv1.Command{Operation: operation})
+	result, err := execute(ctx, &catalogv1.Command{Operation: operation})
 	beginIndex, _ = result.(uint64)
 	return beginIndex, err
 }
 
 // endBackup releases the packs of earlier backups if completeName is set. Otherwise the manifest may or may not
 // exist, and the packs of both this backup and the previous one stay.
-func (s *server) endBackup(ctx context.Context, beginIndex uint64, completeName string) error {
+func endBackup(ctx context.Context, execute gc.Executor, beginIndex uint64, completeName string) error {
 	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), endBackupTimeout)
 	defer cancel()
 	end := &catalogv1.EndBackup{BeginIndex: beginIndex, IsComplete: completeName != "", Name: completeName}
-	_, err := s.proposeCommand(ctx, 0, &catalogv1.Command{Operation: &catalogv1.Command_EndBackup{EndBackup: end}})
+	_, err := execute(ctx, &catalogv1.Command{Operation: &catalogv1.Command_EndBackup{EndBackup: end}})
 	return err
 }
 
 // protectNewestBackup makes the catalog account for the store's newest backup before the collector deletes.
 // keepsOrphans is set while that backup may be of a lost history, whose packs are orphans.
-func (s *server) protectNewestBackup(ctx context.Context) (keepsOrphans bool, err error) {
+// A dry run, which has a simulation, assumes that a backup would succeed.
+func (s *server) protectNewestBackup(ctx context.Context, simulation gc.Executor) (keepsOrphans bool, err error) {
+	execute := simulation
+	if simulation == nil {
+		execute = collectedCatalog{s}.Execute
+	}
 	cluster, err := readLatest(ctx, s, (*catalog.Reader).GetCluster)
 	if err != nil {
 		return false, err
@@ -47,38 +53,45 @@ func (s *server) protectNewestBackup(ctx context.Context) (keepsOrphans bool, er
 	}
 	switch {
 	case err != nil:
+	case len(unknownNames) > 0 && cluster.GetFenceIndex() != 0 && simulation != nil:
+		err = recordBackup(ctx, simulation, "simulated")
 	case len(unknownNames) > 0 && cluster.GetFenceIndex() != 0:
 		if _, err := s.createBackup(ctx, s.writeScheduledBackup); err != nil {
 			s.config.Logger.Warn("no orphan is deleted until the restored catalog has a backup", "error", err)
-			return true, s.coverAllPacks(ctx)
+			return true, s.coverAllPacks(ctx, execute)
 		}
 	case len(unknownNames) > 0 && cluster.GetBackupCoveredIndex() == 0:
-		err = s.coverAllPacks(ctx)
+		err = s.coverAllPacks(ctx, execute)
 	case cluster.GetBackupCoveredIndex() == math.MaxUint64 && len(s.backupSlot) == 0:
-		err = s.endBackup(ctx, cluster.GetBackupBeginIndex(), "") // An earlier leader has abandoned it.
+		err = endBackup(ctx, execute, cluster.GetBackupBeginIndex(), "") // An earlier leader has abandoned it.
 	default:
-		err = s.releaseDeletedBackup(ctx, cluster)
+		err = s.releaseDeletedBackup(ctx, execute, cluster)
 	}
 	return false, err
 }
 
 // coverAllPacks keeps every registered pack until the next complete backup.
-func (s *server) coverAllPacks(ctx context.Context) error {
+func (s *server) coverAllPacks(ctx context.Context, execute gc.Executor) error {
 	release, err := s.acquireBackupSlot(ctx)
 	if err != nil {
 		return err
 	}
 	defer release()
-	beginIndex, err := s.beginBackup(ctx)
+	return recordBackup(ctx, execute, "")
+}
+
+// recordBackup begins and ends a backup in the catalog, and writes none. completeName is that of endBackup.
+func recordBackup(ctx context.Context, execute gc.Executor, completeName string) error {
+	beginIndex, err := beginBackup(ctx, execute)
 	if err != nil {
 		return err
 	}
-	return s.endBackup(ctx, beginIndex, "")
+	return endBackup(ctx, execute, beginIndex, completeName)
 }
 
 // releaseDeletedBackup frees the packs of the newest backup if the store has neither that nor a later one. Deleting it
 // is the way out of a store that is too full for another backup.
-func (s *server) releaseDeletedBackup(ctx context.Context, cluster *catalogv1.Cluster) error {
+func (s *server) releaseDeletedBackup(ctx context.Context, execute gc.Executor, cluster *catalogv1.Cluster) error {
 	beginIndex := cluster.GetBackupBeginIndex()
 	isRunning := cluster.GetBackupCoveredIndex() == math.MaxUint64
 	name := cluster.GetBackupName()
@@ -104,6 +117,6 @@ func (s *server) releaseDeletedBackup(ctx context.Context, cluster *catalogv1.Cl
 		release := &catalogv1.ReleaseBackup{BeginIndex: beginIndex}
 		command.Operation = &catalogv1.Command_ReleaseBackup{ReleaseBackup: release}
 	}
-	_, err = s.proposeCommand(ctx, 0, command)
+	_, err = execute(ctx, command)
 	return err
 }

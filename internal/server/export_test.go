@@ -22,7 +22,7 @@ func (h *Health) EndRunningBackup(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	return s.endBackup(ctx, cluster.GetBackupBeginIndex(), "")
+	return endBackup(ctx, collectedCatalog{s}.Execute, cluster.GetBackupBeginIndex(), "")
 }
 
 // CreateBackup does the work of one try of Backup.

@@ -53,6 +53,9 @@ type Catalog interface {
 	ReadClock() catalog.ClockReading
 }
 
+// Executor executes command, and returns its response or rejection.
+type Executor func(ctx context.Context, command *catalogv1.Command) (any, error)
+
 // Config configures a Collector. Only ReadPack, PrepareDeletions, IsOverloaded, Logger and Registerer are optional.
 type Config struct {
 	ClusterID string
@@ -66,8 +69,9 @@ type Config struct {
 	StorePacks func(ctx context.Context, id pack.BundleID, packs []bundle.Pack) error
 	// IsWritingBundle reports whether this server may still record a number of the bundle id that is open now.
 	IsWritingBundle func(id pack.BundleID) bool
-	// PrepareDeletions runs before each cycle's first deletion. An error ends the cycle.
-	PrepareDeletions func(ctx context.Context) (keepsOrphans bool, err error)
+	// PrepareDeletions runs before each cycle's first deletion. An error ends the cycle. simulation is nil except in a
+	// dry run, which must send its commands there and write nothing.
+	PrepareDeletions func(ctx context.Context, simulation Executor) (keepsOrphans bool, err error)
 	// IsOverloaded reports whether clients' commands wait for this server. It must not block.
 	IsOverloaded func() bool
 	// Rate is the highest number of store reads, deleted objects and deleted catalog rows per second.

@@ -81,8 +81,14 @@ func (c *cycle) collectAll(ctx context.Context) (err error) {
 	if err := c.config.Store.Verify(ctx); err != nil {
 		return err
 	}
-	if c.config.PrepareDeletions != nil && !c.isDryRun {
-		c.keepsOrphans, err = c.config.PrepareDeletions(ctx)
+	if c.config.PrepareDeletions != nil {
+		var simulation Executor
+		if c.isDryRun {
+			simulation = func(ctx context.Context, command *catalogv1.Command) (any, error) {
+				return c.target.executeCommand(ctx, command, 0)
+			}
+		}
+		c.keepsOrphans, err = c.config.PrepareDeletions(ctx, simulation)
 		if err != nil {
 			return err
 		}

@@ -171,3 +171,40 @@ func TestFullStoreIsFreedOnceTheNewestBackupIsDeleted(t *testing.T) {
 	require.NoError(t, objects.Delete(t.Context(), []string{manifestKey}))
 	f.requireEmpty()
 }
+
+func (f *fixture) requireDryRunMatchesCollection() {
+	backupPrefix := f.cluster.ClusterID + "/backups/manifests/"
+	manifests, _ := f.listObjects(backupPrefix)
+	predicted, err := f.host.Collect(f.t.Context(), &controlv1.CollectRequest{DryRun: true})
+	require.NoError(f.t, err)
+	laterManifests, _ := f.listObjects(backupPrefix)
+	require.Equal(f.t, manifests, laterManifests, "the dry run wrote a backup")
+	_, err = f.host.SetCollection(f.t.Context(), &controlv1.SetCollectionRequest{})
+	require.NoError(f.t, err)
+	actual := f.collect()
+	require.NotZero(f.t, actual.GetDeletedPackCount())
+	require.Equal(f.t, actual.GetDeletedPackCount(), predicted.GetDeletedPackCount())
+	require.Equal(f.t, actual.GetDeferredPackCount(), predicted.GetDeferredPackCount())
+}
+
+func TestDryRunAfterARestoreReportsWhatIsDeleted(t *testing.T) {
+	f, _ := newMemoryFixture(t, servertest.Options{})
+	trunk := f.importContents("main", generateContents(1, 20, 500))
+	trunk.release()
+	f.backUpCatalog()
+	f.restoreCatalog()
+	f.cluster.Restart(0)
+	f.waitForAudit()
+	f.deleteWorkspace("main")
+	f.requireDryRunMatchesCollection()
+}
+
+func TestDryRunReportsThePacksOfADeletedBackup(t *testing.T) {
+	f, objects := newMemoryFixture(t, servertest.Options{})
+	trunk := f.importContents("main", generateContents(1, 20, 500))
+	f.backUpCatalog()
+	trunk.releaseAndDelete()
+	manifests, _ := f.listObjects(f.cluster.ClusterID + "/backups/manifests/")
+	require.NoError(t, objects.Delete(t.Context(), manifests))
+	f.requireDryRunMatchesCollection()
+}
