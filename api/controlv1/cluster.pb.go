@@ -86,9 +86,11 @@ type CollectRequest struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	DryRun bool                   `protobuf:"varint,1,opt,name=dry_run,json=dryRun,proto3" json:"dry_run,omitempty"`
 	// Lists the whole store for unregistered packs, instead of the next 10,000 keys.
-	FullScan      bool `protobuf:"varint,2,opt,name=full_scan,json=fullScan,proto3" json:"full_scan,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	FullScan bool `protobuf:"varint,2,opt,name=full_scan,json=fullScan,proto3" json:"full_scan,omitempty"`
+	// The call fails once the leader's store has not replied for this long. With 0 it waits for the cycle's own error.
+	StoreTimeoutNanoseconds int64 `protobuf:"varint,3,opt,name=store_timeout_nanoseconds,json=storeTimeoutNanoseconds,proto3" json:"store_timeout_nanoseconds,omitempty"`
+	unknownFields           protoimpl.UnknownFields
+	sizeCache               protoimpl.SizeCache
 }
 
 func (x *CollectRequest) Reset() {
@@ -133,6 +135,13 @@ func (x *CollectRequest) GetFullScan() bool {
 		return x.FullScan
 	}
 	return false
+}
+
+func (x *CollectRequest) GetStoreTimeoutNanoseconds() int64 {
+	if x != nil {
+		return x.StoreTimeoutNanoseconds
+	}
+	return 0
 }
 
 type CollectResponse struct {
@@ -1906,10 +1915,11 @@ var File_tine_control_v1_cluster_proto protoreflect.FileDescriptor
 
 const file_tine_control_v1_cluster_proto_rawDesc = "" +
 	"\n" +
-	"\x1dtine/control/v1/cluster.proto\x12\x0ftine.control.v1\x1a\x1egoogle/protobuf/duration.proto\x1a\x1fgoogle/protobuf/timestamp.proto\x1a\x1dtine/control/v1/staging.proto\x1a\x1btine/control/v1/types.proto\"F\n" +
+	"\x1dtine/control/v1/cluster.proto\x12\x0ftine.control.v1\x1a\x1egoogle/protobuf/duration.proto\x1a\x1fgoogle/protobuf/timestamp.proto\x1a\x1dtine/control/v1/staging.proto\x1a\x1btine/control/v1/types.proto\"\x82\x01\n" +
 	"\x0eCollectRequest\x12\x17\n" +
 	"\adry_run\x18\x01 \x01(\bR\x06dryRun\x12\x1b\n" +
-	"\tfull_scan\x18\x02 \x01(\bR\bfullScan\"\xaf\x04\n" +
+	"\tfull_scan\x18\x02 \x01(\bR\bfullScan\x12:\n" +
+	"\x19store_timeout_nanoseconds\x18\x03 \x01(\x03R\x17storeTimeoutNanoseconds\"\xaf\x04\n" +
 	"\x0fCollectResponse\x12,\n" +
 	"\x12deleted_pack_count\x18\x01 \x01(\x04R\x10deletedPackCount\x12#\n" +
 	"\rdeleted_bytes\x18\x02 \x01(\x04R\fdeletedBytes\x12*\n" +

@@ -81,7 +81,8 @@ func (l *limiter) isSaturated() bool {
 
 // admission gives each class of calls its own capacity, so that no class can starve another.
 type admission struct {
-	renewals, reconciliations, commands, reads, listings, confirmations, waits, events, operations *limiter
+	renewals, reconciliations, commands, reads, listings, confirmations, waits, events *limiter
+	operations, collections, backups                                                   *limiter
 }
 
 func newAdmission(maxConcurrentCommands int) *admission {
@@ -95,6 +96,9 @@ func newAdmission(maxConcurrentCommands int) *admission {
 		// These wait for one of the few slots of listings.scanSlots.
 		listings:   newLimiter(maxConcurrentListings, 2*maxConcurrentListings),
 		operations: newLimiter(16, queueFactor*16),
+		// These run one at a time and wait for the store, and must not delay an operator's other calls.
+		collections: newLimiter(256, queueFactor*256),
+		backups:     newLimiter(16, queueFactor*16),
 		// These wait for the store, and must not delay the reads of the catalog.
 		confirmations: newLimiter(256, queueFactor*256),
 		waits:         newLimiter(256, queueFactor*256),
@@ -119,8 +123,12 @@ func (a *admission) getLimiter(method string) *limiter {
 		return a.listings
 	case "ConfirmPack", "FindProbe", "ConfirmCheckpoint", "ClaimStore":
 		return a.confirmations
-	case "Collect", "SetCollection", "GetClusterStatus", "RemoveHost", "AddServer", "RemoveServer", "Backup",
-		"RevokeToken", "SetRetention", "ListRetention":
+	case "Collect":
+		return a.collections
+	case "Backup":
+		return a.backups
+	case "SetCollection", "GetClusterStatus", "RemoveHost", "AddServer", "RemoveServer", "RevokeToken", "SetRetention",
+		"ListRetention":
 		return a.operations
 	default:
 		return a.commands

@@ -47,3 +47,17 @@ func TestRenewalsHaveReservedCapacity(t *testing.T) {
 		require.NoError(t, a.getLimiter("Renew").acquireSlot(t.Context()))
 	})
 }
+
+func TestCallsThatWaitForTheStoreDoNotBlockTheStatus(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		a := newAdmission(1)
+		for _, method := range []string{"Collect", "Backup"} {
+			for a.getLimiter(method).acquireSlot(t.Context()) == nil {
+				continue
+			}
+		}
+		for _, method := range []string{"GetClusterStatus", "SetCollection", "RemoveServer"} {
+			require.NoError(t, a.getLimiter(method).acquireSlot(t.Context()), method)
+		}
+	})
+}

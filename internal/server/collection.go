@@ -3,19 +3,25 @@ package server
 import (
 	"context"
 	"errors"
+	"sync"
 	"time"
 
 	"connectrpc.com/connect"
 
 	"github.com/nuvola-labs/tine/api/controlv1"
+	"github.com/nuvola-labs/tine/internal/base/errcode"
 	"github.com/nuvola-labs/tine/internal/base/tick"
 	"github.com/nuvola-labs/tine/internal/server/catalog"
 	"github.com/nuvola-labs/tine/internal/server/catalog/catalogv1"
 	"github.com/nuvola-labs/tine/internal/server/consensus"
 )
 
-// The pause between two scheduled cycles is at least the collection interval divided by minPauseDivisor.
-const minPauseDivisor = 10
+const (
+	// The pause between two scheduled cycles is at least the collection interval divided by minPauseDivisor.
+	minPauseDivisor = 10
+	// storeProbeInterval is the pause between two reads of the store's marker while a Collect call runs or waits.
+	storeProbeInterval = time.Second
+)
 
 // collectedCatalog implements gc.Catalog.
 type collectedCatalog struct{ server *server }
@@ -41,8 +47,36 @@ func (s *server) Collect(
 	if err := s.checkCaller(ctx); err != nil {
 		return nil, err
 	}
+	ctx, cancel := context.WithCancelCause(ctx)
+	var monitor sync.WaitGroup
+	defer monitor.Wait()
+	defer cancel(nil)
+	if timeout := time.Duration(request.Msg.GetStoreTimeoutNanoseconds()); timeout > 0 {
+		monitor.Go(func() { cancel(s.waitForStoreOutage(ctx, timeout)) })
+	}
 	response, err := s.collector.Collect(ctx, request.Msg)
+	if cause := context.Cause(ctx); err != nil && errors.Is(cause, errStoreFailure) {
+		err = cause
+	}
 	return connect.NewResponse(response), err
+}
+
+// waitForStoreOutage returns errStoreFailure once no read of the store's marker has succeeded for timeout, or nil once
+// ctx has ended.
+func (s *server) waitForStoreOutage(ctx context.Context, timeout time.Duration) error {
+	for tick.Sleep(ctx, storeProbeInterval) {
+		probeCtx, cancel := context.WithTimeout(ctx, timeout)
+		err := s.store.Verify(probeCtx)
+		for err != nil && tick.Sleep(probeCtx, storeProbeInterval) {
+			err = s.store.Verify(probeCtx)
+		}
+		cancel()
+		if err != nil && ctx.Err() == nil {
+			return errcode.Unavailable.Errorf("the collection has stopped, because %w for %s: %s",
+				errStoreFailure, timeout, err.Error())
+		}
+	}
+	return nil
 }
 
 func (s *server) runCollection(ctx context.Context) {

@@ -22,6 +22,7 @@ func (s *Service) CollectGarbage(
 		return nil, err
 	}
 	// The service reports no progress of its own, so the call counts as progressing while lease renewals succeed.
+	// The leader ends it if the store stalls.
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	go func() {
@@ -33,8 +34,9 @@ func (s *Service) CollectGarbage(
 		}
 	}()
 	response, err := s.Catalog.Control.Collect(ctx, &controlv1.CollectRequest{
-		DryRun:   request.Msg.GetDryRun(),
-		FullScan: request.Msg.GetFullScan(),
+		DryRun:                  request.Msg.GetDryRun(),
+		FullScan:                request.Msg.GetFullScan(),
+		StoreTimeoutNanoseconds: int64(c.IdleTimeout),
 	})
 	return connect.NewResponse(&tinev1.CollectGarbageResponse{
 		DeletedPackCount: response.GetDeletedPackCount(), DeletedBytes: response.GetDeletedBytes(),
