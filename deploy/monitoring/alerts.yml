@@ -72,12 +72,16 @@ groups:
           summary: "A checkpoint has waited on the servers for {{ $value | humanizeDuration }}."
           runbook_url: https://github.com/nuvola-labs/tine/blob/main/docs/operations.md#checkpoints-are-not-in-the-store
       - alert: TineStagingNearlyFull
+        # A full file stops growing just below its capacity, so the prediction alone would end the alert.
         expr: >-
-          predict_linear(tine_staging_pack_bytes[2m], 600) + 4096 * predict_linear(tine_staging_packs[2m], 600)
-          > tine_staging_capacity_bytes and tine_staging_oldest_pack_seconds > 30
+          (predict_linear(tine_staging_pack_bytes[2m], 600) + 4096 * predict_linear(tine_staging_packs[2m], 600)
+          > tine_staging_capacity_bytes
+          or tine_staging_used_bytes > 0.95 * tine_staging_capacity_bytes
+          or increase(tine_staging_rejected_packs_total[10m]) > 0)
+          and tine_staging_oldest_pack_seconds > 30
         labels: { severity: critical }
         annotations:
-          summary: "The staging file of {{ $labels.instance }} will be full within 10 minutes."
+          summary: "The staging file of {{ $labels.instance }} is full, or will be within 10 minutes."
           runbook_url: https://github.com/nuvola-labs/tine/blob/main/docs/operations.md#checkpoints-are-not-in-the-store
       - alert: TineCertificateExpiring
         expr: tine_certificate_expiry_timestamp_seconds - time() < 30 * 86400

@@ -100,6 +100,18 @@ tests:
       - { eval_time: 5m, expr: 'ALERTS{alertname="TineStagingNearlyFull"}', exp_samples: [] }
       - { eval_time: 12m, expr: 'count(ALERTS{alertname="TineStagingNearlyFull"})', exp_samples: [{ value: 1 }] }
 
+  - name: a staging file alerts while it is full or rejects packs, until the store takes them
+    interval: 1m
+    input_series:
+      - { series: 'tine_staging_oldest_pack_seconds{instance="full"}', values: "60+60x20 0x10" }
+      - { series: 'tine_staging_used_bytes{instance="full"}', values: "19500000x30" }
+      - { series: 'tine_staging_capacity_bytes{instance="full"}', values: "20000000x30" }
+      - { series: 'tine_staging_oldest_pack_seconds{instance="rejecting"}', values: "60+60x20 0x10" }
+      - { series: 'tine_staging_rejected_packs_total{instance="rejecting"}', values: "0+1x20 20x10" }
+    promql_expr_test:
+      - { eval_time: 18m, expr: 'count(ALERTS{alertname="TineStagingNearlyFull"})', exp_samples: [{ value: 2 }] }
+      - { eval_time: 23m, expr: 'ALERTS{alertname="TineStagingNearlyFull"}', exp_samples: [] }
+
   - name: each fault of a gateway alerts, and a caller's own errors do not
     interval: 1m
     input_series:

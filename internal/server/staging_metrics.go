@@ -31,6 +31,8 @@ func (c stagingCollector) Collect(samples chan<- prometheus.Metric) {
 		"Staged packs that this server could not fetch.")
 	emit("tine_staging_flushed_packs_total", prometheus.CounterValue, float64(c.staging.GetFlushedCount()),
 		"Staged packs that this server, as the leader, had written to the store.")
+	emit("tine_staging_rejected_packs_total", prometheus.CounterValue, float64(c.staging.GetRejectedCount()),
+		"Packs that this server rejected for lack of space in its staging file.")
 	emit("tine_staging_bundles_total", prometheus.CounterValue, float64(c.staging.GetBundleCount()),
 		"Objects of bundles that this server wrote to the store.")
 }

@@ -98,7 +98,10 @@ type Manager struct {
 	completeIndex atomic.Uint64
 	missingCount  atomic.Uint64
 	flushedCount  atomic.Uint64
-	bundleCount   atomic.Uint64
+	rejectedCount atomic.Uint64
+	// rejectedAt is when this server last rejected a pack for lack of space, or nil.
+	rejectedAt  atomic.Pointer[time.Time]
+	bundleCount atomic.Uint64
 	// ownWriteCount grows when this server, and not another on its behalf, has written packs to the store.
 	ownWriteCount atomic.Uint64
 	bundleWrites  writeCounts

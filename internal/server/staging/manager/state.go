@@ -28,6 +28,8 @@ type catalogState struct {
 	firstIndex uint64
 	// advancedAt is when a view last lacked the oldest staged pack of the one before, or zero.
 	advancedAt time.Time
+	// rejectedAt is Manager.rejectedAt.
+	rejectedAt *time.Time
 	// growthRate is a moving average of the change in getUsedBytes, per second.
 	growthRate float64
 }
@@ -51,7 +53,7 @@ func getAdmissionLimit(capacityBytes uint64) uint64 { return capacityBytes / 8 *
 
 func (m *Manager) readState() (*catalogState, error) {
 	previous := m.state.Load()
-	state := &catalogState{readAt: time.Now()}
+	state := &catalogState{readAt: time.Now(), rejectedAt: m.rejectedAt.Load()}
 	err := m.readCatalog(func(reader *catalog.Reader, viewIndex uint64) error {
 		// The last query of a Reader also returns the errors of the earlier ones.
 		state.cluster, _ = reader.GetCluster()
@@ -125,6 +127,8 @@ func (m *Manager) CheckAdmission(id pack.ID, size int) error {
 		return errcode.Unavailable.Errorf("the server has staging_size 0, or is being removed")
 	}
 	if err := m.checkSpace(state, size); err != nil && !m.isPublished(id, size) {
+		m.rejectedCount.Add(1)
+		m.rejectedAt.Store(new(time.Now()))
 		return err
 	}
 	return nil
@@ -205,9 +209,12 @@ func (s *catalogState) describeSpace(
 		}
 	}
 	freeBytes := float64(status.GetCapacityBytes()) - float64(usedBytes)
+	// A pack has been rejected while the oldest one was staged, and the store has taken none since.
+	isRejecting := s.rejectedAt != nil && s.rejectedAt.After(s.advancedAt) &&
+		s.readAt.Sub(*s.rejectedAt).Seconds() < status.GetOldestSeconds()
 	switch {
 	case status.GetOldestSeconds() <= bundledOverdueAge.Seconds():
-	case freeBytes < packlog.PartBytes: // growthRate decays while the files reject packs.
+	case freeBytes < packlog.PartBytes || isRejecting: // growthRate decays while the files reject packs.
 		status.SecondsLeft = new(0.0)
 	case s.growthRate >= 1:
 		status.SecondsLeft = new(freeBytes / s.growthRate)
@@ -216,3 +223,6 @@ func (s *catalogState) describeSpace(
 
 // GetFlushedCount returns the number of packs that this process has flushed.
 func (m *Manager) GetFlushedCount() uint64 { return m.flushedCount.Load() }
+
+// GetRejectedCount returns the number of packs that this process has rejected for lack of space.
+func (m *Manager) GetRejectedCount() uint64 { return m.rejectedCount.Load() }

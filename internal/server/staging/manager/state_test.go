@@ -45,6 +45,30 @@ func TestRemainingTimeFollowsTheFullestFile(t *testing.T) {
 	}
 }
 
+func TestNoTimeRemainsAfterARejectionUntilAFlush(t *testing.T) {
+	const mebibyte = 1 << 20
+	now := time.Now()
+	for name, testCase := range map[string]struct {
+		rejectionAge, flushAge time.Duration
+		expectedSeconds        float64
+	}{
+		"a pack was rejected":             {30 * time.Second, time.Hour, 0},
+		"the store has taken packs since": {30 * time.Second, time.Second, 5},
+		"that was in an earlier outage":   {10 * time.Minute, time.Hour, 5},
+	} {
+		state := &catalogState{
+			cluster: &catalogv1.Cluster{StagedPackBytes: 695 * mebibyte}, growthRate: mebibyte,
+			registry: &catalogv1.StagingRegistry{Servers: []*catalogv1.StagingRegistration{
+				{ServerName: "leader", CapacityBytes: 800 * mebibyte},
+			}},
+			readAt: now, rejectedAt: new(now.Add(-testCase.rejectionAge)), advancedAt: now.Add(-testCase.flushAge),
+		}
+		status := &controlv1.StagingStatus{OldestSeconds: 60}
+		state.describeSpace(status, nil)
+		require.Equal(t, &testCase.expectedSeconds, status.SecondsLeft, name)
+	}
+}
+
 func TestSearchTimesOutOnlyWhileTheStoreServesNothing(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		ctx, cancel := withIdleTimeout(t.Context(), requestTimeout)
