@@ -10,6 +10,7 @@ import (
 	"github.com/nuvola-labs/tine/internal/base/errcode"
 	"github.com/nuvola-labs/tine/internal/base/tick"
 	"github.com/nuvola-labs/tine/internal/host/call"
+	"github.com/nuvola-labs/tine/internal/protocol/control"
 )
 
 const (
@@ -19,7 +20,8 @@ const (
 
 // RetryUntilStored calls try, which builds on ref. While that fails with errcode.NotStored, it has the staged packs
 // of ref flushed and calls try again. It returns errcode.Unavailable once ctx has ended, or the flush has not advanced
-// for the call's idle timeout. If it had advanced before, the error is a ProgressError.
+// for the call's idle timeout. If it had advanced before, the error is a ProgressError. An outage of the control
+// service ends it at once.
 func (t *Catalog) RetryUntilStored(ctx context.Context, c *call.Call, ref string, try func() error) error {
 	return retryUntilStored(ctx, c, ref, t.Control.WaitForStored, try)
 }
@@ -42,6 +44,9 @@ func retryUntilStored(
 	remediation := "retry when the store is available"
 	for {
 		response, waitErr := waitForStored(ctx, &controlv1.WaitForStoredRequest{Ref: ref})
+		if errors.Is(waitErr, control.ErrOutage) {
+			return waitErr
+		}
 		isRejected := waitErr != nil && ctx.Err() == nil && errcode.Classify(waitErr) != errcode.Unavailable
 		if response.GetIsStored() || isRejected {
 			if err := try(); !errors.Is(err, errcode.NotStored) {
@@ -113,8 +118,11 @@ func (t *Catalog) copyStagedPacks(
 		if err == nil {
 			return nil
 		}
-		// After an error the response is nil, and the next try follows.
-		response, _ := service.WaitForStored(ctx, &controlv1.WaitForStoredRequest{Ref: FormatRef(checkpoint)})
+		response, waitErr := service.WaitForStored(ctx, &controlv1.WaitForStoredRequest{Ref: FormatRef(checkpoint)})
+		if errors.Is(waitErr, control.ErrOutage) {
+			return waitErr
+		}
+		// After any other error the response is nil, and the next try follows.
 		if response.GetIsStored() {
 			return nil
 		}

@@ -12,6 +12,7 @@ import (
 	"github.com/nuvola-labs/tine/internal/base/errcode"
 	"github.com/nuvola-labs/tine/internal/host/call"
 	"github.com/nuvola-labs/tine/internal/linux/caller"
+	"github.com/nuvola-labs/tine/internal/protocol/control"
 )
 
 func TestWaitForStagedPacksLastsWhileTheirCountFalls(t *testing.T) {
@@ -87,4 +88,19 @@ func TestFlushOfALaterCheckpointIsNoProgress(t *testing.T) {
 	for _, stagedCount := range []uint64{5, 4, 6, 2, 1} {
 		require.False(t, progress.observe(&controlv1.WaitForStoredResponse{StagedCount: stagedCount}))
 	}
+}
+
+func TestControlOutageEndsTheWaitForStagedPacks(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		wait := func(context.Context, *controlv1.WaitForStoredRequest) (*controlv1.WaitForStoredResponse, error) {
+			return nil, errcode.Unavailable.Errorf("wait for the store: %w", control.ErrOutage)
+		}
+		startTime := time.Now()
+		err := retryUntilStored(t.Context(), call.New(caller.Identity{}), "job", wait, func() error {
+			return errcode.NotStored
+		})
+		require.ErrorIs(t, err, control.ErrOutage)
+		require.Zero(t, time.Since(startTime))
+	})
 }

@@ -12,10 +12,12 @@ import (
 	"github.com/nuvola-labs/tine/api/controlv1"
 	"github.com/nuvola-labs/tine/internal/base/errcode"
 	"github.com/nuvola-labs/tine/internal/protocol/contract"
+	"github.com/nuvola-labs/tine/internal/protocol/control"
 	"github.com/nuvola-labs/tine/internal/protocol/limits"
 )
 
 const (
+	// reconcileTimeout starts again whenever a part of the reply arrives, which may have many megabytes.
 	reconcileTimeout  = 5 * time.Second
 	maxReconcileDelay = time.Second
 
@@ -73,7 +75,7 @@ func (k *Keeper) runReconciliations(ctx context.Context) {
 }
 
 func (k *Keeper) reconcile(ctx context.Context) error {
-	ctx, cancel := context.WithTimeout(ctx, reconcileTimeout)
+	ctx, cancel := control.WithIdleTimeout(ctx, reconcileTimeout)
 	defer cancel()
 	current, err := k.config.Service.Renew(ctx, k.newRenewRequest(0, 0))
 	if err != nil {

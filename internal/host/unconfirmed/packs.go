@@ -24,13 +24,14 @@ import (
 	"github.com/nuvola-labs/tine/internal/format/pack"
 	"github.com/nuvola-labs/tine/internal/host/call"
 	"github.com/nuvola-labs/tine/internal/protocol/contract"
+	"github.com/nuvola-labs/tine/internal/protocol/control"
 	"github.com/nuvola-labs/tine/internal/store/limit"
 	"github.com/nuvola-labs/tine/internal/store/storeid"
 )
 
 const confirmationRetryDelay = 500 * time.Millisecond
 
-// ErrNoConfirmation marks an upload that has used its timeout waiting for the leader.
+// ErrNoConfirmation marks an upload that has waited for the leader in vain.
 var ErrNoConfirmation = errors.New("the control service did not find the upload in its store")
 
 // Leader is the part of the control service that Packs calls.
@@ -105,7 +106,7 @@ func (p *Packs) Upload(ctx context.Context, c *call.Call, id pack.ID, put func()
 }
 
 // waitForConfirmation spends at most c.IdleTimeout on its tries and the delays between them. Besides, it waits for the
-// limit for as long as other confirmations succeed.
+// limit for as long as other confirmations succeed. An outage of the control service ends it at once.
 func (p *Packs) waitForConfirmation(ctx context.Context, c *call.Call, id pack.ID) error {
 	ctx, cancel := c.WithSharedProgress(ctx, p.config.Limiter.GetProgressCount)
 	defer cancel()
@@ -127,7 +128,8 @@ func (p *Packs) waitForConfirmation(ctx context.Context, c *call.Call, id pack.I
 			return nil // The pack is stored, or is an orphan, whose publication the catalog rejects.
 		case errcode.Classify(err) != errcode.Unavailable:
 			return fmt.Errorf("nothing was saved, because the leader cannot confirm pack %s: %w", id, err)
-		case remainingTime <= confirmationRetryDelay || !tick.Sleep(ctx, confirmationRetryDelay):
+		case errors.Is(err, control.ErrOutage) || remainingTime <= confirmationRetryDelay ||
+			!tick.Sleep(ctx, confirmationRetryDelay):
 			return errcode.Unavailable.Errorf("nothing was saved, because %w: %s", ErrNoConfirmation, err.Error())
 		}
 	}

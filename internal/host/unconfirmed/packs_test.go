@@ -22,6 +22,7 @@ import (
 	"github.com/nuvola-labs/tine/internal/host/unconfirmed"
 	"github.com/nuvola-labs/tine/internal/linux/caller"
 	"github.com/nuvola-labs/tine/internal/protocol/contract"
+	"github.com/nuvola-labs/tine/internal/protocol/control"
 	"github.com/nuvola-labs/tine/internal/store"
 	"github.com/nuvola-labs/tine/internal/store/limit"
 	"github.com/nuvola-labs/tine/internal/store/memory"
@@ -38,6 +39,7 @@ type fleet struct {
 	storeID       string
 	confirmer     *storeid.Confirmer
 	isLeaderDown  atomic.Bool
+	isOutage      atomic.Bool
 	orphans       sync.Map
 }
 
@@ -72,6 +74,9 @@ func (f *fleet) startVerifier(objects store.Store) *storeid.Verifier {
 func (f *fleet) ConfirmPack(
 	ctx context.Context, request *controlv1.ConfirmPackRequest,
 ) (*controlv1.ConfirmPackResponse, error) {
+	if f.isOutage.Load() {
+		return nil, errcode.Unavailable.Errorf("confirm the pack: %w", control.ErrOutage)
+	}
 	if f.isLeaderDown.Load() {
 		return nil, errcode.Unavailable.Errorf("the leader is down")
 	}
@@ -242,6 +247,18 @@ func TestHungConfirmationEndsAtTheTimeoutWhileOthersSucceed(t *testing.T) {
 		startedAt := time.Now()
 		require.ErrorIs(t, h.uploadWithin(t.Context(), hungID, timeout), unconfirmed.ErrNoConfirmation)
 		require.Equal(t, timeout, time.Since(startedAt))
+	})
+}
+
+func TestControlOutageEndsAnUploadAtOnce(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f := startFleet(t)
+		h := f.startHost(f.right, t.TempDir())
+		f.isOutage.Store(true)
+		startedAt := time.Now()
+		err := h.uploadWithin(t.Context(), newPackID(), time.Minute)
+		require.Equal(t, errcode.Unavailable, errcode.Classify(err))
+		require.Less(t, time.Since(startedAt), time.Second)
 	})
 }
 

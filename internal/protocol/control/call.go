@@ -41,6 +41,8 @@ type policy struct {
 	sendsGrant bool
 	// isLongRunning lets the leader take as long as the caller's context allows.
 	isLongRunning bool
+	// hasLargeReply lets a try go on for as long as its reply keeps arriving.
+	hasLargeReply bool
 	// isRemoval makes not_found a success if an earlier try may have done the removal.
 	isRemoval bool
 	// startsMount selects Client.mountWindow.
@@ -67,6 +69,8 @@ type call struct {
 	outageDeadline time.Time
 	retryDelay     time.Duration
 	lastError      error
+	// hasLeaderReplied describes the last try.
+	hasLeaderReplied bool
 }
 
 func invoke[Request, Response any](
@@ -213,9 +217,12 @@ func (c *call) sendTry(
 	ctx context.Context, r *route, send func(context.Context, service) error,
 ) (wasSent bool, err error) {
 	var cancel context.CancelFunc
-	if c.isLongRunning {
+	switch {
+	case c.isLongRunning:
 		ctx, cancel = context.WithCancel(ctx)
-	} else {
+	case c.hasLargeReply:
+		ctx, cancel = WithIdleTimeout(ctx, c.config.OutageTimeout)
+	default:
 		// The server learns the deadline, and drops a request that is still queued then.
 		ctx, cancel = context.WithTimeout(ctx, c.config.OutageTimeout)
 	}
@@ -230,6 +237,10 @@ func (c *call) sendTry(
 		leader = r.leader.priorityService
 	}
 	err = send(httptrace.WithClientTrace(ctx, trace), leader)
+	if c.hasLargeReply && err != nil && errcode.FromConnect(err) == nil &&
+		errors.Is(context.Cause(ctx), context.DeadlineExceeded) {
+		err = connect.NewError(connect.CodeDeadlineExceeded, err) // Connect may report a cancellation.
+	}
 	return hasConnection.Load(), err
 }
 
@@ -255,6 +266,7 @@ func (e hostRemovedError) Unwrap() []error { return []error{e.error, contract.Er
 func (c *call) prepareRetry(ctx context.Context, r *route, wasSent bool, err error) bool {
 	reply := errcode.FromConnect(err)
 	isRejected := reply != nil && errcode.Classify(reply) == errcode.Unavailable
+	c.hasLeaderReplied = reply != nil && !isNotLeader(err)
 	c.isInDoubt = c.isInDoubt || (c.isMutating && wasSent && !isRejected)
 	c.lastError = cmp.Or(reply, err)
 	if ctx.Err() != nil {
@@ -309,9 +321,21 @@ func (c *call) newFailureError(ctx context.Context) error {
 			"the control service may have committed the %s call; repeat it with the same request id: %s", c.name, cause,
 		)
 	}
-	return errcode.Unavailable.Errorf(
+	err := errcode.Unavailable.Errorf(
 		"the control service is unavailable, and the %s call changed nothing; "+
 			"check `tine cluster status` and retry: %s",
 		c.name, cause,
 	)
+	if ctx.Err() == nil && !c.hasLeaderReplied && !time.Now().Before(c.outageDeadline) {
+		return outageError{err}
+	}
+	return err
 }
+
+// ErrOutage marks an errcode.Unavailable of a call to which no leader has replied for Config.OutageTimeout.
+var ErrOutage = errors.New("no leader of the control service replies")
+
+// outageError also matches ErrOutage.
+type outageError struct{ error }
+
+func (e outageError) Unwrap() []error { return []error{e.error, ErrOutage} }

@@ -156,13 +156,13 @@ func NewTransport(
 }
 
 func (c *Client) newEndpoint(address string) *endpoint {
-	newService := func(transport *http.Transport) service {
+	newService := func(transport http.RoundTripper) service {
 		return controlv1connect.NewControlServiceClient(&http.Client{Transport: transport}, "https://"+address,
 			connect.WithAcceptCompression("gzip", nil, nil))
 	}
 	return &endpoint{
 		address:         address,
-		service:         newService(c.transport),
+		service:         newService(progressTransport{c.transport}),
 		priorityService: newService(c.priorityTransport),
 	}
 }

@@ -125,6 +125,7 @@ func TestCallThatWasNeverSentIsUnavailable(t *testing.T) {
 	require.Eventually(t, func() bool { return f.connectionCount.Load() == 0 }, waitTimeout, time.Millisecond)
 	_, err := f.client.Fork(t.Context(), &controlv1.ForkRequest{Ref: "main", Name: "job"})
 	require.Equal(t, errcode.Unavailable, errcode.Classify(err))
+	require.ErrorIs(t, err, control.ErrOutage)
 	f.cluster.Restart(0)
 	_, err = f.observer.Resolve(t.Context(), &controlv1.ResolveRequest{Ref: "job"})
 	require.ErrorIs(t, err, errcode.NotFound)

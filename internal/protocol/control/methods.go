@@ -39,7 +39,8 @@ func (c *Client) Renew(ctx context.Context, request *controlv1.RenewRequest) (*c
 func (c *Client) Reconcile(
 	ctx context.Context, request *controlv1.ReconcileRequest,
 ) (*controlv1.ReconcileResponse, error) {
-	return invoke(ctx, c, policy{name: "Reconcile", isMutating: true}, service.Reconcile, ensureRequestID(request))
+	p := policy{name: "Reconcile", isMutating: true, hasLargeReply: true}
+	return invoke(ctx, c, p, service.Reconcile, ensureRequestID(request))
 }
 
 // Fork creates a workspace, and optionally takes its lease.
