@@ -83,6 +83,9 @@ func Run(ctx context.Context, config Config) (err error) {
 	if config.Store == nil {
 		return errcode.InvalidArgument.Errorf("a server needs the object store, for collection and backups")
 	}
+	if err := config.checkStartAlone(ctx); err != nil {
+		return err
+	}
 	s := &server{
 		config:      config,
 		admission:   newAdmission(config.MaxConcurrentCommands),

@@ -319,3 +319,15 @@ func runFaults(t *testing.T, f *logFixture, seed uint64) {
 	}
 	require.NotZero(t, flushedCount)
 }
+
+func TestLastEntryIndexIsThatOfTheLogsEnd(t *testing.T) {
+	runWithLog(t, func(t *testing.T, f *logFixture) {
+		f.startLeader()
+		f.shipCommands(3)
+		for generation, expected := range map[uint64]int{1: len(f.node.getCommands()), 2: 0} {
+			index, err := f.repository.FindLastEntryIndex(t.Context(), generation)
+			require.NoError(t, err)
+			require.EqualValues(t, expected, index)
+		}
+	})
+}

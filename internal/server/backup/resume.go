@@ -95,6 +95,29 @@ func (s *Shipper) resumeLog(ctx context.Context, generation uint64) (*openedLog,
 	}, nil
 }
 
+// FindLastEntryIndex returns the last entry of generation that the newest backup or the newest base's log has, or 0.
+// After an error the result covers what could be read.
+func (r Repository) FindLastEntryIndex(ctx context.Context, generation uint64) (index uint64, err error) {
+	for _, listed := range []Repository{r.getBackups(), r.GetBases()} {
+		manifest, err := listed.ReadManifest(ctx, "")
+		if errors.Is(err, errcode.NotFound) || (err == nil && manifest.Generation != generation) {
+			continue
+		}
+		if err != nil {
+			return index, err
+		}
+		index = max(index, manifest.EntryIndex)
+		if manifest.Log != nil {
+			summary, err := r.summarizeLog(ctx, manifest.Log)
+			index = max(index, summary.last.lastIndex)
+			if err != nil {
+				return index, err
+			}
+		}
+	}
+	return index, nil
+}
+
 // inspectNewestBase fails with errcode.Corrupt unless the store lists the parts of that base, and its log has no gap.
 func (r Repository) inspectNewestBase(ctx context.Context) (base *Manifest, summary logSummary, err error) {
 	ctx = store.WithConfirmedListing(ctx)

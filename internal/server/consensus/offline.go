@@ -108,6 +108,34 @@ func Restore(config Config, backup io.Reader, members []Member, commands ...[]by
 	})
 }
 
+// DirectoryStatus describes the data of a stopped server. It is zero for an empty directory.
+type DirectoryStatus struct {
+	// LastIndex is that of the log's last entry, in Generation.
+	Generation, LastIndex uint64
+	// IsSoleVoter is set if the applied membership has no voter but this server.
+	IsSoleVoter bool
+}
+
+// InspectDirectory reads config.Directory, which no Node may have open.
+func InspectDirectory(config Config) (status DirectoryStatus, err error) {
+	directory, err := config.openDirectory()
+	if err != nil {
+		return status, err
+	}
+	defer func() { err = errors.Join(err, directory.Close()) }()
+	state, err := directory.AcquireState()
+	if err != nil {
+		return status, err
+	}
+	cluster := state.GetApplied().Cluster
+	_, last := directory.Log.GetDurableState()
+	voters := cluster.Membership.BuildConfState().GetVoters()
+	return DirectoryStatus{
+		Generation: cluster.Generation, LastIndex: last.Index,
+		IsSoleVoter: slices.Equal(voters, []replica.ID{replica.DeriveID(config.Name)}),
+	}, state.Release()
+}
+
 // replaceState installs, atomically, the state that create returns and prepare completes.
 func replaceState(
 	config *Config, create func(*storage.Directory) (*storage.State, error), prepare func(*storage.State) error,

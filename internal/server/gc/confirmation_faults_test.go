@@ -2,10 +2,12 @@ package gc_test
 
 import (
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/nuvola-labs/tine/api/controlv1"
+	"github.com/nuvola-labs/tine/internal/dev/knownbug"
 	"github.com/nuvola-labs/tine/internal/protocol/contract"
 	"github.com/nuvola-labs/tine/internal/server"
 	"github.com/nuvola-labs/tine/internal/server/servertest"
@@ -40,5 +42,30 @@ func TestLeaderOnACopyOfTheStoreConfirmsNoPack(t *testing.T) {
 		require.NotEqual(t, controlv1.PackState_PACK_STATE_STORED, response.GetState(),
 			"a pack that only the copy has is confirmed")
 		stores[leader].replacement.Store(nil)
+	}
+}
+
+func TestMajorityOnACopyOfTheStoreConfirmsNoPack(t *testing.T) {
+	t.Parallel()
+	if knownbug.ExpectFailure(t, "majority-on-store-copy", "a pack that only the copy has is confirmed") {
+		return
+	}
+	var stores [3]movableStore
+	f := newFixture(t, servertest.Options{Size: len(stores), Configure: func(index int, config *server.Config) {
+		stores[index].Store = config.Store
+		config.Store = &stores[index]
+	}})
+	w := f.importContents("main", contents{"file": "first"})
+	id := w.requireUpload(contents{"file": "second"}).GetPacks()[0].GetId()
+	copied := f.movePackToStoreCopy(id)
+	// An election or a timeout repeats the request.
+	for deadline := time.Now().Add(waitTimeout); time.Now().Before(deadline); time.Sleep(pollInterval) {
+		leader := f.cluster.WaitForLeader()
+		stores[leader].replacement.Store(copied)
+		stores[(leader+1)%len(stores)].replacement.Store(copied)
+		stores[(leader+2)%len(stores)].replacement.Store(nil)
+		response, _ := f.host.ConfirmPack(t.Context(), &controlv1.ConfirmPackRequest{Id: id, IsReadBack: true})
+		require.NotEqual(t, controlv1.PackState_PACK_STATE_STORED, response.GetState(),
+			"a pack that only the copy has is confirmed")
 	}
 }
