@@ -13,3 +13,20 @@ index in its log, which lacks the last write, so the hint went from index 16 to 
 **Cost.** One read of 16 bytes at a start.
 
 **Test.** `TestRestartWithoutAMajorityKeepsTheLastAcknowledgedCommandCertain`, which failed without the fix.
+
+## The same loss after a power loss
+
+The hint was never synced, so a power loss of the leader had the same effect. Now a server that has a caller waiting, and is not the
+only member, syncs the hint before it replies. An error of that file stops the server, like any other of its disk.
+
+**Rejected.** Applying uncertain forks would have given them other ids and generated names than their callers were told, and
+left the checkpoints renumbered. A sync in the background only narrows the window.
+
+**Cost.** One more `fdatasync` for each round of the leader's applier. `BenchmarkCommit` with three servers, one run of a second on
+a shared machine: the median for one client went from 0.69 to 0.91 ms, the rate of 512 clients from 47,700 to 46,500 calls/s, and
+that of 4,096 from 60,700 to 52,700.
+
+**What remains.** A follower among five, or one whose term has risen, learns of a commit after the caller. If it has not, or has
+lost that in a power loss, its last entries are uncertain, and `cluster recover` names them.
+
+**Test.** `TestRecoveryOfALeaderAppliesItsLastAcknowledgedCommandAfterAPowerLoss`, which failed without the sync.

@@ -30,7 +30,7 @@ type loop struct {
 
 	// The work that waits for the appender and the applier. Raft's flow control bounds both.
 	nextAppend appendWork
-	nextApply  applyWork
+	nextApply  []*raftpb.Message
 	// isAppending and isApplying are set while the worker holds a request.
 	isAppending, isApplying bool
 	stalledTicks, tickCount int
@@ -144,7 +144,9 @@ func (l *loop) dispatchOutput() {
 // dispatchWork hands all waiting work to each idle worker, which is what batches it under load.
 func (l *loop) dispatchWork(appends chan<- appendWork, applies chan<- applyWork) {
 	if !l.isApplying && len(l.nextApply) > 0 {
-		applies <- l.nextApply
+		applies <- applyWork{
+			requests: l.nextApply, syncsCommitHint: len(l.proposed) > 0 && len(l.replica.GetMembership().Servers) > 1,
+		}
 		l.nextApply = nil
 		l.isApplying = true
 	}
@@ -173,7 +175,7 @@ func (l *loop) completeAppend(requests []*raftpb.Message) {
 	}
 }
 
-func (l *loop) completeApply(requests applyWork, outcomes []appliedEntry) {
+func (l *loop) completeApply(requests []*raftpb.Message, outcomes []appliedEntry) {
 	l.isApplying = false
 	for _, outcome := range outcomes {
 		l.applied = outcome.position

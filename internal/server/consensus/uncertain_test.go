@@ -99,6 +99,16 @@ func TestRecoveryOfAKilledLeaderAppliesItsLastAcknowledgedCommand(t *testing.T) 
 	}
 }
 
+func TestRecoveryOfALeaderAppliesItsLastAcknowledgedCommandAfterAPowerLoss(t *testing.T) {
+	t.Parallel()
+	cluster := startCluster(t, consensustest.Options{Size: 3})
+	leaderIndex := cluster.acknowledgeCommand()
+	uncertain, value := cluster.recoverDisk(leaderIndex, cluster.copyDisk(leaderIndex, 0))
+	if value != "acknowledged" || len(uncertain) > 0 {
+		t.Fatalf("the value is %q, and the uncertain commands are %q", value, uncertain)
+	}
+}
+
 func TestRestartWithoutAMajorityKeepsTheLastAcknowledgedCommandCertain(t *testing.T) {
 	t.Parallel()
 	cluster := startCluster(t, consensustest.Options{Size: 3})

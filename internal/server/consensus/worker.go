@@ -19,8 +19,13 @@ type appendWork struct {
 	truncation    *truncation
 }
 
-// applyWork is one round of the applier: MsgStorageApply requests.
-type applyWork []*raftpb.Message
+// applyWork is one round of the applier.
+type applyWork struct {
+	// requests are of the type MsgStorageApply.
+	requests []*raftpb.Message
+	// syncsCommitHint is set if the round may acknowledge a command, whose commit the log alone would not show.
+	syncsCommitHint bool
+}
 
 // runAppender returns when the loop closes work. After a failure the loop sends no more, because the round never
 // completes.
@@ -60,23 +65,23 @@ func (n *Node) appendRound(round appendWork) error {
 }
 
 func (n *Node) runApplier(work <-chan applyWork) {
-	for requests := range work {
-		outcomes, err := n.applyRound(requests)
+	for round := range work {
+		outcomes, err := n.applyRound(round)
 		if err != nil {
 			n.stop(err)
 			return
 		}
-		n.post(func(l *loop) { l.completeApply(requests, outcomes) })
+		n.post(func(l *loop) { l.completeApply(round.requests, outcomes) })
 	}
 }
 
-func (n *Node) applyRound(requests applyWork) ([]appliedEntry, error) {
+func (n *Node) applyRound(round applyWork) ([]appliedEntry, error) {
 	state, err := n.directory.AcquireState()
 	if err != nil {
 		return nil, err
 	}
 	var entries []*raftpb.Entry
-	for _, request := range requests {
+	for _, request := range round.requests {
 		entries = append(entries, request.GetEntries()...)
 	}
 	start := time.Now()
@@ -86,8 +91,10 @@ func (n *Node) applyRound(requests applyWork) ([]appliedEntry, error) {
 		// After a power loss of all servers, the rejoin check would otherwise wait for one that has been removed.
 		err = state.Flush()
 	}
-	n.directory.SaveCommitHint(state.GetApplied().Position) // It precedes the replies to the commands.
 	n.metrics.applySeconds.Add(time.Since(start).Seconds())
 	n.metrics.appliedCommands.Add(float64(state.GetApplied().CommandIndex - firstIndex))
+	if err == nil { // The hint precedes the replies to the commands.
+		err = n.directory.SaveCommitHint(state.GetApplied().Position, round.syncsCommitHint)
+	}
 	return outcomes, errors.Join(err, state.Release())
 }

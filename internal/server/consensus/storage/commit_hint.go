@@ -2,6 +2,7 @@ package storage
 
 import (
 	"encoding/binary"
+	"fmt"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -11,25 +12,38 @@ import (
 // commitHintName is a file in log/ with the position of a committed entry. The log saves its commit index only with
 // the next entry, so after a crash it cannot tell its last acknowledged entries from those that no majority has had.
 //
-// Only an offline recovery reads the file. It is never synced, and its errors are ignored: an old or missing position
-// only leaves more entries in doubt.
+// Only an offline recovery uses the position. An old or missing one leaves more entries in doubt.
 const commitHintName = "commit-hint"
 
-// SaveCommitHint records that the entry at position is committed. It never lowers the hint, which is ahead of a
-// restarted server's replay. Only one goroutine may call it.
-func (d *Directory) SaveCommitHint(position replica.Position) {
+// SaveCommitHint records that the entry at position is committed, and with mustSync makes that survive a power loss.
+// It never lowers the hint, which is ahead of a restarted server's replay. Only one goroutine may call it.
+func (d *Directory) SaveCommitHint(position replica.Position, mustSync bool) (err error) {
 	if position.Index <= d.openedCommitIndex {
-		return
+		return nil
 	}
 	if d.commitHint == nil {
-		file, err := d.fs.OpenReadWrite(d.join(logName, commitHintName), vfs.WriteCategoryUnspecified)
-		if err != nil {
-			return
-		}
-		d.commitHint = file
+		err = d.openCommitHint()
 	}
-	encoded, _ := binary.Append(nil, binary.BigEndian, position) // Every field has a fixed size.
-	_, _ = d.commitHint.WriteAt(encoded, 0)
+	if err == nil {
+		encoded, _ := binary.Append(nil, binary.BigEndian, position) // Every field has a fixed size.
+		_, err = d.commitHint.WriteAt(encoded, 0)
+	}
+	if err == nil && mustSync {
+		err = d.commitHint.SyncData()
+	}
+	if err != nil {
+		return fmt.Errorf("save the commit index %d: %w", position.Index, err)
+	}
+	return nil
+}
+
+func (d *Directory) openCommitHint() error {
+	file, err := d.fs.OpenReadWrite(d.join(logName, commitHintName), vfs.WriteCategoryUnspecified)
+	if err != nil {
+		return err
+	}
+	d.commitHint = file
+	return d.syncPath(d.join(logName))
 }
 
 // ReadCommitIndex returns the last index of the log that is known to be committed.

@@ -211,7 +211,7 @@ func (d *Directory) Close() error {
 		err = errors.Join(err, d.Log.database.Close())
 	}
 	if d.commitHint != nil {
-		_ = d.commitHint.Close() // Nothing depends on the file.
+		_ = d.commitHint.Close() // SaveCommitHint has synced what a reply depends on.
 	}
 	d.cache.Unref()
 	return err
