@@ -28,9 +28,9 @@ const (
 	// maxAuditWait is how long a call holds its admission slot for an audit. It is then told to retry.
 	maxAuditWait = time.Second
 	// The pause before the corrupt checkpoints are audited again is auditPauseFactor times the last pass's duration.
-	auditPauseFactor = 20
-	minAuditPause    = 5 * time.Second
-	maxAuditPause    = 10 * time.Minute
+	auditPauseFactor     = 20
+	defaultMinAuditPause = 5 * time.Second
+	maxAuditPause        = 10 * time.Minute
 )
 
 // audits holds the audits that calls have requested. They outlive those calls, since a trunk takes longer than one.
@@ -149,7 +149,7 @@ func (s *server) runAudits(ctx context.Context) {
 // repeatCorruptAudits returns once no checkpoint is corrupt or unreadable, or ctx has ended. An operator may put packs
 // back.
 func (s *server) repeatCorruptAudits(ctx context.Context, survey *gc.Survey) {
-	for pause := minAuditPause; ; {
+	for pause := s.config.MinAuditPause; ; {
 		hasUnusable, err := readLatest(ctx, s, (*catalog.Reader).HasUnusableCheckpoints)
 		if err == nil && !hasUnusable {
 			s.audits.isFinished.Store(true)
@@ -163,7 +163,7 @@ func (s *server) repeatCorruptAudits(ctx context.Context, survey *gc.Survey) {
 		if err != nil && ctx.Err() == nil {
 			s.config.Logger.Warn("cannot audit the corrupt checkpoints again", "error", err)
 		}
-		pause = min(max(minAuditPause, auditPauseFactor*time.Since(start)), maxAuditPause)
+		pause = max(s.config.MinAuditPause, min(auditPauseFactor*time.Since(start), maxAuditPause))
 	}
 }
 

@@ -80,6 +80,8 @@ type Config struct {
 	CollectionRate int
 	// ScrubInterval is the least time between the starts of two passes of the scrub. A negative one switches them off.
 	ScrubInterval time.Duration
+	// MinAuditPause is the least pause before the corrupt checkpoints are audited again, unless a call needs one.
+	MinAuditPause time.Duration
 	// ScrubRate limits the bytes that the scrub reads per second.
 	ScrubRate int64
 	// StagingBytes is the size of the staging file. With one on a majority of the servers, small checkpoints do not
@@ -116,6 +118,7 @@ func (c *Config) complete() error {
 	c.CollectionInterval = cmp.Or(c.CollectionInterval, DefaultCollectionInterval)
 	c.CollectionRate = cmp.Or(c.CollectionRate, DefaultCollectionRate)
 	c.ScrubInterval = cmp.Or(c.ScrubInterval, DefaultScrubInterval)
+	c.MinAuditPause = cmp.Or(c.MinAuditPause, defaultMinAuditPause)
 	c.ScrubRate = cmp.Or(c.ScrubRate, DefaultScrubRate)
 	c.BackupInterval = cmp.Or(c.BackupInterval, DefaultBackupInterval)
 	c.BackupLogInterval = cmp.Or(c.BackupLogInterval, defaultBackupLogInterval)
