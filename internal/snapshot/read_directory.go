@@ -21,7 +21,7 @@ func (r *Reader) Lookup(ctx context.Context, directory tree.Ref, name string) (*
 	for {
 		node, err := r.readNode(ctx, directory, tree.Directory, needsBase)
 		if node == nil {
-			return added, err
+			return added, r.filterDirectoryError(err)
 		}
 		if node.Level == 0 {
 			return findEntry(node.Entries, name), nil
@@ -108,7 +108,9 @@ func (r *Reader) ListEntries(ctx context.Context, directory tree.Ref) iter.Seq2[
 				)
 			}
 			if err != nil {
-				yield(nil, err)
+				if r.filterDirectoryError(err) != nil {
+					yield(nil, err)
+				}
 				return
 			}
 			for index := range entries {

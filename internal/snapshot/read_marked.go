@@ -20,7 +20,7 @@ func (s *markedSearch) visitPart(ctx context.Context, part tree.Ref, path string
 	}
 	node, err := s.reader.ReadNode(ctx, part, tree.Directory)
 	if err != nil {
-		return err
+		return s.reader.filterDirectoryError(err)
 	}
 	for index := range node.Entries {
 		if entry := &node.Entries[index]; entry.Type == tree.Directory && s.isMarked(&entry.Ref) {

@@ -42,6 +42,8 @@ type Reader struct {
 	frames       *sizedCache[pack.Extent, []byte]
 	linkCounters *sizedCache[nodeKey, *linkCounter]
 	newestTimes  *sizedCache[object.Digest, subtreeTime]
+	// skipsCorruptDirectories is set by WithoutCorruptDirectories.
+	skipsCorruptDirectories bool
 	// unstoredNodes holds the nodes of a preview, which have no locator.
 	unstoredNodes map[object.Digest]*tree.Node
 }
@@ -74,6 +76,22 @@ func (r *Reader) WithRetryTimeout(timeout time.Duration) *Reader {
 	derived := *r
 	derived.retryTimeout = timeout
 	return &derived
+}
+
+// WithoutCorruptDirectories returns a Reader that shares r's caches. Its Lookup, ResolvePath, ListEntries and searches
+// of hard links leave out the entries that they cannot read because a directory is corrupt.
+func (r *Reader) WithoutCorruptDirectories() *Reader {
+	derived := *r
+	derived.skipsCorruptDirectories = true
+	return &derived
+}
+
+// filterDirectoryError returns err, from the read of a directory, unless r skips that directory.
+func (r *Reader) filterDirectoryError(err error) error {
+	if r.skipsCorruptDirectories && errors.Is(err, errcode.Corrupt) {
+		return nil
+	}
+	return err
 }
 
 // Prefetch hints that the extents will be read soon. It never blocks.

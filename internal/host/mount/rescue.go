@@ -101,7 +101,10 @@ func (m *Mount) rescue(
 			Base:    base, References: references, GetMountPath: m.record.GetJobPath,
 			// A discard usually follows, so no file of the layer may depend on a pack that the store could have lost.
 			StoresAllChanges: true, HasNoKnownLoss: !m.lastCopy.NeedsRepair(),
-		}, flattener, layer.CaptureOptions{CopyAll: errors.Is(earlierErrors, snapshot.ErrChanged)})
+		}, flattener, layer.CaptureOptions{
+			CopyAll:                 errors.Is(earlierErrors, snapshot.ErrChanged),
+			SkipsCorruptDirectories: flattener.ReportLoss != nil,
+		})
 		if checkpoint.IsSourceRejected(err) {
 			if references == nil {
 				base = nil

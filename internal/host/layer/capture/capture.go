@@ -37,6 +37,9 @@ type Options struct {
 	// IsIndependent uses neither hints nor anything that earlier scans and captures have found. The result is relative
 	// to the base, so it has the content of every file in the layer. Commit ignores it.
 	IsIndependent bool
+	// SkipsCorruptDirectories leaves out what a corrupt directory of the base hides, such as names of a hard link.
+	// Such a capture must not be committed.
+	SkipsCorruptDirectories bool
 	// ListsAttributes makes ListExcludedChanges report the saved entries that have an extended attribute too.
 	ListsAttributes bool
 	// ReportProgress, if set, is called from another goroutine while the capture advances.
@@ -94,6 +97,9 @@ func (t *Tracker) Capture(ctx context.Context, options Options) (*Capture, error
 	defer t.releaseLock()
 	if options.IsIndependent {
 		t = t.newIndependentTracker()
+	}
+	if options.SkipsCorruptDirectories {
+		defer t.skipCorruptDirectories()()
 	}
 	t.needsFullScan = t.needsFullScan || options.FullScan || t.committed.Load() == nil
 	t.needsRenameCheck = true

@@ -29,6 +29,11 @@ func (c *Capture) addLinks(ctx context.Context) error {
 	if c.Change == nil {
 		return nil
 	}
+	if c.options.SkipsCorruptDirectories {
+		if err := c.tracker.links.addIndexedFiles(ctx, c.tracker.index, c.policy); err != nil {
+			return err
+		}
+	}
 	reader := c.policy.Reader
 	if reader != nil && c.options.NeverFreeze {
 		reader = reader.WithRetryTimeout(0)

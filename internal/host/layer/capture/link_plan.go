@@ -114,16 +114,22 @@ func newLinkPlanner(index *index, policy *Policy, previous namesByInode) *linkPl
 	return p
 }
 
-func planLinks(
-	index *index, policy *Policy, baseFiles map[uint64][]snapshot.LinkedName, previous namesByInode,
-) *linkPlan {
-	p := newLinkPlanner(index, policy, previous)
+// listIndexEntries returns the entries of the overlay's index, by the node id of their file in the base.
+func listIndexEntries(index *index) map[uint64]*node {
 	copies := map[uint64]*node{}
 	_, indexDirectory := index.root.findChild(indexName)
 	for _, entry := range indexDirectory.getChildren() {
 		nodeID, _ := overlay.ParseIndexName(entry.name)
 		copies[nodeID] = entry
 	}
+	return copies
+}
+
+func planLinks(
+	index *index, policy *Policy, baseFiles map[uint64][]snapshot.LinkedName, previous namesByInode,
+) *linkPlan {
+	p := newLinkPlanner(index, policy, previous)
+	copies := listIndexEntries(index)
 	for nodeID, names := range baseFiles {
 		p.addBaseFile(names, copies[nodeID])
 	}

@@ -65,6 +65,25 @@ type linkTracker struct {
 	baseFiles map[uint64][]snapshot.LinkedName
 }
 
+func newLinkTracker() linkTracker {
+	return linkTracker{plan: emptyLinkPlan, baseFiles: map[uint64][]snapshot.LinkedName{}}
+}
+
+// addIndexedFiles searches the whole base for the names of the files in the overlay's index. The name by which a file
+// was copied up does not lead to the others if its directory is corrupt. It must precede the first update.
+func (l *linkTracker) addIndexedFiles(ctx context.Context, index *index, policy *Policy) error {
+	copies := listIndexEntries(index)
+	if len(copies) == 0 {
+		return nil
+	}
+	return policy.Reader.VisitLinks(ctx, &policy.Base, "", func(path string, entry *tree.Entry) error {
+		if nodeID := policy.GetNodeID(entry); copies[nodeID] != nil {
+			l.baseFiles[nodeID] = append(l.baseFiles[nodeID], snapshot.LinkedName{Path: path, Entry: entry})
+		}
+		return nil
+	})
+}
+
 // update makes plan describe the version in index. It costs the difference unless some link has a new set of names.
 func (l *linkTracker) update(ctx context.Context, index *index, policy *Policy, reader *snapshot.Reader) error {
 	finder := linkFinder{linkTracker: l, index: index, reader: reader, base: policy.Base, getNodeID: policy.GetNodeID}

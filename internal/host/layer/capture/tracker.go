@@ -15,7 +15,6 @@ import (
 	"github.com/nuvola-labs/tine/internal/host/layer/overlay"
 	"github.com/nuvola-labs/tine/internal/host/layer/writers/gate"
 	"github.com/nuvola-labs/tine/internal/linux/watch"
-	"github.com/nuvola-labs/tine/internal/snapshot"
 )
 
 // Config connects a Tracker to its layer.
@@ -81,7 +80,7 @@ func NewTracker(config Config) *Tracker {
 		config: config, aliases: &aliases{byInode: map[watch.Inode]alias{}}, lock: make(chan struct{}, 1),
 		index: newIndex(nil), history: newHistory(), policy: &Policy{}, needsFullScan: true,
 		progress: &progress{},
-		links:    linkTracker{plan: emptyLinkPlan, baseFiles: map[uint64][]snapshot.LinkedName{}},
+		links:    newLinkTracker(),
 	}
 }
 
@@ -141,6 +140,25 @@ func (t *Tracker) newIndependentTracker() *Tracker {
 	independent.progress = t.progress
 	independent.aliases = t.aliases // A read-only switch may still be flagging the files.
 	return independent
+}
+
+// skipCorruptDirectories applies Options.SkipsCorruptDirectories until restore is called. That discards what was found
+// meanwhile, because an operator may put the directories' packs back.
+func (t *Tracker) skipCorruptDirectories() (restore func()) {
+	t.applyNewPolicy()
+	policy := t.policy
+	links := t.links
+	tolerant := *policy
+	tolerant.Reader = policy.Reader.WithoutCorruptDirectories()
+	t.policy = &tolerant
+	t.links = newLinkTracker()
+	return func() {
+		if t.policy == &tolerant {
+			t.policy = policy
+		}
+		t.links = links
+		t.needsFullScan = true
+	}
 }
 
 // takeHints returns incomplete hints if events in a directory of this layer were dropped.
