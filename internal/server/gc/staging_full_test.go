@@ -62,6 +62,8 @@ func TestFullStagingAdmitsThePacksThatARecoveryLacks(t *testing.T) {
 	t.Parallel()
 	f := newStagingFixture(t, 1)
 	ids := f.fillStaging(500_000, func(int) []int { return []int{0} })
+	f.stopReports()
+	f.startRenewals(func(*controlv1.Pack) bool { return false }) // The host has every pack.
 	f.recoverInOutage()
 	f.cluster.WaitForLeader()
 	client := f.newClient(0)
