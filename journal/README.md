@@ -193,6 +193,7 @@ The open ones are the known issues of [the README](../README.md#known-issues) an
 - [Storms, a burst and a ten-minute store outage with every pack confirmed](store-runs.md)
 - [The storm's starting states, and the recorded workload](storm-states-and-recordings.md)
 - [The three failures at scale ran on one machine with nothing lost and no wrong answer](three-failures.md)
+- [What the last fixes before 0.4.0 cost the main job](cost-of-the-fixes-for-0.4.0.md)
 - [Where the time of the main job goes](where-the-time-goes.md)
 - [The design target: 1,000 daemons and 100,000 mounts](thousand-daemons.md)
 

@@ -33,3 +33,6 @@ With a log line in `Disk.Drop`, the rounds showed an invalidation about every 2 
 **What remains.** A restart on a full disk loses the packs in memory. A reread after a missing pack still drops good cached copies, which now costs only requests.
 
 Tests: `TestRecoveryTakesAStagedPackThatHasLeftItsHostsCache` fails without the fix, with the head rolled back. `internal/host/stagedcopy/retainer_test.go` has the rules of release.
+
+With the fix, 90 further rounds lost no pack. One of them found [a mount that hung](mount-copies-dropped-packs.md). At the old rate of about one loss in 160 rounds, that count proves little.
+In a model's run with host crashes, 12 checkpoints were lost by a recovery after their host had lost power 5 to 8 s after writing them. The late sync is the likely cause, which was not proved.
