@@ -83,3 +83,36 @@ func TestMountSucceedsIfItsReplayDoesNotFitInTheLayer(t *testing.T) {
 	path = h.runTine("mount", "job", "--max-bytes", "32MiB").Path
 	require.Equal(t, "12\n", h.runScript(path, "find . -type f -newermt @2000 | wc -l"))
 }
+
+// The first restore changes only output. The replay of the second, which changes input, does not fit.
+func TestSkippedReplayKeepsAnOutputStaleAfterAnUnorderedOne(t *testing.T) {
+	t.Parallel()
+	for name, test := range map[string]struct{ outputSize, assetSize string }{
+		"too large by itself":       {outputSize: "1", assetSize: "12M"},
+		"too large after the first": {outputSize: "8M", assetSize: "8M"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			h := startHost(t, devcluster.Options{ServerCount: 1})
+			h.importScript("main", "head -c "+test.outputSize+" < <(yes) > output; head -c "+test.assetSize+
+				" < <(yes) > asset; echo 1 > input; touch -d @1000 asset input .; touch -d @1100 output")
+			path := h.runTine("fork", "main", "--name", "job").Path
+			h.runScript(path, "echo 2 > input")
+			h.runTine("checkpoint", "job")
+			h.runScript(path, "echo 1 > input; touch -d @1000 input; rm output")
+			h.runTine("restore", "job", "main", "--mtimes", "now")
+			h.runScript(path, "rm asset")
+			h.runTine("restore", "job", "job@1")
+			h.runTine("unmount", "job")
+
+			path = h.newDirectory()
+			h.requireWarning("the layer has no room", "mount", "job", path, "--max-bytes", "20MiB")
+			require.Equal(t, "input\n", h.runScript(path, "find input -newer output"))
+			h.runTine("discard", "job")
+
+			path = h.runTine("mount", "job", "--max-bytes", "64MiB").Path
+			require.Equal(t, "input\n", h.runScript(path, "find input -newer output"))
+			require.Empty(t, h.runScript(path, "find -type f ! -newermt @2000"))
+		})
+	}
+}

@@ -118,6 +118,8 @@ type plan struct {
 	graftIndexes map[string]int
 	// staged is the space of the restored entries that no graft provides, and of the files that a replay edits.
 	staged space
+	// replayedCopies is the part of staged that those edits take.
+	replayedCopies space
 	// stagedLinkCount is how many of those entries are hard links, whose names may share an inode.
 	stagedLinkCount int64
 }
@@ -175,7 +177,7 @@ func newPlan(ctx context.Context, config Config) (*plan, error) {
 	}
 	checkSpace := p.checkInodeCount
 	if config.Replay != nil {
-		checkSpace = p.checkReplaySpace
+		checkSpace = func() error { return p.checkReplaySpace(space{}) }
 		if err := p.addReplayedCopies(); err != nil {
 			return nil, err
 		}

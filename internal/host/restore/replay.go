@@ -28,21 +28,53 @@ var ErrReplayTooLarge = errcode.NoSpace.Errorf("the replay needs over half of th
 
 // addReplayedCopies adds to p.staged the files of the base that a replay edits, and thereby copies up.
 func (p *plan) addReplayedCopies() error {
-	edited := slices.DeleteFunc(slices.Clone(p.nodes), func(current *node) bool { return current.action != editFile })
-	needsCopy, err := newOrderSearch(p).findCopies(edited)
 	copies := newCopyCounter()
-	for current := range needsCopy {
-		copies.addFile(current.Path, current.New)
-	}
+	err := p.countEditedFiles(copies)
 	p.staged.byteCount += copies.byteCount
 	p.staged.inodeCount += copies.inodeCount
+	p.replayedCopies = copies.space
 	return err
 }
 
+// countEditedFiles adds to copies each further file that the plan copies up.
+func (p *plan) countEditedFiles(copies *copyCounter) error {
+	edited := slices.DeleteFunc(slices.Clone(p.nodes), func(current *node) bool {
+		return current.action != editFile || copies.hasFile(current.Path)
+	})
+	needsCopy, err := newOrderSearch(p).findCopies(edited)
+	for current := range needsCopy {
+		copies.addFile(current.Path, current.New)
+	}
+	return err
+}
+
+// ReplayUsage predicts the space that successive replays take in one layer.
+type ReplayUsage struct{ copies *copyCounter }
+
+// NewReplayUsage returns the usage of no replay.
+func NewReplayUsage() *ReplayUsage { return &ReplayUsage{copies: newCopyCounter()} }
+
+// Add plans config.Replay, and changes nothing in the mount. It returns ErrReplayTooLarge if that replay may not fit
+// after those that were added before.
+func (u *ReplayUsage) Add(ctx context.Context, config Config) error {
+	p, err := newPlan(ctx, config)
+	if err != nil {
+		return err
+	}
+	if err := p.checkReplaySpace(u.copies.space); err != nil {
+		return err
+	}
+	u.copies.byteCount += p.staged.byteCount - p.replayedCopies.byteCount
+	u.copies.inodeCount += p.staged.inodeCount - p.replayedCopies.inodeCount
+	return p.countEditedFiles(u.copies)
+}
+
 // checkReplaySpace leaves the other half of the layer to the job. No rollback can undo a copy-up, and new mtimes for
-// only some files could make a stale output in the mount look fresh.
-func (p *plan) checkReplaySpace() error {
+// only some files could make a stale output in the mount look fresh. reserved does not count as free.
+func (p *plan) checkReplaySpace(reserved space) error {
 	freeBytes, freeInodeCount, err := p.config.Layer.GetFreeSpace()
+	freeBytes -= reserved.byteCount
+	freeInodeCount -= reserved.inodeCount
 	if err != nil || p.staged.fitsIn(space{max(freeBytes, 0) / 2, max(freeInodeCount, 0) / 2}) {
 		return err
 	}

@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 
 	"github.com/nuvola-labs/tine/api/controlv1"
 	"github.com/nuvola-labs/tine/internal/base/errcode"
@@ -38,6 +39,7 @@ func PlanReplays(
 		}
 		if abandoned == nil {
 			c.AddWarnings(missedReplayWarning)
+			replays = slices.DeleteFunc(replays, isUnordered) // See selectReplays.
 			continue
 		}
 		replays = append(replays, record.Replay{
@@ -124,6 +126,7 @@ func CheckRelinking(d snapshot.Difference) error {
 
 // applyReplays records no commit. A replay changes no content, so after a crash it can start over.
 func (r *Restorer) applyReplays(ctx context.Context, c *call.Call, config restore.Config) error {
+	var configs []restore.Config
 	for _, replay := range r.Record.Restore.Replays {
 		abandoned, abandonedErr := checkpoint.DecodeRoot(replay.Abandoned.Checkpoint)
 		restored, restoredErr := checkpoint.DecodeRoot(replay.Restored.Checkpoint)
@@ -135,15 +138,54 @@ func (r *Restorer) applyReplays(ctx context.Context, c *call.Call, config restor
 		if replay.IsUnordered {
 			config.TimeMode = restore.CurrentTimes
 		}
-		_, err := restore.Apply(ctx, config, func() error { return nil })
-		if warning := r.explainSkippedReplay(err); warning != "" {
-			c.AddWarnings(warning)
-			r.Logger.Warn("outputs outside the mount may look fresh", "workspace", r.getName(), "error", err)
-		} else if err != nil {
+		configs = append(configs, config)
+	}
+	configs, err := r.selectReplays(ctx, c, configs)
+	if err != nil {
+		return err
+	}
+	for _, selected := range configs {
+		_, err := restore.Apply(ctx, selected, func() error { return nil })
+		if err := r.reportSkippedReplay(c, err); err != nil {
 			return err
 		}
 	}
 	return r.Git.FinishRestore(ctx, config.To, nil)
+}
+
+func isUnordered(replay record.Replay) bool { return replay.IsUnordered }
+
+// selectReplays returns the replays after the last one that cannot be applied.
+//
+// An unordered replay can give an output a new mtime, and only a later replay then gives its input a newer one.
+// An ordered replay keeps the stored order by itself, so those alone need no second plan.
+func (r *Restorer) selectReplays(ctx context.Context, c *call.Call, all []restore.Config) ([]restore.Config, error) {
+	if !slices.ContainsFunc(r.Record.Restore.Replays[:len(all)-1], isUnordered) {
+		return all, nil
+	}
+	selected := all
+	usage := restore.NewReplayUsage()
+	for index, config := range all {
+		if cause := usage.Add(ctx, config); cause != nil {
+			if err := r.reportSkippedReplay(c, cause); err != nil {
+				return nil, err
+			}
+			selected = all[index+1:]
+			usage = restore.NewReplayUsage()
+		}
+	}
+	return selected, nil
+}
+
+// reportSkippedReplay turns err into a warning if explainSkippedReplay has one, and otherwise returns it.
+func (r *Restorer) reportSkippedReplay(c *call.Call, err error) error {
+	warning := r.explainSkippedReplay(err)
+	if warning == "" {
+		return err
+	}
+	c.AddWarnings(warning)
+	r.Logger.Warn("outputs outside the mount may look fresh", "workspace", r.getName(), "error", err)
+	return nil
 }
 
 // explainSkippedReplay returns a warning if every repetition of a replay would fail with err, and otherwise "".
