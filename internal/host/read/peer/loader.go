@@ -127,6 +127,9 @@ func (l *loader) fetch(ctx context.Context, extent pack.Extent, kind transport.K
 		if load != nil {
 			err = load.wait(ctx, l.node.config.Disk)
 		}
+		if errors.Is(err, errLoadNotStarted) && l.node.store.checkReachable(ctx) {
+			err = nil // The store hangs only on the packs of the running loads.
+		}
 		if err != nil {
 			return nil, err
 		}
@@ -310,13 +313,13 @@ func (l *loader) finishLoad(load *packLoad, err error) {
 	}
 }
 
-// failAwaitedLoads ends the queued loads that a read waits for, with the error of a load in an outage. Otherwise each
-// would wait for the store's timeout in turn. It needs the mutex.
+// failAwaitedLoads ends the queued loads that a read waits for, with the error of a load in a possible outage.
+// Otherwise each would wait for the store's timeout in turn. It needs the mutex.
 func (l *loader) failAwaitedLoads(err error) {
 	l.queue = slices.DeleteFunc(l.queue, func(queued *packLoad) bool {
 		isAwaited := isClosed(queued.demanded)
 		if isAwaited {
-			l.endLoad(queued, err)
+			l.endLoad(queued, fmt.Errorf("load pack %s: %w: %w", queued.id, errLoadNotStarted, err))
 		}
 		return isAwaited
 	})

@@ -2,6 +2,7 @@ package peer
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"sync/atomic"
 	"time"
@@ -14,6 +15,9 @@ import (
 )
 
 const maxCopyAttemptCount = 3
+
+// errLoadNotStarted accompanies the error of another pack's load.
+var errLoadNotStarted = errors.New("not started after the failure of an earlier load")
 
 type loadState int
 
@@ -93,6 +97,8 @@ func (l *loader) runLoad(ctx context.Context, load *packLoad) error {
 		return fmt.Errorf("load pack %s: %w", load.id, errNoCopy)
 	}
 	l.setState(load, loadReading)
+	// If this load fails, the waiters of queued loads need a probe. One that starts now does not prolong an outage.
+	defer time.AfterFunc(peerTimeout, func() { l.node.store.refreshProbe() }).Stop()
 	ctx = store.WithPromotion(store.WithClass(ctx, store.ClassCacheLoad), load.demanded)
 	for _, extent := range pack.Coalesce(l.listMissingStripes(load), 0) {
 		start := time.Now()

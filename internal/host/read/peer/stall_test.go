@@ -195,6 +195,40 @@ func TestOutageFailsTheReadsOfQueuedLoadsAfterOneTimeout(t *testing.T) {
 	}
 }
 
+func TestHungLoadsFailNoReadOfAQueuedLoad(t *testing.T) {
+	runFleet(t, 1, 0, func(t *testing.T, f *fleet) {
+		h := f.hosts[0]
+		h.loader.hasSlowRanges.set(time.Hour) // No range overtakes a load.
+		h.keepResident(listPacks(hungWorkspace, minLoadCount))
+		var readers sync.WaitGroup
+		defer readers.Wait()
+		for _, extent := range listBlocksOfPacks(hungWorkspace, minLoadCount, 1) {
+			readers.Go(func() {
+				_, err := h.source.Read(t.Context(), extent)
+				assert.ErrorIs(t, err, errcode.Unavailable)
+			})
+		}
+		time.Sleep(time.Second)
+		h.keepResident(listPacks(1, 20))
+		time.Sleep(time.Second)
+		readWithin(t, 4*limit.ReadStallTimeout, f.hosts, listBlocksOfPacks(1, 20, 1)...)
+	})
+}
+
+// The delays put the peer's failure at different points between two probes.
+func TestPartitionedPeerFailsNoReadOfASlowStore(t *testing.T) {
+	t.Parallel()
+	for delay := failoverTimeout + time.Second; delay <= peerTimeout; delay += time.Second {
+		t.Run(delay.String(), func(t *testing.T) {
+			runFleet(t, 2, 0, func(t *testing.T, f *fleet) {
+				f.storeDelay.Store(int64(delay))
+				partialFaults["no outgoing connection"](f.hosts[0])
+				readWithin(t, 4*limit.ReadStallTimeout, f.hosts[1:], listBlocksOfPacks(1, 10, 2)...)
+			})
+		})
+	}
+}
+
 // TestColdStormWithStalledHosts has a store of limited capacity, and a snapshot that becomes resident in the storm.
 func TestColdStormWithStalledHosts(t *testing.T) {
 	t.Parallel()

@@ -37,8 +37,10 @@ type storeHealth struct {
 // storeProbe is one call of Config.ProbeStore. Its fields are final once done is closed.
 type storeProbe struct {
 	startedAt, endedAt time.Time
-	done               chan struct{}
-	err                error
+	// timeout is how long the probe may run before the store counts as unreachable. It is final from the start.
+	timeout time.Duration
+	done    chan struct{}
+	err     error
 }
 
 func (p *storeProbe) getLatency() time.Duration { return p.endedAt.Sub(p.startedAt) }
@@ -87,7 +89,10 @@ func (h *storeHealth) refreshProbe() (running, last *storeProbe) {
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
 	if h.running == nil && h.node.ctx.Err() == nil && (h.last == nil || time.Since(h.last.endedAt) >= probeInterval) {
-		probe := &storeProbe{startedAt: time.Now(), done: make(chan struct{})}
+		probe := &storeProbe{startedAt: time.Now(), timeout: failoverTimeout, done: make(chan struct{})}
+		if h.last != nil && h.last.err == nil { // A slow probe's result expires before its successor ends.
+			probe.timeout = max(probe.timeout, 2*h.last.getLatency())
+		}
 		h.running = probe
 		h.probes.Go(func() { h.runProbe(probe) })
 	}
@@ -123,11 +128,7 @@ func (h *storeHealth) checkReachable(ctx context.Context) bool {
 	if running == nil || (last != nil && last.err != nil) {
 		return last != nil && last.err == nil
 	}
-	timeout := failoverTimeout
-	if last != nil {
-		timeout = max(timeout, 2*last.getLatency())
-	}
-	ctx, cancel := context.WithDeadline(ctx, running.startedAt.Add(timeout))
+	ctx, cancel := context.WithDeadline(ctx, running.startedAt.Add(running.timeout))
 	defer cancel()
 	select {
 	case <-running.done:

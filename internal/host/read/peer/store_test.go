@@ -3,7 +3,9 @@ package peer
 import (
 	"context"
 	"errors"
+	"fmt"
 	"path"
+	"strings"
 	"sync/atomic"
 	"time"
 
@@ -23,6 +25,8 @@ const (
 	cutOffTimeout = 10 * time.Second
 	// missingWorkspace has no packs in the store.
 	missingWorkspace = 404
+	// Each GET of a pack of hungWorkspace times out, under its numbered keys too.
+	hungWorkspace = 504
 	// A transfer uses its host's link in pieces of segmentSize, so it shares the link as a TCP flow does.
 	segmentSize = 64 << 10
 )
@@ -87,7 +91,8 @@ type hostStore struct {
 
 func (s hostStore) Get(ctx context.Context, key string, offset, length int64) ([]byte, error) {
 	h := s.host
-	if h.faults.hasNoStoreRoute.Load() {
+	isHung := strings.Contains(key, fmt.Sprintf("/%d-", hungWorkspace)) && path.Ext(key) != ".probe"
+	if h.faults.hasNoStoreRoute.Load() || isHung {
 		tick.Sleep(ctx, limit.ReadStallTimeout)
 		return nil, errcode.Unavailable
 	}
