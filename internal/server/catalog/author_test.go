@@ -64,3 +64,33 @@ func TestForkByDigestInheritsFromTheAuthor(t *testing.T) {
 	main.publish(imported)
 	requireInherited("main", "/trunk", "new")
 }
+
+func TestDigestResolvesToItsAuthorWhileThatRetainsIt(t *testing.T) {
+	f := newFixture(t)
+	a := f.newHost("a")
+	main := a.startImport("main")
+	main.publish(main.startAttempt())
+	f.requireApplied("a", &controlv1.ForkRequest{Ref: "main", Name: "older"})
+	f.requireApplied("a", &controlv1.ForkRequest{Ref: "main", Name: "author"})
+	author, err := a.acquire(&controlv1.AcquireRequest{Name: "author", Purpose: controlv1.Purpose_PURPOSE_MOUNT})
+	require.NoError(t, err)
+	original := author.startAttempt()
+	author.publish(original)
+	older, err := a.acquire(&controlv1.AcquireRequest{Name: "older", Purpose: controlv1.Purpose_PURPOSE_MOUNT})
+	require.NoError(t, err)
+	repeated := older.startAttempt()
+	repeated.Digest = original.GetDigest()
+	older.publish(repeated)
+
+	ref := naming.Ref{Digest: original.GetDigest()}.String()
+	resolved, err := f.resolve(ref)
+	require.NoError(t, err)
+	require.Equal(t, "author", resolved.GetWorkspace())
+	require.Nil(t, resolved.GetAuthor())
+
+	f.requireApplied("", &controlv1.SetOptionsRequest{Name: "author", KeepLast: new(uint64(1))})
+	author.publish(author.startAttempt())
+	resolved, err = f.resolve(ref)
+	require.NoError(t, err)
+	require.Equal(t, "older", resolved.GetWorkspace())
+}

@@ -73,7 +73,8 @@ func (r *Reader) findRepair(digest []byte) (owner *catalogv1.Workspace, found *c
 	return owner, found
 }
 
-// resolveDigest prefers a repair. Of the others, a corrupt or incomplete one is the last choice.
+// resolveDigest prefers a repair, and then the checkpoint of the snapshot's author. A corrupt or incomplete one is the
+// last choice.
 func (r *Reader) resolveDigest(ref naming.Ref) (owner *catalogv1.Workspace, found *controlv1.Checkpoint, err error) {
 	if owner, found := r.findRepair(ref.Digest); found != nil {
 		return owner, found, nil
@@ -92,7 +93,29 @@ func (r *Reader) resolveDigest(ref naming.Ref) (owner *catalogv1.Workspace, foun
 	if owner == nil {
 		return nil, nil, errcode.NotFound.Errorf("no retained checkpoint has the digest %s", ref)
 	}
+	if author, original := r.findOriginal(found); original != nil {
+		return author, original, nil
+	}
 	return owner, found, nil
+}
+
+// findOriginal returns the intact, visible checkpoint in which the recorded author of repeated has saved that snapshot,
+// or nil. No command of a format before snapshotAuthors records an author, so those resolve as they did.
+func (r *Reader) findOriginal(repeated *controlv1.Checkpoint) (*catalogv1.Workspace, *controlv1.Checkpoint) {
+	if repeated.GetAuthor() == nil {
+		return nil, nil
+	}
+	author := r.getWorkspace(repeated.GetAuthor().GetWorkspaceId())
+	for suffix := range r.scan(newKey(digestTable).addBytes(repeated.GetDigest()).addNumbers(author.GetId())) {
+		if !r.isVisible(author, suffix.getNumber(0)) {
+			continue
+		}
+		original := r.getCheckpoint(author, suffix.getNumber(0))
+		if original.GetAuthor() == nil && !original.GetCorrupt() && !original.GetIncomplete() {
+			return author, original
+		}
+	}
+	return nil, nil
 }
 
 // findCommit returns the newest retained checkpoint of the one commit that starts with prefix.
