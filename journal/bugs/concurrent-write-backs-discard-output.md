@@ -12,7 +12,7 @@ The silent loss, by reading: one job updated a file while another moved that to 
 
 ## Fix
 
-A write-back holds `flock` on the host's private directory, and a shared one on each ancestor, since one job's `TMPDIR` may lie in another's `/tmp`. It takes none where it has nothing to write.
+([A record lock](write-back-waits-for-foreign-flock.md) has since replaced `flock`.) A write-back holds `flock` on the host's private directory, and a shared one on each ancestor, since one job's `TMPDIR` may lie in another's `/tmp`. It takes none where it has nothing to write.
 Any program can hold such a lock, and a runner can be stopped, so after a minute the write-back proceeds and keeps its backup. An update in place also checks that the name still leads to the file that it has opened.
 
 Afterwards 0 of 60 results were missing, and 0 of 1,000 jobs of the wider test lost a write.
