@@ -14,7 +14,7 @@ import (
 // displacedCopy is a conflict entry for a copy of one of the host's files, where the host has no entry of that name.
 // Either the host has removed or renamed the original, or the job has renamed the copy.
 type displacedCopy struct {
-	directoryPath, name string
+	directoryPath, name, conflictName string
 	// origin is the inode number of the original, within layerInodeMask.
 	origin uint64
 }
@@ -43,13 +43,23 @@ func mayBeRemoved(parent location, name string) bool {
 	return err != nil && parent.isCopy(name)
 }
 
-// recordDisplacedCopy does nothing if the original of name is gone. overlayfs then gives it the upper inode number.
-func (w *WriteBack) recordDisplacedCopy(parent location, name string) {
+// findOrigin returns displacedCopy.origin for the job's entry name. If the original is gone, overlayfs gives the copy
+// the upper inode number.
+func findOrigin(parent location, name string) (origin uint64, exists bool) {
 	merged, mergedErr := getStatus(parent.merged, name)
 	upper, upperErr := getStatus(parent.upper, name)
-	if mergedErr == nil && upperErr == nil && merged.Ino != upper.Ino && getType(upper) != unix.S_IFDIR {
-		w.displaced = append(w.displaced,
-			displacedCopy{directoryPath: parent.path, name: name, origin: merged.Ino & layerInodeMask})
+	if mergedErr != nil || upperErr != nil || merged.Ino == upper.Ino || getType(upper) == unix.S_IFDIR {
+		return 0, false
+	}
+	return merged.Ino & layerInodeMask, true
+}
+
+// recordDisplacedCopy does nothing if the original of name is gone.
+func (w *WriteBack) recordDisplacedCopy(parent location, name string) {
+	if origin, exists := findOrigin(parent, name); exists {
+		w.displaced = append(w.displaced, displacedCopy{
+			directoryPath: parent.path, name: name, conflictName: w.getConflictName(parent, name), origin: origin,
+		})
 	}
 }
 
@@ -63,9 +73,8 @@ func (w *WriteBack) renameDisplacedCopies(root location) {
 		}
 		directory, err := fd.OpenBeneath(root.host, "."+strings.TrimPrefix(entry.directoryPath, root.path))
 		if err == nil {
-			conflictName := w.getConflictName(entry.name)
-			err = unix.Renameat2(directory, conflictName, directory, entry.name, unix.RENAME_NOREPLACE)
-			isRenamed[filepath.Join(entry.directoryPath, conflictName)] = err == nil
+			err = unix.Renameat2(directory, entry.conflictName, directory, entry.name, unix.RENAME_NOREPLACE)
+			isRenamed[filepath.Join(entry.directoryPath, entry.conflictName)] = err == nil
 			fd.Close(directory)
 		}
 	}

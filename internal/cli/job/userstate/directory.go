@@ -74,6 +74,7 @@ func (w *WriteBack) applyChildren(directory location, mayHaveRemovals bool) erro
 	if mayHaveRemovals {
 		directory.isCopy = w.newCopyFilter(directory.upper, children)
 	}
+	directory.companions = w.findCompanions(directory, children)
 	err := newLossError(directory.path, errors.Join(listErr, w.removeHidden(directory)))
 	for _, child := range children {
 		err = errors.Join(err, w.applyEntry(directory, child))
@@ -174,6 +175,10 @@ func (w *WriteBack) predatesJob(parent int, name string) bool {
 
 // applyRemoval names the entry if it stays.
 func (w *WriteBack) applyRemoval(parent location, name string) error {
+	if parent.companions.hasConflict(name) && isRegularFile(parent.host, name) {
+		w.nameDiscarded(filepath.Join(parent.path, name))
+		return nil
+	}
 	isRemoved, err := w.removeUnchanged(parent, name)
 	if !isRemoved {
 		w.nameDiscarded(filepath.Join(parent.path, name))
@@ -181,8 +186,8 @@ func (w *WriteBack) applyRemoval(parent location, name string) error {
 	return err
 }
 
-// removeUnchanged removes name from the host's directory parent, except for sockets, FIFOs, mounts and whatever the
-// host has changed or has open for writing. isRemoved is false if one of the last two stays.
+// removeUnchanged removes name from the host's directory parent, except for sockets, FIFOs, mounts and whatever
+// isContended. isRemoved is false if one of the last two stays.
 func (w *WriteBack) removeUnchanged(parent location, name string) (isRemoved bool, err error) {
 	status, err := getStatus(parent.host, name)
 	switch {
@@ -192,7 +197,7 @@ func (w *WriteBack) removeUnchanged(parent location, name string) (isRemoved boo
 		return false, err
 	case isEndpoint(status):
 		return true, nil
-	case w.hasChanged(parent, status) || hasOtherWriter(parent.host, name):
+	case w.isContended(parent, name, status):
 		return false, nil
 	case getType(status) != unix.S_IFDIR:
 		return true, w.moveToBackup(parent, name, status)

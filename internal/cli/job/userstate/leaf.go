@@ -79,6 +79,9 @@ func (w *WriteBack) applyFile(parent location, name string, changed *unix.Stat_t
 	}
 	defer source.Close() //nolint:errcheck // It was opened read-only.
 	create := func(name string) error { return w.createCopy(parent, name, source, changed) }
+	if parent.companions.hasConflict(name) {
+		return w.createConflictEntry(parent, name, create)
+	}
 	existing, err := getStatus(parent.host, name)
 	if err != nil || getType(existing) != unix.S_IFREG {
 		return w.createEntry(parent, name, create)
@@ -106,7 +109,7 @@ func (w *WriteBack) createCopy(parent location, name string, source *os.File, st
 func (w *WriteBack) updateFile(
 	parent location, name string, source *os.File, changed, unopened *unix.Stat_t,
 ) (isUpdated bool, err error) {
-	hasChanged := w.hasChanged(parent, unopened) || hasOtherWriter(parent.host, name)
+	hasChanged := w.isContended(parent, name, unopened)
 	target, err := openFile(parent.host, name, unix.O_RDWR)
 	if err != nil {
 		return false, nil //nolint:nilerr // The caller replaces the file.

@@ -57,7 +57,7 @@ func replacesFile(upper, host int, name string, isSelected func(hostDirectory in
 // hasOtherWriter reports whether a file is open for writing, and neither this process nor an ancestor has it open.
 // The kernel rejects a read lease on such a file, so no other process has to be examined.
 func hasOtherWriter(directory int, name string) bool {
-	if status, err := getStatus(directory, name); err != nil || getType(status) != unix.S_IFREG {
+	if !isRegularFile(directory, name) {
 		return false
 	}
 	file, err := openFile(directory, name, unix.O_RDONLY)

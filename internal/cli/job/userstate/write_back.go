@@ -81,14 +81,15 @@ type location struct {
 	isReplaced bool
 	// isCopy reports whether an entry of upper is a copy of one of the host's. It is nil if the host has removed
 	// nothing from this directory.
-	isCopy func(name string) bool
+	isCopy     func(name string) bool
+	companions companions
 }
 
 // getChild returns the location of the subdirectory name, with no descriptors.
 func (l location) getChild(name string) location {
 	l.path = filepath.Join(l.path, name)
 	l.merged, l.upper, l.host = -1, -1, -1
-	l.isCopy = nil
+	l.isCopy, l.companions = nil, companions{}
 	return l
 }
 
@@ -132,6 +133,8 @@ func (w *WriteBack) applyView(directory Directory, view View, saved *backup) err
 	if root.isReplaced || w.hasNewChangeTime(existing) {
 		root.isCopy = w.newCopyFilter(root.upper, names)
 	}
+	root.companions = w.findCompanions(root, slices.DeleteFunc(slices.Clone(names),
+		func(name string) bool { return !directory.Kind.isWrittenBack(name) }))
 	w.supersededInodes, w.displaced = map[uint64]bool{}, nil
 	for _, name := range names {
 		if w.isState(directory.Kind, root, name) {
@@ -238,15 +241,23 @@ func (w *WriteBack) createEntry(parent location, name string, create func(name s
 	if err := create(name); !errors.Is(err, fs.ErrExist) {
 		return err
 	}
+	parent.companions.recordConflict(name) // The host may have changed it since findCompanions.
 	return w.createConflictEntry(parent, name, create)
 }
 
 func (w *WriteBack) createConflictEntry(parent location, name string, create func(name string) error) error {
-	name = w.getConflictName(name)
+	name = w.getConflictName(parent, name)
 	w.outcome.ConflictPaths = append(w.outcome.ConflictPaths, filepath.Join(parent.path, name))
 	return create(name)
 }
 
-func (w *WriteBack) getConflictName(name string) string {
-	return name[:min(len(name), unix.NAME_MAX-len(w.Suffix))] + w.Suffix
+// getConflictName puts Suffix before the part by which name extends a companion, so that the two remain a pair.
+func (w *WriteBack) getConflictName(parent location, name string) string {
+	base := name
+	if parent.companions.isFile[name] {
+		base = parent.companions.getBase(name)
+	}
+	ending := w.Suffix + name[len(base):]
+	ending = ending[:min(len(ending), unix.NAME_MAX)]
+	return base[:min(len(base), unix.NAME_MAX-len(ending))] + ending
 }
