@@ -1575,7 +1575,8 @@ type RemoveHostResponse struct {
 	HasMore bool `protobuf:"varint,3,opt,name=has_more,json=hasMore,proto3" json:"has_more,omitempty"`
 	// Present if the certificate of a removed id is still accepted.
 	Warnings []string `protobuf:"bytes,10,rep,name=warnings,proto3" json:"warnings,omitempty"`
-	// The certificate names of the removed hosts that are now rejected.
+	// The certificate names of the removed hosts that are now rejected. For an id that was removed earlier, it has
+	// every rejected name.
 	RejectedNames []string `protobuf:"bytes,11,rep,name=rejected_names,json=rejectedNames,proto3" json:"rejected_names,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache

@@ -75,10 +75,8 @@ func (c *controlCall) markRemoved(role pki.Role, names ...string) error {
 		return nil
 	}
 	directory, err := provision.Open(c.clusterDirectory)
-	for _, name := range names {
-		if err == nil {
-			err = directory.MarkRemoved(role, name)
-		}
+	if err == nil {
+		err = directory.MarkRemoved(role, names)
 	}
 	if err != nil {
 		return fmt.Errorf("the cluster has removed %q, but %s would still issue secrets for it, so delete its "+

@@ -29,36 +29,67 @@ func (s *server) RemoveHost(
 	// The command reports a removed caller, and a replica that fails stops the server.
 	hosts, _ := readLocal(ctx, s, (*catalog.Reader).ListHosts)
 	command := &catalogv1.Command{Operation: &catalogv1.Command_RemoveHost{RemoveHost: request.Msg}}
-	response, err := executeCall[controlv1.RemoveHostResponse](ctx, s, request.Header(), command)
-	if err != nil {
-		return nil, err
+	response, commandErr := executeCall[controlv1.RemoveHostResponse](ctx, s, request.Header(), command)
+	// LapsedFor rejects no id and no name.
+	if request.Msg.GetLapsedFor() != nil || (commandErr != nil && errcode.Classify(commandErr) != errcode.NotFound) {
+		return response, commandErr
 	}
-	removedNames, listErr := readLocal(ctx, s, (*catalog.Reader).ListRemovedNames)
-	for _, host := range hosts {
-		isRemovedMachine := host.GetId() == request.Msg.GetHost() && !host.GetIsPinOnly()
-		if isRemovedMachine && listErr == nil && !slices.Contains(removedNames, host.GetName()) {
-			response.Msg.Warnings = append(response.Msg.Warnings, fmt.Sprintf("the certificate %[1]q is still "+
-				"accepted, because another host id uses it; `tine cluster remove-host %[1]s` rejects it",
-				host.GetName()))
-		}
-	}
-	if request.Msg.GetLapsedFor() != nil {
-		return response, nil // It rejects no id and no name.
-	}
-	response.Msg.RejectedNames = slices.DeleteFunc(removedNames, func(name string) bool {
-		return name != request.Msg.GetHost() && !slices.ContainsFunc(hosts, func(host catalog.HostState) bool {
-			return host.GetId() == request.Msg.GetHost() && host.GetName() == name
-		})
-	})
 	// The caller may have removed itself.
 	recordCtx, cancel := context.WithTimeout(context.WithValue(ctx, identityKey{}, nil), removalRecordTimeout)
 	defer cancel()
+	removal, err := readLocal(recordCtx, s, func(reader *catalog.Reader) (hostRemoval, error) {
+		return findRemoval(reader, request.Msg.GetHost(), hosts)
+	})
+	switch {
+	case err != nil:
+		return nil, errcode.OutcomeUnknown.Errorf("read the removal of host %q; repeat the call: %s",
+			request.Msg.GetHost(), err.Error())
+	case commandErr != nil && !removal.isRemoved:
+		return nil, commandErr
+	case commandErr != nil: // The caller of the earlier removal may have got an error, and so no name.
+		response = connect.NewResponse(&controlv1.RemoveHostResponse{})
+	}
+	response.Msg.RejectedNames = removal.rejectedNames
+	if removal.acceptedName != "" {
+		response.Msg.Warnings = []string{fmt.Sprintf("the certificate %[1]q is still accepted, because another "+
+			"host id uses it; `tine cluster remove-host %[1]s` rejects it", removal.acceptedName)}
+	}
 	if err := s.syncRemovals(recordCtx); err != nil { // runRemovalRecording repeats it.
 		return nil, errcode.OutcomeUnknown.Errorf("host %q is removed, but a restore of the catalog would undo that "+
 			"until the store has its record; repeat the call with the same request id: %w: %s",
 			request.Msg.GetHost(), errStoreFailure, err.Error())
 	}
 	return response, nil
+}
+
+// hostRemoval is what the removals so far have done to a host id or a certificate name.
+type hostRemoval struct {
+	isRemoved     bool
+	rejectedNames []string
+	// acceptedName is the certificate name of a removed machine, if another id keeps it in use.
+	acceptedName string
+}
+
+// findRemoval takes host as a RemoveHostRequest does. formerHosts precede that request.
+func findRemoval(reader *catalog.Reader, host string, formerHosts []catalog.HostState) (hostRemoval, error) {
+	names, namesErr := reader.ListRemovedNames()
+	removalTimes, idsErr := reader.ListRemovedIDs()
+	_, isRemovedID := removalTimes[host]
+	removal := hostRemoval{isRemoved: isRemovedID || slices.Contains(names, host)}
+	index := slices.IndexFunc(formerHosts, func(former catalog.HostState) bool { return former.GetId() == host })
+	name := host
+	if index >= 0 {
+		name = formerHosts[index].GetName()
+	}
+	switch {
+	case index < 0 && isRemovedID: // An earlier call has deleted the row with its name.
+		removal.rejectedNames = names
+	case slices.Contains(names, name):
+		removal.rejectedNames = []string{name}
+	case index >= 0 && !formerHosts[index].GetIsPinOnly():
+		removal.acceptedName = name
+	}
+	return removal, errors.Join(namesErr, idsErr)
 }
 
 func newNameRemoval(name string) *catalogv1.Command {

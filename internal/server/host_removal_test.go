@@ -102,6 +102,23 @@ func TestRemovalSucceedsOnlyWithItsRecordInTheStore(t *testing.T) {
 	require.ErrorIs(t, err, contract.ErrHostRemoved)
 }
 
+func TestRepeatedRemovalReturnsTheRejectedName(t *testing.T) {
+	cluster, host := startParallel(t, servertest.Options{})
+	removed := cluster.NewHost(t, "removed-host")
+	for _, request := range []*controlv1.RemoveHostRequest{
+		{RequestId: "first", Host: removed.ID},
+		{RequestId: "first", Host: removed.ID},
+		{RequestId: "second", Host: removed.ID},
+		{RequestId: "third", Host: "removed-host"},
+	} {
+		response, err := host.RemoveHost(t.Context(), request)
+		require.NoError(t, err, "%v", request)
+		require.Equal(t, []string{"removed-host"}, response.GetRejectedNames(), "%v", request)
+	}
+	_, err := host.RemoveHost(t.Context(), &controlv1.RemoveHostRequest{Host: "unknown"})
+	require.ErrorIs(t, err, errcode.NotFound)
+}
+
 func TestRemovalOfPinsDoesNotAdviseRejectingTheirCertificate(t *testing.T) {
 	_, host := startParallel(t, servertest.Options{})
 	_, err := host.Reconcile(t.Context(), &controlv1.ReconcileRequest{HostId: "fenced-1", IsPinOnly: true})

@@ -120,6 +120,22 @@ func TestRemovedHostIsRejected(t *testing.T) {
 	require.Contains(t, fmt.Sprint(result["error"]), "removed")
 }
 
+func TestRepeatedRemovalsMarkTheirNodes(t *testing.T) {
+	f := newFixture(t)
+	_, status := f.runTine("cluster status")
+	hostID := status["hosts"].([]any)[0].(map[string]any)["id"].(string)
+	for marker, command := range map[string]string{
+		"nodes/host0/host.removed":     "cluster remove-host --dir cluster " + hostID,
+		"nodes/server2/server.removed": "cluster remove-server --dir cluster server2",
+	} {
+		path := filepath.Join(f.Directory(), marker)
+		f.requireSuccess(command)
+		require.NoError(t, os.Remove(path)) // A call that has lost its reply leaves none.
+		f.requireSuccess(command)
+		require.FileExists(t, path)
+	}
+}
+
 func TestRemovedNodesGetNoNewSecrets(t *testing.T) {
 	f := newFixture(t)
 	_, status := f.runTine("cluster status")

@@ -17,6 +17,7 @@ import (
 	"maps"
 	"os"
 	"path/filepath"
+	"slices"
 	"time"
 
 	"github.com/google/renameio/v2"
@@ -61,12 +62,12 @@ func (n Node) isRemoved() bool {
 	return err == nil
 }
 
-// MarkRemoved keeps later renewals and rotations from the node name, if the directory has it.
-func (d *Directory) MarkRemoved(role pki.Role, name string) error {
+// MarkRemoved keeps later renewals and rotations from those of the nodes names that the directory has.
+func (d *Directory) MarkRemoved(role pki.Role, names []string) error {
 	nodes, err := d.ListNodes()
 	for _, node := range nodes {
-		if node.Role == role && node.Name == name {
-			return renameio.WriteFile(node.getRemovalPath(), nil, 0o644)
+		if node.Role == role && slices.Contains(names, node.Name) {
+			err = errors.Join(err, renameio.WriteFile(node.getRemovalPath(), nil, 0o644))
 		}
 	}
 	return err

@@ -48,7 +48,7 @@ func (n *Node) AddServer(ctx context.Context, member Member) error {
 	})
 }
 
-// RemoveServer removes a voter or a learner, which may be the leader.
+// RemoveServer removes a voter or a learner, which may be the leader. It is idempotent.
 // It fails unless a majority of the remaining voters acknowledges an entry that the call has proposed. Any other
 // message may be the late one of a server that has died.
 func (n *Node) RemoveServer(ctx context.Context, name string) error {
@@ -57,7 +57,7 @@ func (n *Node) RemoveServer(ctx context.Context, name string) error {
 	var probeIndex uint64
 	return n.changeMembership(ctx, func(l *loop, servers []replica.Server) (bool, error) {
 		if _, isMember := l.replica.GetMembership().Find(replica.DeriveID(name)); !isMember {
-			if !wasMember {
+			if !wasMember && !slices.Contains(l.replica.GetMembership().RemovedNames, name) {
 				return false, errcode.NotFound.Errorf("server %q is not a member", name)
 			}
 			return true, nil
