@@ -263,7 +263,7 @@ func (l faultyLayer) CheckVolume() error {
 
 func (l faultyLayer) WithExtraSpace(extraBytes, extraInodes int64, run func() error) error {
 	if l.shouldFailExtraSpace.Swap(false) {
-		return errInjected
+		return errors.Join(errInjected, l.cause)
 	}
 	return l.Layer.WithExtraSpace(extraBytes, extraInodes, run)
 }

@@ -3,10 +3,12 @@ package mount
 import (
 	"context"
 	"os"
+	"strings"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
+	"golang.org/x/sys/unix"
 
 	"github.com/nuvola-labs/tine/api/tinev1"
 	"github.com/nuvola-labs/tine/internal/base/errcode"
@@ -82,6 +84,17 @@ func TestRepeatedMountReportsAReplayThatFailedInTheBackground(t *testing.T) {
 	if err := runMount(false)(f, f.newCall("mount"), "job"); err == nil {
 		requireReplayedModTime(t, f)
 	}
+}
+
+func TestMountWarnsIfItsReplayExceedsTheLinkLimit(t *testing.T) {
+	t.Parallel()
+	f := startWithRestoredWorkspace(t)
+	f.faults.cause = unix.EMLINK
+	f.faults.shouldFailExtraSpace.Store(true)
+	c := f.newCall("mount")
+	require.NoError(t, runMount(false)(f, c, "job"))
+	require.Contains(t, strings.Join(c.GetWarnings(), "\n"), "maximum number of hard links")
+	require.Equal(t, "base", f.checkStatus("job"))
 }
 
 // requireReplayedModTime checks the file that startWithRestoredWorkspace has restored.

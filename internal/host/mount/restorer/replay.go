@@ -7,6 +7,8 @@ import (
 	"fmt"
 	"slices"
 
+	"golang.org/x/sys/unix"
+
 	"github.com/nuvola-labs/tine/api/controlv1"
 	"github.com/nuvola-labs/tine/internal/base/errcode"
 	"github.com/nuvola-labs/tine/internal/format/tree"
@@ -24,6 +26,10 @@ const missedReplayWarning = "the checkpoint before one of the workspace's restor
 const oversizedReplayWarning = "the layer has no room for the copies that give the files of one of the workspace's " +
 	"restores new mtimes, so they have their stored mtimes: delete any build outputs outside the mount that are " +
 	"older than that restore, or mount with a higher --max-bytes"
+
+const linkLimitReplayWarning = "a file of one of the workspace's restores has the maximum number of hard links, so " +
+	"the restored files have their stored mtimes: delete any build outputs outside the mount that are older than " +
+	"that restore"
 
 // PlanReplays returns the intent that gives a new mount the mtimes of its workspace's earlier restores, or nil.
 // See restore.Replay. The checkpoints need no pins: only this mount can publish, and so make keep_last trim them.
@@ -199,6 +205,8 @@ func (r *Restorer) explainSkippedReplay(err error) string {
 	case errors.Is(err, restore.ErrReplayTooLarge),
 		errcode.Classify(err) == errcode.NoSpace && r.Layer.IsLimitedByQuota():
 		return oversizedReplayWarning
+	case errors.Is(err, unix.EMLINK):
+		return linkLimitReplayWarning
 	default:
 		return ""
 	}
