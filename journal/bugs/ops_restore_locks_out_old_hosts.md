@@ -6,6 +6,6 @@ A model tester restored the catalog between the upgrades of two hosts. In 4 of 4
 
 **Fix.** An old host counts until it has lapsed, which a fence does not do. One that never returns from a restore or recovery now delays bundles until `cluster remove-host`.
 
-**What remains.** An old host that the restored state does not know, or knows as lapsed with no mount, is still rejected if bundles start first. Its upgrade keeps its unsaved changes.
+**What remains.** An old host that the restored state does not know, or knows as lapsed with no mount, is [still rejected](restore-rejects-unknown-old-host.md) if bundles start first. Its upgrade keeps its unsaved changes.
 
 **Test.** `catalog.TestBundlesWaitForAnOldHostThatAFenceHasEnded`, which fails without the fix.

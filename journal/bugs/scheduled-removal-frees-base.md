@@ -1,5 +1,7 @@
 # A scheduled `remove-host --lapsed-for` can leave a returning host with a partial rescue
 
+This bug is open.
+
 **Found** by a model reviewer. To reproduce it, a host was killed and removed by age, the job's workspace expired, its trunk was deleted, and the collector ran. The returning host's rescue had all of the job's own files,
 saved or not, and warned that the base's were gone.
 
@@ -8,4 +10,4 @@ The base goes only if no workspace retains it, and a `--ttl` starts again at the
 
 **Changed.** The runbook says to choose an age above the longest partition. Such a rescue now [keeps its hard links](rescue-splits-hard-links.md).
 
-**Test.** `TestRescueKeepsTheLayersFilesWhenItsBaseIsCollected` shows what is kept.
+**Test.** `TestRescueKeepsTheLayersFilesWhenItsBaseIsCollected` shows what is kept, and `TestRescueAfterARemovalByAgeHasTheFilesOfItsBase` is expected to fail.

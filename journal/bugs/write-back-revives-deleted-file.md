@@ -32,7 +32,7 @@ Such a file now counts as changed.
 
 ## What remains
 
-overlayfs does not mark the copy of a file with hard links, so that one is still restored if the host deletes that name.
+overlayfs does not mark the copy of a file with hard links, so that one is [still restored](write-back-revives-hard-link.md) if the host deletes that name.
 
 ## Cost
 

@@ -10,6 +10,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/nuvola-labs/tine/internal/dev/devcluster"
+	"github.com/nuvola-labs/tine/internal/dev/knownbug"
 )
 
 func TestRescueWithoutItsBaseEqualsTheCheckpoint(t *testing.T) {
@@ -33,8 +34,8 @@ func TestRescueWithoutItsBaseEqualsTheCheckpoint(t *testing.T) {
 	require.Equal(t, "build/rules\n", h.runScript("", "tine export rescued - | tar -xO ./build/rules"))
 }
 
-func TestRescueKeepsTheLayersFilesWhenItsBaseIsCollected(t *testing.T) {
-	t.Parallel()
+// startWithCollectedBase returns a host that has come back after its removal, with the fenced mount "job".
+func startWithCollectedBase(t *testing.T) host {
 	h, second := startHosts(t, devcluster.Options{ServerCount: 1, Grace: 4 * time.Second})
 	h.importScript("main", "mkdir sub; echo base > sub/base; echo base > sub/edited")
 	path := h.runTine("fork", "main", "--name", "job").Path
@@ -48,7 +49,22 @@ func TestRescueKeepsTheLayersFilesWhenItsBaseIsCollected(t *testing.T) {
 	require.NoError(t, os.RemoveAll(filepath.Join(h.node.DataDirectory, "cache")))
 	require.NoError(t, h.cluster.Start(t.Context(), h.node.Name))
 	h.waitUntil("the fencing", func() bool { return h.tryTine("checkpoint", "job").Error.Code == "fenced" })
+	return h
+}
 
+func TestRescueAfterARemovalByAgeHasTheFilesOfItsBase(t *testing.T) {
+	t.Parallel()
+	if knownbug.ExpectFailure(t, "scheduled-removal-frees-base", "the rescue is incomplete") {
+		return
+	}
+	h := startWithCollectedBase(t)
+	require.NotContains(t, h.runScript("", "tine rescue job --name rescued 2>&1"), "incomplete")
+	require.Equal(t, "base\n", h.runScript("", "tine export rescued - | tar -xO ./sub/base"))
+}
+
+func TestRescueKeepsTheLayersFilesWhenItsBaseIsCollected(t *testing.T) {
+	t.Parallel()
+	h := startWithCollectedBase(t)
 	require.Contains(t, h.runScript("", "tine rescue job --name rescued 2>&1"), "the rescue is incomplete")
 	h.runTine("verify", "rescued")
 	require.Equal(t, "base\nunsaved\nunsaved\n", h.runScript(h.runTine("mount", "rescued").Path, "cat sub/*"))

@@ -102,14 +102,18 @@ func startFixtureOnDisk(t *testing.T, options servertest.Options, disk *memoryDi
 
 	source := t.TempDir()
 	f.writeWork(source, "base")
+	f.importDirectory("main", source)
+	return f
+}
+
+func (f *fixture) importDirectory(name, source string) {
 	imports := importer.New(importer.Config{
 		HostID: rand.Text(), Catalog: f.Catalog, Publisher: f.Publisher, Reader: f.Reader,
 		Budget: checkpoint.NewBuildBudget(func() uint64 { return 0 }),
 	})
-	request := &tinev1.ImportRequest{Name: "main", Path: source}
-	_, err := imports.Import(t.Context(), f.newCall(rand.Text()), request, nil)
-	require.NoError(t, err)
-	return f
+	request := &tinev1.ImportRequest{Name: name, Path: source}
+	_, err := imports.Import(f.Context(), f.newCall(rand.Text()), request, nil)
+	require.NoError(f, err)
 }
 
 func (f *fixture) openRecords() record.Store {
@@ -239,13 +243,16 @@ func (f *fixture) newCall(requestID string) *call.Call {
 
 func (f *fixture) getPath(name string) string { return filepath.Join(f.MountDirectory, name) }
 
-// forkWithWork mounts a new workspace with "work" in its file, unsaved.
-func (f *fixture) forkWithWork(name string) {
+// forkRef mounts a new workspace, and returns its path.
+func (f *fixture) forkRef(ref, name string) string {
 	c := f.newCall(rand.Text())
-	_, err := f.Fork(f.Context(), c, &tinev1.ForkRequest{RequestId: c.RequestID, Ref: "main", Name: name}, nil)
+	_, err := f.Fork(f.Context(), c, &tinev1.ForkRequest{RequestId: c.RequestID, Ref: ref, Name: name}, nil)
 	require.NoError(f, err)
-	f.writeWork(f.getPath(name), "work")
+	return f.getPath(name)
 }
+
+// forkWithWork mounts a new workspace with "work" in its file, unsaved.
+func (f *fixture) forkWithWork(name string) { f.writeWork(f.forkRef("main", name), "work") }
 
 func (f *fixture) writeWork(directory, content string) {
 	require.NoError(f, os.WriteFile(filepath.Join(directory, "work"), []byte(content), 0o644))
@@ -257,15 +264,19 @@ func (f *fixture) saveMount(name string) error {
 	return err
 }
 
-// readHead returns the file in the head of a workspace, as the catalog has it.
-func (f *fixture) readHead(name string) string {
+// lookUpHead returns the entry of the file in the head of a workspace, as the catalog has it.
+func (f *fixture) lookUpHead(name string) *tree.Entry {
 	head, err := f.Catalog.Resolve(f.Context(), call.New(caller.Identity{}), name)
 	require.NoError(f, err)
 	root, err := checkpoint.DecodeRoot(head)
 	require.NoError(f, err)
 	entry, err := f.Reader.Lookup(f.Context(), root.Ref, "work")
 	require.NoError(f, err)
-	data, err := f.Reader.ReadBlob(f.Context(), entry.Ref)
+	return entry
+}
+
+func (f *fixture) readHead(name string) string {
+	data, err := f.Reader.ReadBlob(f.Context(), f.lookUpHead(name).Ref)
 	require.NoError(f, err)
 	return string(data)
 }

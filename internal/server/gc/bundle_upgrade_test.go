@@ -12,6 +12,7 @@ import (
 	"github.com/nuvola-labs/tine/api/controlv1"
 	"github.com/nuvola-labs/tine/api/controlv1/controlv1connect"
 	"github.com/nuvola-labs/tine/internal/base/errcode"
+	"github.com/nuvola-labs/tine/internal/dev/knownbug"
 	"github.com/nuvola-labs/tine/internal/format/pack"
 	"github.com/nuvola-labs/tine/internal/protocol/control"
 	"github.com/nuvola-labs/tine/internal/protocol/staging/packlog"
@@ -28,10 +29,27 @@ func (f *fixture) startOldHost() {
 	client := controlv1connect.NewControlServiceClient(&http.Client{Transport: transport}, "https://"+address)
 	request := connect.NewRequest(&controlv1.ReconcileRequest{HostId: "old", InstanceId: "old", RequestId: "first"})
 	request.Header().Set(control.ProtocolVersionHeader, "4")
+	var err error
 	require.Eventually(f.t, func() bool {
-		_, err := client.Reconcile(f.t.Context(), request)
-		return err == nil
+		_, err = client.Reconcile(f.t.Context(), request)
+		return err == nil || strings.Contains(err.Error(), "cannot read this cluster's bundles")
 	}, waitTimeout, pollInterval)
+	require.NoError(f.t, err)
+}
+
+func TestOldHostThatARestoredCatalogLacksCanReconcile(t *testing.T) {
+	t.Parallel()
+	if knownbug.ExpectFailure(t, "restore-rejects-unknown-old-host", "runs a release before 0.4.0") {
+		return
+	}
+	f := newFixtureWithoutHost(t, servertest.Options{})
+	_, err := f.cluster.NewClient(t, "host0").Backup(t.Context(), &controlv1.BackupRequest{})
+	require.NoError(t, err)
+	f.startOldHost()
+	f.restoreCatalog()
+	f.cluster.Restart(0)
+	f.cluster.NewHost(t, "host0")
+	f.startOldHost()
 }
 
 func TestPackThatWasStagedBeforeTheFirstBundleIsStored(t *testing.T) {

@@ -1,0 +1,170 @@
+package restore
+
+import (
+	"fmt"
+	"maps"
+	"strings"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/require"
+	"golang.org/x/sys/unix"
+
+	"github.com/nuvola-labs/tine/internal/dev/knownbug"
+	"github.com/nuvola-labs/tine/internal/format/tree"
+	"github.com/nuvola-labs/tine/internal/host/restore/view"
+	"github.com/nuvola-labs/tine/internal/snapshot/snapshottest"
+)
+
+const freshOutputMessage = "the stale output looks fresh"
+
+func (f *fixture) requireOlder(outputPath, inputPath string) {
+	f.Helper()
+	live := f.readLive()
+	require.Negative(f, view.CompareTimes(live[outputPath].ModTime, live[inputPath].ModTime), freshOutputMessage)
+}
+
+// restoreStaleOutput restores the file "output" to a version with mtime 1, and leaves the files in unchanged alone.
+func restoreStaleOutput(t *testing.T, unchanged files) *fixture {
+	from := maps.Clone(unchanged)
+	to := maps.Clone(unchanged)
+	from["output"] = newFileAt(9, "abandoned")
+	to["output"] = newFileAt(1, "stale")
+	f := newFixture(t, from, to)
+	f.config.TimeMode = OrderedTimes
+	require.NoError(t, f.restore())
+	return f
+}
+
+// applyReplay repeats the restore of f on a new directory with the files of head.
+func (f *fixture) applyReplay(head files, startTime time.Time, freeBytes int64) (*fixture, error) {
+	next := newFixture(f.T, head, head)
+	next.config.Layer = emptyLayer{next, freeBytes}
+	next.config.TimeMode = OrderedTimes
+	next.config.Replay = &Replay{
+		Abandoned: next.build(f.readSnapshot(f.config.From).GetChange()),
+		Restored:  next.build(f.readSnapshot(f.config.To).GetChange()),
+		StartTime: startTime,
+	}
+	return next, next.restore()
+}
+
+func TestLiveTimesKeepTheirOrderAtTheResolutionOfATool(t *testing.T) {
+	t.Parallel()
+	// No position of timeWindow separates all of fileCount mtimes.
+	for name, test := range map[string]struct {
+		resolution time.Duration
+		fileCount  int64
+	}{"milliseconds": {time.Millisecond, 100}, "seconds": {time.Second, 3}} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			if knownbug.ExpectFailure(t, "restored-mtimes-below-tool-resolution", freshOutputMessage) {
+				return
+			}
+			from := files{}
+			to := files{}
+			for index := range test.fileCount {
+				from[fmt.Sprint(index)] = newFileAt(900, "abandoned")
+				to[fmt.Sprint(index)] = newFileAt(10*index, "target")
+			}
+			f := newFixture(t, from, to)
+			f.config.TimeMode = OrderedTimes
+			require.NoError(t, f.restore())
+			live := f.readLive()
+			getTime := func(index int64) time.Time {
+				return live[fmt.Sprint(index)].ModTime.Time().Truncate(test.resolution)
+			}
+			for index := range test.fileCount - 1 {
+				require.Less(t, getTime(index), getTime(index+1), freshOutputMessage)
+			}
+		})
+	}
+}
+
+func TestOutputOfANewerDirectoryStaysStale(t *testing.T) {
+	t.Parallel()
+	if knownbug.ExpectFailure(t, "restore-ignores-directory-input", freshOutputMessage) {
+		return
+	}
+	directory := snapshottest.File{Type: tree.Directory, Mode: 0o755, ModTime: tree.Timestamp{Seconds: 2}}
+	restoreStaleOutput(t, files{"assets": directory, "assets/kept": newFile("")}).requireOlder("output", "assets")
+}
+
+func TestOutputOfANewerGitRefStaysStale(t *testing.T) {
+	t.Parallel()
+	if knownbug.ExpectFailure(t, "restore-ignores-git-input", freshOutputMessage) {
+		return
+	}
+	const refPath = ".git/refs/heads/main"
+	restoreStaleOutput(t, files{refPath: newFileAt(2, "commit")}).requireOlder("output", refPath)
+}
+
+func TestOutsideOutputOfARestoredGitIndexIsStale(t *testing.T) {
+	t.Parallel()
+	if knownbug.ExpectFailure(t, "restore-ignores-git-input", freshOutputMessage) {
+		return
+	}
+	const abandonedSeconds = 9
+	f := newFixture(t,
+		files{".git/index": newFileAt(abandonedSeconds, "abandoned")}, files{".git/index": newFileAt(1, "target")})
+	f.config.TimeMode = OrderedTimes
+	require.NoError(t, f.restore())
+	require.Greater(t, f.readLive()[".git/index"].ModTime.Seconds, int64(abandonedSeconds), freshOutputMessage)
+}
+
+func TestReplayKeepsAnOutputStaleBeyondTheCopyLimit(t *testing.T) {
+	t.Parallel()
+	if knownbug.ExpectFailure(t, "replay-makes-stale-output-fresh", freshOutputMessage) {
+		return
+	}
+	const inputBytes = 1 << 20
+	f := restoreStaleOutput(t, files{"input": newFileAt(2, strings.Repeat("x", inputBytes))})
+	f.requireContents(f.config.To)
+	next, err := f.applyReplay(f.readSnapshot(f.config.To), time.Now(), inputBytes)
+	if err != nil {
+		require.ErrorIs(t, err, ErrReplayTooLarge)
+	}
+	next.requireOlder("output", "input")
+}
+
+func TestReplayKeepsAnOutputOlderThanAnEditInTheSecondOfItsRestore(t *testing.T) {
+	t.Parallel()
+	if knownbug.ExpectFailure(t, "replay-postdates-later-edit", freshOutputMessage) {
+		return
+	}
+	synctest.Test(t, func(t *testing.T) {
+		startTime := time.Now() // The clock of synctest starts at a whole second.
+		head := files{"generated.py": newFileAt(1, "same"), "output": newFileAt(2, "target")}
+		from := files{
+			"generated.py": newFileAt(startTime.Unix(), "same"), "output": newFileAt(startTime.Unix(), "abandoned"),
+		}
+		f := newFixture(t, from, head)
+		f.config.TimeMode = OrderedTimes
+		f.config.NotBefore = startTime
+		require.NoError(t, f.restore())
+		edited := newFile("edited")
+		edited.ModTime = tree.NewTimestamp(f.readLive()["output"].ModTime.Time().Add(2 * timeWindow))
+		head["input"] = edited
+		next, err := f.applyReplay(head, startTime, 1<<30)
+		require.NoError(t, err)
+		next.requireOlder("output", "input")
+	})
+}
+
+func TestRestoredFileKeepsItsSmallHoles(t *testing.T) {
+	t.Parallel()
+	const message = "the restore has filled the holes"
+	if knownbug.ExpectFailure(t, "restore-fills-holes", message) {
+		return
+	}
+	const blockCount = 8
+	const strideBytes = 1 << 20
+	data := strings.Repeat(strings.Repeat("x", blockBytes)+string(make([]byte, strideBytes-blockBytes)), blockCount)
+	f := newFixture(t, files{}, files{"sparse": newFile(data)})
+	require.NoError(t, f.restore())
+	f.requireContents(f.config.To)
+	var status unix.Stat_t
+	require.NoError(t, unix.Stat(f.path+"/sparse", &status))
+	require.LessOrEqual(t, status.Blocks*sectorBytes, int64(2*blockCount*blockBytes), message)
+}
