@@ -9,6 +9,6 @@ The pack reader's own distinction was not used, because it also reports an outag
 
 **Cost.** A timer for each load, and a probe when one is slow.
 
-**Not changed.** The reads still wait until the first hung load fails. Releasing them at a stall would send ranges to a store that is only out of bandwidth.
+**Not changed.** Only the two hung packs' reads fail now, but the others still wait until the first hung load fails: 72 and 102 s in two runs. Releasing them at a stall would send ranges to a store that is only out of bandwidth.
 
 **Test.** `TestHungLoadsFailNoReadOfAQueuedLoad`.

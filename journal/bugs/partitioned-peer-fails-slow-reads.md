@@ -6,8 +6,11 @@ A model tester found that [the first fix](partitioned-peer-fails-healthy-reads.m
 
 **Fix.** Each probe gets its timeout when it starts: twice the latency of the last one if that succeeded, however long ago, and at least 5 s. A longer validity would not have covered a probe that starts after a pause.
 
+**That was half of it.** The simulated fleet passed, and the real one still failed 4 to 7 reads, all at 41 s. The third probe had then run for 14 s while the store served other requests, evidently queued behind the reads that the second one had released.
+So a probe's timeout also starts again whenever the store serves the host. All 50 reads now succeed, within 57 s (2 of 2 runs).
+
 **Cost.** If an outage follows a slow probe, reads wait for the next probe for up to twice that latency, or until it fails.
 
-**Not changed.** If a host's first probe, or one after a fast probe, has run for over 5 s when the peer fails, the read fails. That looks the same as an outage.
+**Not changed.** If a host's first probe, or one after a fast probe, has run for over 5 s when the peer fails, and the store has served the host nothing in the last 5 s, the read fails. That looks the same as an outage.
 
-**Test.** `TestPartitionedPeerFailsNoReadOfASlowStore`.
+**Tests.** `TestPartitionedPeerFailsNoReadOfASlowStore` and `TestQueuedProbeIsAwaitedWhileTheStoreServesOtherRequests`.

@@ -6,6 +6,7 @@ import (
 	"sync"
 	"sync/atomic"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/assert"
@@ -227,6 +228,20 @@ func TestPartitionedPeerFailsNoReadOfASlowStore(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestQueuedProbeIsAwaitedWhileTheStoreServesOtherRequests(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const probeLatency = 4 * failoverTimeout
+		h := &host{limiter: limit.New(limit.Config{})}
+		health := &storeHealth{node: &Node{ctx: t.Context(), config: Config{
+			GetStoreIdleTime: h.limiter.GetIdleTime,
+			ProbeStore:       func(context.Context) error { time.Sleep(probeLatency); return nil },
+		}}}
+		defer health.close()
+		defer h.recordStreamingProgress()()
+		require.True(t, health.checkReachable(t.Context()))
+	})
 }
 
 // TestColdStormWithStalledHosts has a store of limited capacity, and a snapshot that becomes resident in the storm.

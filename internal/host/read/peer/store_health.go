@@ -123,19 +123,25 @@ func (h *storeHealth) repliesWithin(maxLatency time.Duration) bool {
 
 // checkReachable reports whether the store replies to this host. It waits for a probe until that has run for
 // failoverTimeout, or twice as long as the last one. In an outage the probe is older than that, so it adds no delay.
+// A probe can queue behind the host's other requests, so its timeout starts again whenever the store serves one.
 func (h *storeHealth) checkReachable(ctx context.Context) bool {
 	running, last := h.refreshProbe()
 	if running == nil || (last != nil && last.err != nil) {
 		return last != nil && last.err == nil
 	}
-	ctx, cancel := context.WithDeadline(ctx, running.startedAt.Add(running.timeout))
-	defer cancel()
-	select {
-	case <-running.done:
-		return running.err == nil
-	case <-ctx.Done():
-		return false
+	for ctx.Err() == nil {
+		remaining := running.timeout - min(time.Since(running.startedAt), h.node.config.GetStoreIdleTime())
+		if remaining <= 0 {
+			break
+		}
+		select {
+		case <-running.done:
+			return running.err == nil
+		case <-time.After(remaining):
+		case <-ctx.Done():
+		}
 	}
+	return isClosed(running.done) && running.err == nil
 }
 
 // close needs the Node's context to have ended.
