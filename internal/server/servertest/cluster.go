@@ -4,11 +4,15 @@ package servertest
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"net"
+	"os"
+	"path/filepath"
 	"testing"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
@@ -24,6 +28,7 @@ import (
 
 const (
 	waitTimeout  = time.Minute
+	closeTimeout = 20 * time.Second
 	pollInterval = 5 * time.Millisecond
 )
 
@@ -127,7 +132,7 @@ func (c *Cluster) Restart(index int) {
 		defer close(done)
 		assert.NoError(c.t, server.Run(ctx, config))
 	}()
-	c.stops[index] = func() { cancel(); <-done }
+	c.stops[index] = func() { cancel(); <-done; waitForClosedStates(config.Directory) }
 	c.t.Cleanup(func() { c.Stop(index) })
 }
 
@@ -137,6 +142,24 @@ func (c *Cluster) Stop(index int) {
 		c.Resume(index)
 		stop()
 		c.stops[index] = nil
+	}
+}
+
+// waitForClosedStates waits for the handlers that outlive server.Run and still hold a view, whose database stays locked
+// by this process. A test may block such a handler on purpose, so the timeout is no failure.
+func waitForClosedStates(directory string) {
+	lockPaths, _ := filepath.Glob(filepath.Join(directory, "state-*", "LOCK")) // A temporary path is a valid pattern.
+	deadline := time.Now().Add(closeTimeout)
+	for _, path := range lockPaths {
+		for ; time.Now().Before(deadline); time.Sleep(pollInterval) {
+			lock, err := vfs.Default.Lock(path)
+			if err == nil {
+				_ = lock.Close() // The file is empty.
+			}
+			if err == nil || errors.Is(err, os.ErrNotExist) {
+				break
+			}
+		}
 	}
 }
 
