@@ -6,4 +6,6 @@ A model tester's job linked a file up to ext4's maximum, checkpointed, edited it
 
 **Fix.** The mount skips that replay and warns, as it does [if the replay does not fit](replay-fills-layer.md). The restored files keep their stored mtimes. Each such mount still spends the time of the copy-ups, which stay in its layer. Other mounts are unchanged.
 
+**What remains.** By reading, the skip comes too late to drop an earlier replay of `--mtimes=now`, so an output of that restore can look fresh. That was not reproduced.
+
 **Test.** `TestMountWarnsIfItsReplayExceedsTheLinkLimit` injects the error, because the real case takes about a minute.
