@@ -9,6 +9,7 @@ import (
 
 	"github.com/nuvola-labs/tine/api/tinev1"
 	"github.com/nuvola-labs/tine/internal/base/errcode"
+	"github.com/nuvola-labs/tine/internal/dev/knownbug"
 )
 
 // rescueWithWarnings saves the mount name as a workspace with the suffix "-rescued".
@@ -55,4 +56,22 @@ func TestMountThatIsFencedAfterAFinishedRestoreHasNoWarning(t *testing.T) {
 	require.NoError(t, err)
 	require.Empty(t, f.rescueWithWarnings("job"))
 	require.Empty(t, f.getStatusWarnings("job"))
+}
+
+func TestRestoreThatIsRejectedAsFencedKeepsTheFiles(t *testing.T) {
+	t.Parallel()
+	const failure = "the rejected restore has replaced the files"
+	if knownbug.ExpectFailure(t, "fenced-restore-replaces-files", failure) {
+		return
+	}
+	f := startFixture(t)
+	f.forkWithWork("job")
+	f.faults.start("")
+	f.faults.setHook("Publish#2", func() {
+		_, err := f.takeOver("job", true)
+		assert.NoError(t, err)
+	})
+	err := f.restoreToMain("job", "restore")
+	require.Equal(t, errcode.Fenced, errcode.Classify(err), "%v", err)
+	require.Equal(t, "work", f.readWork("job"), failure)
 }

@@ -2,6 +2,7 @@ package mount
 
 import (
 	"crypto/rand"
+	"os"
 	"strconv"
 	"testing"
 
@@ -11,6 +12,7 @@ import (
 	"github.com/nuvola-labs/tine/api/controlv1"
 	"github.com/nuvola-labs/tine/api/tinev1"
 	"github.com/nuvola-labs/tine/internal/base/errcode"
+	"github.com/nuvola-labs/tine/internal/dev/knownbug"
 	"github.com/nuvola-labs/tine/internal/protocol/limits"
 )
 
@@ -65,4 +67,24 @@ func TestRestoreThatFailsBeforeItsIntentEvictsNoExemption(t *testing.T) {
 		require.ErrorIs(t, f.restoreToMain("job", rand.Text()), errInjected)
 		f.requireSaveKeepsOldestExemption()
 	}
+}
+
+func TestRestoreThatFailsBeforeItsIntentAndARestartEvictsNoExemption(t *testing.T) {
+	t.Parallel()
+	const failure = "the oldest exempt checkpoint is gone"
+	if knownbug.ExpectFailure(t, "restart-keeps-rejected-exemption", failure) {
+		return
+	}
+	f := startWithAllExemptions(t)
+	f.faults.start("RetainHeadReply#1")
+	require.ErrorIs(t, f.restoreToMain("job", "rejected"), errInjected)
+	f.restartWorker()
+	f.waitUntil("a writable mount", func() bool {
+		return f.mounts.list()[0].getLifecycle().IsAttached &&
+			os.WriteFile(f.getPath("job")+"/work", []byte("later"), 0o644) == nil
+	})
+	f.waitUntil("a checkpoint", func() bool { return f.saveMount("job") == nil })
+	_, err := f.Catalog.Resolve(t.Context(), f.newCall("resolve"), "job@1")
+	require.NotErrorIs(t, err, errcode.NotFound, failure)
+	require.Equal(t, "0", f.readHead("job@1"))
 }

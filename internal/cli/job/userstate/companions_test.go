@@ -8,6 +8,8 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/nuvola-labs/tine/internal/dev/knownbug"
 )
 
 // testPrefix keeps the files of changeNamedFiles apart from those of the simulation.
@@ -83,4 +85,27 @@ func TestCompanionsOfAConflictingFileDoNotReachTheirPaths(t *testing.T) {
 			})
 		}
 	}
+}
+
+func TestStoreWithUnrelatedFileNamesIsNotMerged(t *testing.T) {
+	t.Parallel()
+	const failure = "the host's store has a part of the job's changes"
+	if knownbug.ExpectFailure(t, "write-back-merges-multi-file-store", failure) {
+		return
+	}
+	root := t.TempDir()
+	s := &simulation{
+		t: t, random: rand.New(rand.NewPCG(1, 0)), host: root + "/host", upper: root + "/upper", job: root + "/job",
+	}
+	const directory = "tmp/store"
+	host := filepath.Join(s.host, directory)
+	changeNamedFiles(t, host, "MANIFEST 000001.ldb", "initial")
+	writeBack := s.startJob()
+	// The job compacts the first table into another. The host adds a table, and its manifest still lists the first.
+	changeNamedFiles(t, filepath.Join(s.job, directory), "MANIFEST !000001.ldb 000003.ldb", "job")
+	changeNamedFiles(t, host, "MANIFEST 000002.ldb", "host")
+	_, err := writeBack.Apply(s.plan.Private, s.views)
+	require.NoError(t, err)
+	require.Equal(t, "host", s.readFiles(s.host)[directory+"/"+testPrefix+"MANIFEST"])
+	require.FileExists(t, filepath.Join(host, testPrefix+"000001.ldb"), failure)
 }
