@@ -25,6 +25,8 @@ type companions struct {
 	isFile map[string]bool
 	// isConflicting is indexed by the result of getGroup.
 	isConflicting map[string]bool
+	// displacedOrigins has displacedCopy.origin by the name of each file that the job or the host has renamed.
+	displacedOrigins map[string]uint64
 }
 
 // getBase returns the shortest of the files that name extends, or else name.
@@ -55,9 +57,22 @@ func (c companions) recordConflict(name string) {
 	}
 }
 
+// findDisplacedBase returns the origin of the displaced file that name extends, if the host has no entry name. Such a
+// file, which sorts after its base, reaches its path only if that base does.
+func findDisplacedBase(parent location, name string) (origin uint64, exists bool) {
+	origin, exists = parent.companions.displacedOrigins[parent.companions.getBase(name)]
+	if !exists {
+		return 0, false
+	}
+	_, err := getStatus(parent.host, name)
+	return origin, err != nil
+}
+
 // findCompanions groups names, which directory.upper has. It precedes the first write to directory.host.
 func (w *WriteBack) findCompanions(directory location, names []string) companions {
-	found := companions{isFile: map[string]bool{}, isConflicting: map[string]bool{}}
+	found := companions{
+		isFile: map[string]bool{}, isConflicting: map[string]bool{}, displacedOrigins: map[string]uint64{},
+	}
 	for _, name := range names {
 		status, err := getStatus(directory.upper, name)
 		if err != nil { // applyEntry reports that.

@@ -16,11 +16,15 @@ import (
 const testPrefix = "file"
 
 // changeNamedFiles writes content to each of names in directory, or removes it if it starts with "!".
+// "OLD>NEW" renames a file.
 func changeNamedFiles(t *testing.T, directory, names, content string) {
 	require.NoError(t, os.MkdirAll(directory, 0o755))
 	for name := range strings.FieldsSeq(names) {
 		if removed, isRemoval := strings.CutPrefix(name, "!"); isRemoval {
 			require.NoError(t, os.Remove(filepath.Join(directory, testPrefix+removed)))
+		} else if oldName, newName, isRename := strings.Cut(name, ">"); isRename {
+			prefix := filepath.Join(directory, testPrefix)
+			require.NoError(t, os.Rename(prefix+oldName, prefix+newName))
 		} else {
 			require.NoError(t, os.WriteFile(filepath.Join(directory, testPrefix+name), []byte(content), 0o644))
 		}
@@ -46,6 +50,9 @@ func TestCompanionsOfAConflictingFileDoNotReachTheirPaths(t *testing.T) {
 			initial: "a", job: "!a", host: "a.wal", expected: "a=initial a.wal=host", discarded: "a",
 		},
 		"removed by the host": {initial: "a", job: "a a-wal", host: "!a", expected: "a@=job a@-wal=job"},
+		"renamed by the host": {initial: "a", job: "a a-wal", host: "a>b", expected: "a@=job a@-wal=job b=initial"},
+		"renamed by the job":  {initial: "b", job: "b>a a-wal", host: "c", expected: "a=initial a-wal=job c=host"},
+		"rotated by the job":  {initial: "a.1", job: "a.1>a a.1", host: "c", expected: "a=initial a.1=job c=host"},
 		"other extension": {
 			initial: "a.dat a.dir", job: "a.dat a.dir a.1", host: "a.dir",
 			expected: "a.1=job a.dat=initial a.dat@=job a.dir=host a.dir@=job",

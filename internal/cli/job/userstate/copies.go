@@ -54,12 +54,12 @@ func findOrigin(parent location, name string) (origin uint64, exists bool) {
 	return merged.Ino & layerInodeMask, true
 }
 
-// recordDisplacedCopy does nothing if the original of name is gone.
-func (w *WriteBack) recordDisplacedCopy(parent location, name string) {
-	if origin, exists := findOrigin(parent, name); exists {
-		w.displaced = append(w.displaced, displacedCopy{
-			directoryPath: parent.path, name: name, conflictName: w.getConflictName(parent, name), origin: origin,
-		})
+func (w *WriteBack) recordDisplacedCopy(parent location, name string, origin uint64) {
+	w.displaced = append(w.displaced, displacedCopy{
+		directoryPath: parent.path, name: name, conflictName: w.getConflictName(parent, name), origin: origin,
+	})
+	if parent.companions.isFile[name] {
+		parent.companions.displacedOrigins[name] = origin
 	}
 }
 

@@ -224,10 +224,14 @@ func (w *WriteBack) applyEntry(parent location, name string) error {
 // createEntry calls create, which fails with EEXIST, for name. If the host has changed or removed that entry, it takes
 // another name.
 func (w *WriteBack) createEntry(parent location, name string, create func(name string) error) error {
-	if mayBeRemoved(parent, name) {
+	origin, hasOrigin := findDisplacedBase(parent, name)
+	if isRemoved := mayBeRemoved(parent, name); isRemoved || hasOrigin {
+		if isRemoved {
+			origin, hasOrigin = findOrigin(parent, name)
+		}
 		err := w.createConflictEntry(parent, name, create)
-		if err == nil {
-			w.recordDisplacedCopy(parent, name)
+		if err == nil && hasOrigin {
+			w.recordDisplacedCopy(parent, name, origin)
 		}
 		return err
 	}
