@@ -9,6 +9,9 @@ The pack reader's own distinction was not used, because it also reports an outag
 
 **Cost.** A timer for each load, and a probe when one is slow.
 
-**Not changed.** Only the two hung packs' reads fail now, but the others still wait until the first hung load fails: 72 and 102 s in two runs. Releasing them at a stall would send ranges to a store that is only out of bandwidth.
+**The fix is incomplete.** In two runs only the hung packs' reads failed. A second model tester then saw 12, 15 and 2 of 20 fail, at a load average of about 90.
+Its guess is that the probe waits in the limiter behind the hung GETs. That is unconfirmed, and no test forces it yet.
+
+**Not changed.** The other reads still wait until the first hung load fails: 72 and 102 s in two runs. Releasing them at a stall would send ranges to a store that is only out of bandwidth.
 
 **Test.** `TestHungLoadsFailNoReadOfAQueuedLoad`.
