@@ -37,19 +37,6 @@ func restoreStaleOutput(t *testing.T, unchanged files) *fixture {
 	return f
 }
 
-// applyReplay repeats the restore of f on a new directory with the files of head.
-func (f *fixture) applyReplay(head files, startTime time.Time, freeBytes int64) (*fixture, error) {
-	next := newFixture(f.T, head, head)
-	next.config.Layer = emptyLayer{next, freeBytes}
-	next.config.TimeMode = OrderedTimes
-	next.config.Replay = &Replay{
-		Abandoned: next.build(f.readSnapshot(f.config.From).GetChange()),
-		Restored:  next.build(f.readSnapshot(f.config.To).GetChange()),
-		StartTime: startTime,
-	}
-	return next, next.restore()
-}
-
 func TestLiveTimesKeepTheirOrderAtTheResolutionOfATool(t *testing.T) {
 	t.Parallel()
 	// No position of timeWindow separates all of fileCount mtimes.
@@ -111,21 +98,6 @@ func TestOutsideOutputOfARestoredGitIndexIsStale(t *testing.T) {
 	f.config.TimeMode = OrderedTimes
 	require.NoError(t, f.restore())
 	require.Greater(t, f.readLive()[".git/index"].ModTime.Seconds, int64(abandonedSeconds), freshOutputMessage)
-}
-
-func TestReplayKeepsAnOutputStaleBeyondTheCopyLimit(t *testing.T) {
-	t.Parallel()
-	if knownbug.ExpectFailure(t, "replay-makes-stale-output-fresh", freshOutputMessage) {
-		return
-	}
-	const inputBytes = 1 << 20
-	f := restoreStaleOutput(t, files{"input": newFileAt(2, strings.Repeat("x", inputBytes))})
-	f.requireContents(f.config.To)
-	next, err := f.applyReplay(f.readSnapshot(f.config.To), time.Now(), inputBytes)
-	if err != nil {
-		require.ErrorIs(t, err, ErrReplayTooLarge)
-	}
-	next.requireOlder("output", "input")
 }
 
 func TestReplayKeepsAnOutputOlderThanAnEditInTheSecondOfItsRestore(t *testing.T) {

@@ -2,6 +2,7 @@ package restore
 
 import (
 	"context"
+	"fmt"
 	"math"
 	"slices"
 
@@ -29,8 +30,9 @@ func (p *plan) selectOrder(ctx context.Context, roles map[tree.Timestamp]role) (
 		case err != nil, unorderedPath == "":
 			return search, selected, err
 		case p.maxCopyBytes == maxExactBytes:
-		case p.config.Replay != nil: // A workspace must stay mountable.
-			return search, selected, nil
+		case p.config.Replay != nil:
+			return nil, selection{}, fmt.Errorf("%w, or over %d MiB, for the files that are newer than %q",
+				ErrReplayTooLarge, maxRequiredBytes>>20, unorderedPath)
 		default:
 			return nil, selection{}, errcode.LimitExceeded.Errorf("%q would look newer than files that are newer in "+
 				"the checkpoint, and their copies for new mtimes exceed %d MiB or half of the layer's free space: "+

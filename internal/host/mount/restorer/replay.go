@@ -24,8 +24,8 @@ const missedReplayWarning = "the checkpoint before one of the workspace's restor
 	"have their stored mtimes: delete any build outputs outside the mount that are older than that restore"
 
 const oversizedReplayWarning = "the layer has no room for the copies that give the files of one of the workspace's " +
-	"restores new mtimes, so they have their stored mtimes: delete any build outputs outside the mount that are " +
-	"older than that restore, or mount with a higher --max-bytes"
+	"restores new mtimes, or those exceed 1 GiB, so the files have their stored mtimes: delete any build outputs " +
+	"outside the mount that are older than that restore, or mount with a higher --max-bytes"
 
 const linkLimitReplayWarning = "a file of one of the workspace's restores has the maximum number of hard links, so " +
 	"the restored files have their stored mtimes: delete any build outputs outside the mount that are older than " +
