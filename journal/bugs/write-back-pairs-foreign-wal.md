@@ -26,7 +26,7 @@ The mirror image lost data too, by reading: the host leaves its rows in a new WA
 
 ## What remains
 
-Names are the only evidence. A store whose files have unrelated names, such as LevelDB, is still merged file by file if the host and a job both use it; this was not run. The conflicts are named, and the backup has what the job removed.
+Names are the only evidence. A store whose files have unrelated names, such as LevelDB, was still merged file by file if the host and a job both used it, until [a later fix](write-back-merges-multi-file-store.md). The conflicts are named, and the backup has what the job removed.
 
 ## Cost
 

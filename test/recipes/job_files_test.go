@@ -191,7 +191,7 @@ func TestWriteBackDoesNotChangeADirectoryThatTheJobHasNotSeen(t *testing.T) {
 			touch $SCRATCH/changed; until [ -e $SCRATCH/continue ] || ((SECONDS > 120)); do sleep 0.05; done' &
 		wait_until test -e changed; mv tmp/current tmp/previous; mv tmp/next tmp/current; touch tmp/busy/added continue
 		wait $!; test $(jq -r '.discarded_paths[]' result) = $TMPDIR/current/removed; test ! -e tmp/busy/removed
-		cat tmp/current/{written,removed} $(jq -r '.conflict_paths[]' result) tmp/busy/written`)
+		cat tmp/current/{written,removed} $(jq -r '.conflict_paths[]' result)/written tmp/busy/written`)
 }
 
 func TestChangedFileInADirectoryThatTheJobHasReplacedIsNamed(t *testing.T) {

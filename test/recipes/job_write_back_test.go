@@ -3,12 +3,14 @@ package recipes_test
 import "testing"
 
 // Each of the three jobs changes its own directory: the private one, one below that, and one on a tmpfs.
+// The second conflicts as a whole.
 func TestWriteBackDoesNotRestoreWhatTheHostHasRemoved(t *testing.T) {
 	t.Parallel()
 	const conflicts = "appended directory link opened rotated"
 	const entries = "hard kept moved moved.1 new rotated.1"
 	const expected = conflicts + "\n" + entries
-	newStandInFixture(t).runAsEachUser(expected+"\n"+expected+"\n"+expected,
+	const expectedBelow = "deep\nkept moved rotated.1 source"
+	newStandInFixture(t).runAsEachUser(expected+"\n"+expectedBelow+"\n"+expected,
 		`mkdir memory; mount -t tmpfs -o mode=1777 test memory`, `
 		for path in tmp tmp/deep memory; do
 			export TMPDIR=$PWD/${path%/*}; root=$PWD/$path; mkdir -p $root
@@ -22,8 +24,10 @@ func TestWriteBackDoesNotRestoreWhatTheHostHasRemoved(t *testing.T) {
 			wait_until test -e changed
 			(cd $root; rm -r appended opened link directory; mv rotated rotated.1)
 			touch continue; wait $!
-			grep -q job $root/appended.tine-*; grep -q job $root/directory.tine-*/new
-			jq -r '.conflict_paths[]' result | sed "s|$root/||; s/[.]tine-.*//" | xargs
+			kept=($root/appended.tine-* $root/directory.tine-*/new)
+			[ $path != tmp/deep ] || kept=($root.tine-*/{appended,directory/new})
+			grep -q job ${kept[0]}; grep -q job ${kept[1]}
+			jq -r '.conflict_paths[]' result | sed "s|$TMPDIR/||; s/[.]tine-.*//" | xargs
 			ls $root | grep -v '[.]tine-' | xargs
 		done`)
 }

@@ -20,8 +20,7 @@ func (w *WriteBack) applyDirectory(parent location, name string, changed *unix.S
 	existing, statusErr := getStatus(parent.host, name)
 	hasOwnChange := statusErr == nil && w.hasChanged(parent, existing)
 	if hasOwnChange {
-		directory.hasChanged = true
-		directory.isReplaced = parent.isReplaced || !isLowerDirectory(parent, name, changed, existing)
+		directory.recordHostChange(parent, name, changed, existing)
 	}
 	makeReadable(parent, name, changed)
 	var upperErr, mergedErr, hostErr error
@@ -60,6 +59,12 @@ func (w *WriteBack) applyDirectory(parent location, name string, changed *unix.S
 	}
 	w.updateDirectoryMetadata(directory, changed, hasOwnChange)
 	return err
+}
+
+// recordHostChange is for the subdirectory name of parent, whose status on the host, existing, shows a change.
+func (l *location) recordHostChange(parent location, name string, changed, existing *unix.Stat_t) {
+	l.hasChanged = true
+	l.isReplaced = parent.isReplaced || !isLowerDirectory(parent, name, changed, existing)
 }
 
 // isLowerDirectory reports whether the job's directory name is merged with the host's, which has the status existing.
@@ -135,16 +140,25 @@ func makeReadable(parent location, name string, changed *unix.Stat_t) {
 	}
 }
 
-// removeHidden removes the host's entries that the job did not see, because it had replaced their whole directory.
-// Those that the host has created meanwhile stay, and so do all in a directory that isReplaced.
+// removeHidden removes the result of listHidden, except in a directory that isReplaced.
 func (w *WriteBack) removeHidden(directory location) error {
+	names, err := w.listHidden(directory)
+	for _, name := range names {
+		err = errors.Join(err, w.applyRemoval(directory, name))
+	}
+	return err
+}
+
+// listHidden returns the host's entries that the job did not see, because it had replaced their whole directory.
+// It leaves out those that the host has created meanwhile.
+func (w *WriteBack) listHidden(directory location) (names []string, err error) {
 	hostNames, err := fd.ReadNames(directory.host)
 	if err != nil || len(hostNames) == 0 {
-		return err
+		return nil, err
 	}
 	visibleNames, err := fd.ReadNames(directory.merged)
 	if err != nil {
-		return err
+		return nil, err
 	}
 	for _, name := range hostNames {
 		if _, isVisible := slices.BinarySearch(visibleNames, name); isVisible {
@@ -154,10 +168,10 @@ func (w *WriteBack) removeHidden(directory location) error {
 			continue
 		}
 		if w.predatesJob(directory.host, name) {
-			err = errors.Join(err, w.applyRemoval(directory, name))
+			names = append(names, name)
 		}
 	}
-	return err
+	return names, nil
 }
 
 // predatesJob reports whether the host's entry is older than StartTime, by its ctime or its birth time.
@@ -175,7 +189,7 @@ func (w *WriteBack) predatesJob(parent int, name string) bool {
 
 // applyRemoval names the entry if it stays.
 func (w *WriteBack) applyRemoval(parent location, name string) error {
-	if parent.companions.hasConflict(name) && isRegularFile(parent.host, name) {
+	if parent.isConflictingTree(name) || parent.companions.hasConflict(name) && isRegularFile(parent.host, name) {
 		w.nameDiscarded(filepath.Join(parent.path, name))
 		return nil
 	}

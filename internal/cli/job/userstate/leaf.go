@@ -42,7 +42,7 @@ func (w *WriteBack) applySymlink(parent location, name string, changed *unix.Sta
 		return err
 	}
 	existing, statusErr := getStatus(parent.host, name)
-	if hostTarget, _ := os.Readlink(fd.GetPath(parent.host) + "/" + name); statusErr == nil && hostTarget == target {
+	if statusErr == nil && isEqualSymlink(parent, name) {
 		if getAccess(existing) == getAccess(changed) && w.hasChanged(parent, existing) {
 			return nil
 		} else if !w.hasChanged(parent, existing) && w.setNodeMetadata(parent, name, changed) == nil {
@@ -55,6 +55,16 @@ func (w *WriteBack) applySymlink(parent location, name string, changed *unix.Sta
 		}
 		return w.setNodeMetadata(parent, name, changed)
 	})
+}
+
+// isEqualSymlink reports whether the job's entry name and the host's are symlinks with one target.
+func isEqualSymlink(parent location, name string) bool {
+	target, err := os.Readlink(fd.GetPath(parent.upper) + "/" + name)
+	if err != nil {
+		return false
+	}
+	hostTarget, _ := os.Readlink(fd.GetPath(parent.host) + "/" + name) // No symlink has an empty target.
+	return hostTarget == target
 }
 
 // setNodeMetadata gives the host's symlink or device node the owner and times of status. It names the entry if its mode

@@ -12,8 +12,9 @@
 //     discarded and no step failed. So they also outlast a runner that is killed at any point.
 //  2. It neither overwrites nor removes what the host has changed since the job's start: an entry with a new ctime, or
 //     any entry below a directory that is not the one the job saw. Nor does it restore what the host has removed.
-//     The job's version goes beside it, with its companions. overlayfs forgets which directory the job saw when the
-//     kernel evicts its dentry, so the backups also stay if one comes from below a directory with a new ctime.
+//     The job's version goes beside it, with its companions, or else all of the job's changes go beside the topmost
+//     directory (see findConflictingTrees). overlayfs forgets which directory the job saw when the kernel evicts its
+//     dentry, so the backups also stay if one comes from below a directory with a new ctime.
 //     Write-backs of one directory exclude each other (see lockDirectory), and one that cannot keeps its backups.
 //  3. Each change that does not reach its path is named, itself or by an ancestor, in the Outcome or in the error.
 //

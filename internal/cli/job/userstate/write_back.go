@@ -83,13 +83,20 @@ type location struct {
 	// nothing from this directory.
 	isCopy     func(name string) bool
 	companions companions
+	// conflictingTrees is the result of findConflictingTrees. It is nil except in a private directory itself.
+	conflictingTrees map[string][]string
+}
+
+func (l location) isConflictingTree(name string) bool {
+	_, exists := l.conflictingTrees[name]
+	return exists
 }
 
 // getChild returns the location of the subdirectory name, with no descriptors.
 func (l location) getChild(name string) location {
 	l.path = filepath.Join(l.path, name)
 	l.merged, l.upper, l.host = -1, -1, -1
-	l.isCopy, l.companions = nil, companions{}
+	l.isCopy, l.companions, l.conflictingTrees = nil, companions{}, nil
 	return l
 }
 
@@ -133,14 +140,17 @@ func (w *WriteBack) applyView(directory Directory, view View, saved *backup) err
 	if root.isReplaced || w.hasNewChangeTime(existing) {
 		root.isCopy = w.newCopyFilter(root.upper, names)
 	}
-	root.companions = w.findCompanions(root, slices.DeleteFunc(slices.Clone(names),
-		func(name string) bool { return !directory.Kind.isWrittenBack(name) }))
+	dataNames := slices.DeleteFunc(slices.Clone(names),
+		func(name string) bool { return w.isState(directory.Kind, root, name) })
+	root.conflictingTrees = w.findConflictingTrees(root, dataNames)
+	root.companions = w.findCompanions(root, dataNames)
 	w.supersededInodes, w.displaced = map[uint64]bool{}, nil
 	for _, name := range names {
-		if w.isState(directory.Kind, root, name) {
-			w.discardEntry(root, name)
-		} else {
+		if _, isData := slices.BinarySearch(dataNames, name); isData {
+			w.outcome.DiscardedPaths = append(w.outcome.DiscardedPaths, root.conflictingTrees[name]...)
 			err = errors.Join(err, w.applyEntry(root, name))
+		} else {
+			w.discardEntry(root, name)
 		}
 	}
 	w.renameDisplacedCopies(root)
@@ -224,6 +234,9 @@ func (w *WriteBack) applyEntry(parent location, name string) error {
 // createEntry calls create, which fails with EEXIST, for name. If the host has changed or removed that entry, it takes
 // another name.
 func (w *WriteBack) createEntry(parent location, name string, create func(name string) error) error {
+	if parent.isConflictingTree(name) {
+		return w.createConflictEntry(parent, name, create)
+	}
 	origin, hasOrigin := findDisplacedBase(parent, name)
 	if isRemoved := mayBeRemoved(parent, name); isRemoved || hasOrigin {
 		if isRemoved {

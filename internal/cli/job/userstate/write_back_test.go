@@ -217,7 +217,9 @@ func TestEveryEntryMayBeACopyIfFindCopiesFails(t *testing.T) {
 	require.NoError(t, os.Remove(s.host+"/tmp/ci/latest"))
 	outcome, err := writeBack.Apply(s.plan.Private, s.views)
 	require.NoError(t, err)
-	directory := s.host + "/tmp/ci/"
-	require.Equal(t, []string{directory + "latest" + testSuffix, directory + "result" + testSuffix},
-		outcome.ConflictPaths)
+	conflictPath := s.host + "/tmp/ci" + testSuffix
+	require.Equal(t, []string{conflictPath}, outcome.ConflictPaths)
+	require.FileExists(t, conflictPath+"/latest")
+	require.FileExists(t, conflictPath+"/result")
+	require.NoFileExists(t, s.host+"/tmp/ci/result")
 }
