@@ -23,8 +23,7 @@ func TestLeaderThatRunsATenthOfTheTimeResigns(t *testing.T) {
 		return strings.Contains(string(log), "its process is often paused")
 	}
 	// On a busy machine an ordinary election may come first, so each round looks for the leader again.
-	for start := time.Now(); !slices.ContainsFunc(servers, hasResigned); {
-		require.Less(t, time.Since(start), 2*time.Minute, "no leader resigned")
+	pauseLeader := func() {
 		leader := h.runScript("", "until tine cluster status --json | jq -er .leader_name; do ((SECONDS < 60)); done")
 		for range 8 {
 			require.NoError(t, h.cluster.Pause(t.Context(), strings.TrimSpace(leader)))
@@ -33,5 +32,15 @@ func TestLeaderThatRunsATenthOfTheTimeResigns(t *testing.T) {
 			time.Sleep(20 * time.Millisecond)
 		}
 	}
+	start := time.Now()
+	for ; !slices.ContainsFunc(servers, hasResigned); pauseLeader() {
+		require.Less(t, time.Since(start), 2*time.Minute, "no leader resigned")
+	}
+	// Its successors stay, because the pauses follow the leadership.
+	for range 3 {
+		pauseLeader()
+	}
+	resigned := slices.DeleteFunc(servers, func(server devcluster.Node) bool { return !hasResigned(server) })
+	require.LessOrEqual(t, len(resigned), 1+int(time.Since(start)/time.Minute))
 	h.runTine("fork", "main", "--no-mount")
 }

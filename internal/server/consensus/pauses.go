@@ -17,6 +17,8 @@ const (
 	// A leader resigns at slowPausePercent, if a majority of the voters has at most healthyPausePercent.
 	slowPausePercent    = 33
 	healthyPausePercent = 8
+	// resignationWindowCount is for how many windows a server that has resigned reports itself as slow.
+	resignationWindowCount = 50
 )
 
 // pauseLog holds the recent intervals in which no thread of the process ran, as under a CPU quota, a starved virtual
@@ -28,6 +30,8 @@ type pauseLog struct {
 	lastTick    time.Time
 	lastCPUTime time.Duration
 	pauses      []pause
+	// resignationTime is when the server last resigned because of its pauses.
+	resignationTime time.Time
 }
 
 type pause struct {
@@ -56,6 +60,15 @@ func (p *pauseLog) getPercent() uint64 {
 	return uint64(min(100*total/p.window, 100)) //nolint:gosec // It is not negative.
 }
 
+// getReportedPercent is what a follower tells its leader. Under a CPU quota only the busy server is paused, so one that
+// has resigned looks healthy at once. If it reported that, its successors would all resign in turn.
+func (p *pauseLog) getReportedPercent() uint64 {
+	if !p.resignationTime.IsZero() && p.lastTick.Sub(p.resignationTime) < resignationWindowCount*p.window {
+		return 100
+	}
+	return p.getPercent()
+}
+
 // isSlow ignores a single pause, which has ended and may not recur.
 func (p *pauseLog) isSlow() bool { return len(p.pauses) > 1 && p.getPercent() >= slowPausePercent }
 
@@ -75,15 +88,16 @@ func (l *loop) checkPauses() {
 		percent, hasReported := l.followerPausePercents[id]
 		return hasReported && percent <= healthyPausePercent && l.isReachable(id)
 	}
-	if isMajority(l.replica.GetMembership().BuildConfState().GetVoters(), isHealthy) {
-		l.resign("its process is often paused, and those of a majority are not")
+	if isMajority(l.replica.GetMembership().BuildConfState().GetVoters(), isHealthy) &&
+		l.resign("its process is often paused, and those of a majority are not") {
+		l.pauses.resignationTime = l.pauses.lastTick
 	}
 }
 
 // attachPausePercent uses RejectHint, to which Raft gives no meaning in the response to a heartbeat.
 func (l *loop) attachPausePercent(m replica.Message) {
 	if m.Raft.GetType() == raftpb.MsgHeartbeatResp {
-		m.Raft.RejectHint = new(l.pauses.getPercent())
+		m.Raft.RejectHint = new(l.pauses.getReportedPercent())
 	}
 }
 

@@ -34,3 +34,17 @@ func TestOnlyRepeatedPausesMakeAProcessSlow(t *testing.T) {
 		require.Zero(t, log.getPercent(), name)
 	}
 }
+
+func TestServerThatResignedForPausesReportsItselfAsSlowForAMinute(t *testing.T) {
+	log := pauseLog{window: pauseWindowInElectionTimeouts * defaultElectionTimeout}
+	start := time.Unix(1, 0)
+	getReportAfter := func(elapsed time.Duration) uint64 {
+		log.recordTick(start.Add(elapsed), elapsed) // The process is never paused.
+		return log.getReportedPercent()
+	}
+	require.Zero(t, getReportAfter(0))
+	log.resignationTime = start
+	require.Greater(t, getReportAfter(time.Second), uint64(healthyPausePercent))
+	require.Greater(t, getReportAfter(59*time.Second), uint64(healthyPausePercent))
+	require.Zero(t, getReportAfter(time.Minute))
+}

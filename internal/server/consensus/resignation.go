@@ -52,14 +52,16 @@ func (n *Node) Resign(reason string) {
 	n.post(func(l *loop) { l.resign(reason) })
 }
 
-func (l *loop) resign(reason string) {
+func (l *loop) resign(reason string) (hasResigned bool) {
 	status := l.replica.GetStatus()
 	voters := l.replica.GetMembership().BuildConfState().GetVoters()
 	isSuccessor := func(id replica.ID) bool { return id != status.ID && l.isReachable(id) }
-	if status.RaftState == raft.StateLeader && isMajority(voters, isSuccessor) {
-		l.node.config.Logger.Warn("giving up leadership", "reason", reason)
-		l.replica.Resign()
+	if status.RaftState != raft.StateLeader || !isMajority(voters, isSuccessor) {
+		return false
 	}
+	l.node.config.Logger.Warn("giving up leadership", "reason", reason)
+	l.replica.Resign()
+	return true
 }
 
 func isMajority(voters []replica.ID, matches func(replica.ID) bool) bool {

@@ -111,6 +111,8 @@ func (r *Replica) observeResignation(m *raftpb.Message) {
 	status := r.raft.BasicStatus()
 	if m.GetFrom() == status.Lead && m.GetTerm() > status.GetTerm() {
 		r.abandonLeader()
+		// Every voter may have resigned by now. One that has not still campaigns first.
+		r.passiveTicks = min(r.passiveTicks, ElectionTicks)
 	}
 }
 

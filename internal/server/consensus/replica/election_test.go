@@ -107,3 +107,14 @@ func TestLeaderIsElectedWhenAllServersHaveApplyBacklog(t *testing.T) {
 		require.Less(t, countTicksToElection(s), maxDeferralTicks+2*ElectionTicks)
 	}
 }
+
+func TestLeaderIsElectedAfterEveryServerHasResigned(t *testing.T) {
+	for seed := range uint64(20) {
+		s := newSimulation(t, seed, 3, false)
+		for range 3 {
+			s.act(s.orderByRole(t)[0], (*Replica).Resign)
+			require.Less(t, countTicksToElection(s), 4*ElectionTicks, "seed %d", seed)
+		}
+		s.requireNoViolation(t)
+	}
+}
