@@ -2,19 +2,18 @@
 # Usage: run-test-groups.sh [GO_TEST_FLAG...] -- PACKAGE...
 # Runs the packages' tests in concurrent groups, and prints each group's output when all have ended.
 #
-# The fault suite has real deadlines, so it gets some of the processors to itself. With fewer than 16 it runs after the
-# others instead. Several processes divide the layer package, none of whose tests can run in parallel, and the
-# end-to-end tests, whose serial ones would delay all others.
+# The fault suite has real deadlines, so it runs alone, after the others. Processors of its own are not enough, because
+# other tests still hold the kernel's locks. Several processes divide the layer package, none of whose tests can run in
+# parallel, and the end-to-end tests, whose serial ones would delay all others.
 set -euo pipefail
 cd "$(dirname "$0")/.."
 layer_shard_count=4
 end_to_end_shard_count=3
-# This is the fault suite's part of the CPU time, so that it ends at about the same time as the others.
-reserved_percent=32
+# Most tests keep several processors busy, so a group runs fewer tests at once than there are processors.
+concurrency=$((($(nproc) + 1) / 2))
 
 flags=()
 while [[ $1 != -- ]]; do
-  [[ $1 != -race ]] || reserved_percent=44
   flags+=("$1")
   shift
 done
@@ -29,38 +28,26 @@ for package in "$@"; do
   esac
 done
 
-processors=()
-IFS=, read -ra ranges < <(awk '$1 == "Cpus_allowed_list:" { print $2 }' /proc/self/status)
-for range in "${ranges[@]}"; do
-  mapfile -t -O "${#processors[@]}" processors < <(seq "${range%-*}" "${range#*-}")
-done
-reserved_count=0
-if [[ -n $fault_package ]] && ((${#processors[@]} >= 16 && ${#other_packages[@]} > 0)); then
-  reserved_count=$((${#processors[@]} * reserved_percent / 100))
-fi
-reserved_processors=$(IFS=, && echo "${processors[*]:0:reserved_count}")
-shared_processors=$(IFS=, && echo "${processors[*]:reserved_count}")
-
 log_directory=$(mktemp -d)
 trap 'rm -rf "$log_directory"' EXIT
 status=0
 process_ids=()
 
-# start_group NAME PROCESSORS GO_TEST_ARGUMENT...
+# start_group NAME GO_TEST_ARGUMENT...
 start_group() {
-  taskset --cpu-list "$2" scripts/run-tests.sh "${flags[@]}" "${@:3}" >"$log_directory/$1" 2>&1 &
+  scripts/run-tests.sh "${flags[@]}" "${@:2}" >"$log_directory/$1" 2>&1 &
   process_ids+=($!)
 }
 
-# start_shards PACKAGE SHARD_COUNT divides the tests of PACKAGE, and the shared processors, among SHARD_COUNT groups.
+# start_shards PACKAGE SHARD_COUNT divides the tests of PACKAGE, and the concurrency, among SHARD_COUNT groups.
 start_shards() {
-  local files names shard pattern parallel_count=$(((${#processors[@]} - reserved_count + $2 - 1) / $2))
+  local files names shard pattern parallel_count=$(((concurrency + $2 - 1) / $2))
   files=$(go list -tags failpoint -f \
     '{{range .TestGoFiles}}{{$.Dir}}/{{println .}}{{end}}{{range .XTestGoFiles}}{{$.Dir}}/{{println .}}{{end}}' "$1")
   names=$(xargs -d '\n' grep -hoP '^func \K(Test|Fuzz|Example)\w*' <<<"$files")
   for shard in $(seq "$2"); do
     pattern=$(sed -n "$shard~$2p" <<<"$names" | paste -sd '|')
-    start_group "${1##*/}-$shard" "$shared_processors" -parallel "$parallel_count" -run "^($pattern)\$" "$1"
+    start_group "${1##*/}-$shard" -parallel "$parallel_count" -run "^($pattern)\$" "$1"
   done
 }
 
@@ -71,15 +58,12 @@ wait_for_groups() {
   process_ids=()
 }
 
-((${#other_packages[@]} == 0)) || start_group packages "$shared_processors" "${other_packages[@]}"
-((reserved_count == 0)) || start_group fault-suite "$reserved_processors" "$fault_package"
+((${#other_packages[@]} == 0)) || start_group packages -p "$concurrency" -parallel "$concurrency" "${other_packages[@]}"
 [[ -z $end_to_end_package ]] || start_shards "$end_to_end_package" "$end_to_end_shard_count"
 [[ -z $layer_package ]] || start_shards "$layer_package" "$layer_shard_count"
 wait_for_groups
-if [[ -n $fault_package ]] && ((reserved_count == 0)); then
-  start_group fault-suite "$shared_processors" "$fault_package"
-  wait_for_groups
-fi
+[[ -z $fault_package ]] || start_group fault-suite "$fault_package"
+wait_for_groups
 
 for log in "$log_directory"/*; do
   echo "--- ${log##*/}"

@@ -21,9 +21,10 @@ import (
 	"github.com/nuvola-labs/tine/test/fault/validate"
 )
 
-// processorsPerCluster sets the default of -parallel. A cluster can keep over three processors busy, and with only one
-// it misses its deadlines under the race detector.
-const processorsPerCluster = 2
+// processorsPerCluster sets the default of -parallel. A cluster can keep over three processors busy, and a virtual
+// machine may get only half of its processors' time. With about one, a cluster misses its deadlines under the race
+// detector.
+const processorsPerCluster = 5
 
 func TestMain(m *testing.M) {
 	scenario.EnterSandbox()
