@@ -7,8 +7,6 @@ import (
 
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sys/unix"
-
-	"github.com/nuvola-labs/tine/internal/dev/knownbug"
 )
 
 // deepTreeDepth is within the limit of a checkpoint, and its path within PATH_MAX.
@@ -33,22 +31,22 @@ func runWithFewDescriptors(t *testing.T, run func() error) error {
 }
 
 func TestTreeDeeperThanTheDescriptorLimitBecomesReadOnly(t *testing.T) {
-	const message = "the deepest directory is writable"
-	if knownbug.ExpectFailure(t, "deep-tree-passes-grace", message) {
-		return
-	}
 	f, deepestPath := startDeepTree(t)
 	err := runWithFewDescriptors(t, func() error { return f.layer.SetReadOnly(t.Context()) })
-	require.Error(t, os.Mkdir(deepestPath+"/new", 0o755), message)
+	require.Error(t, os.Mkdir(deepestPath+"/new", 0o755))
 	require.NoError(t, err)
 }
 
 func TestTreeDeeperThanTheDescriptorLimitBecomesWritable(t *testing.T) {
-	if knownbug.ExpectFailure(t, "deep-tree-stays-read-only", unix.EMFILE.Error()) {
-		return
-	}
 	f, deepestPath := startDeepTree(t)
+	require.NoError(t, os.Symlink("target", deepestPath+"/link"))
 	require.NoError(t, f.layer.SetReadOnly(t.Context()))
+	// The overlay's inodes get the flag when they are loaded again.
+	require.NoError(t, f.layer.mount.EvictInodes())
+	require.DirExists(t, deepestPath)
 	require.NoError(t, runWithFewDescriptors(t, func() error { return f.layer.SetWritable(t.Context()) }))
-	require.NoError(t, os.Mkdir(deepestPath+"/new", 0o755))
+	require.NoError(t, os.Remove(deepestPath+"/link"))
+	for _, depth := range []int{1, deepTreeDepth / 2, deepTreeDepth} {
+		require.NoError(t, os.Mkdir(f.getPath(strings.Repeat("d/", depth)+"new"), 0o755))
+	}
 }

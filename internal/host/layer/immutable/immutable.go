@@ -170,15 +170,14 @@ func (l Layer) visitFile(
 // Clear removes the flags. An overlay inode copies the flag when it is loaded, so it is cleared there too, unless
 // overlayRoot is -1.
 func (l Layer) Clear(ctx context.Context, overlayRoot int) error {
-	var merged sync.Map // It has the overlay's directory for each open upper directory.
-	openMerged := func(entry fd.Entry) int {
-		file := -1
-		if entry.Parent == l.Root && entry.Name == overlay.UpperDirectory && overlayRoot >= 0 {
-			file, _ = fd.OpenDirectory(overlayRoot, ".")
-		} else if parent, _ := merged.Load(entry.Parent); parent != nil && parent != -1 {
-			file, _ = fd.OpenFile(parent.(int), entry.Name) // Without it there is no overlay inode to clear.
+	merged := &mergedDirectories{layerRoot: l.Root, overlayRoot: overlayRoot}
+	defer merged.closeAll()
+	openMerged := func(entry fd.Entry) (int, error) {
+		file, err := merged.open(entry)
+		if fd.IsExhausted(err) {
+			return -1, err
 		}
-		return file
+		return file, nil // After any other error there is no overlay inode to clear.
 	}
 	clearAndClose := func(upper, mergedFile int) error {
 		defer fd.Close(mergedFile)
@@ -186,21 +185,21 @@ func (l Layer) Clear(ctx context.Context, overlayRoot int) error {
 	}
 	runInWalk := func(_ int, change func() error) error { return change() }
 	err := l.walk(ctx, fd.Walker{
+		Suspend: merged.suspend,
 		Enter: func(directory int, entry fd.Entry) error {
-			merged.Store(directory, openMerged(entry))
-			return nil
+			mergedDirectory, err := openMerged(entry)
+			merged.put(directory, mergedDirectory)
+			return err
 		},
 		Visit: l.visitFile(runInWalk, func(file int, entry fd.Entry, _ bool) error {
-			return clearAndClose(file, openMerged(entry))
+			mergedFile, err := openMerged(entry)
+			if err != nil {
+				return err
+			}
+			return clearAndClose(file, mergedFile)
 		}),
-		Leave: func(directory int, _ fd.Entry) error {
-			mergedDirectory, _ := merged.LoadAndDelete(directory)
-			return clearAndClose(directory, mergedDirectory.(int))
-		},
+		Leave: func(directory int, _ fd.Entry) error { return clearAndClose(directory, merged.take(directory)) },
 	})
-	for _, directory := range merged.Range {
-		fd.Close(directory.(int))
-	}
 	return errors.Join(err, l.visitOpenFiles(handles.Find, func(file openFile) error {
 		if file.upper < 0 {
 			return ClearFlags(file.upper, file.merged)

@@ -5,7 +5,6 @@ import (
 	"errors"
 	"io/fs"
 	"os"
-	"sync"
 	"sync/atomic"
 
 	"golang.org/x/sys/unix"
@@ -55,49 +54,31 @@ func (l Layer) ClearSymlinks(ctx context.Context) (hasSymlinks bool, err error) 
 
 // HasImmutableSymlink reports whether the overlay at overlayRoot may still have an inode from before ClearSymlinks.
 func (l Layer) HasImmutableSymlink(ctx context.Context, overlayRoot int) bool {
-	var merged sync.Map // It has the overlay's directory for each open upper directory.
-	getMerged := func(upper int) int {
-		if directory, isOpen := merged.Load(upper); isOpen {
-			return directory.(int)
-		}
-		return -1
-	}
-	closeMerged := func(upper int, _ fd.Entry) error {
-		if directory, isOpen := merged.LoadAndDelete(upper); isOpen {
-			fd.Close(directory.(int))
-		}
-		return nil
-	}
+	merged := &mergedDirectories{layerRoot: l.Root, overlayRoot: overlayRoot}
+	defer merged.closeAll()
 	var isFound atomic.Bool
 	err := fd.Walker{
-		HelperCount: helperCount, Leave: closeMerged,
+		HelperCount: helperCount, Suspend: merged.suspend,
 		Enter: func(upper int, entry fd.Entry) error {
-			parent := getMerged(entry.Parent)
-			if entry.Parent == l.Root {
-				parent = overlayRoot
-				entry.Name = "."
-			}
-			_ = closeMerged(upper, entry) // A directory that was removed during the walk had this descriptor.
-			directory, err := fd.OpenDirectory(parent, entry.Name)
-			if err == nil {
-				merged.Store(upper, directory)
-			}
+			directory, err := merged.open(entry)
+			merged.put(upper, directory)
 			return err
+		},
+		Leave: func(upper int, _ fd.Entry) error {
+			fd.Close(merged.take(upper))
+			return nil
 		},
 		Visit: func(entry fd.Entry) error {
 			if entry.Type != unix.DT_LNK {
 				return nil
 			}
 			var status unix.Statx_t
-			err := unix.Statx(getMerged(entry.Parent), entry.Name, unix.AT_SYMLINK_NOFOLLOW, 0, &status)
+			err := unix.Statx(merged.get(entry.Parent), entry.Name, unix.AT_SYMLINK_NOFOLLOW, 0, &status)
 			if status.Attributes&unix.STATX_ATTR_IMMUTABLE != 0 {
 				isFound.Store(true)
 			}
 			return err
 		},
 	}.Walk(ctx, l.Root, overlay.UpperDirectory)
-	for _, directory := range merged.Range {
-		fd.Close(directory.(int))
-	}
 	return isFound.Load() || err != nil && !errors.Is(err, fs.ErrNotExist)
 }
