@@ -28,18 +28,45 @@ func TestTrustedAttributeOfAnyEntryGivesAWarning(t *testing.T) {
 }
 
 func TestJobFlagOutlastsTheReadOnlySwitch(t *testing.T) {
-	const message = "the job's immutable file is writable"
-	if knownbug.ExpectFailure(t, "outage-clears-job-flags", message) {
-		return
-	}
+	const appendFlag, bothFlags = 0x20, 0x20 | immutable.Flag
 	f := startMemoryFixture(t, nil)
-	f.writeFile("protected", "data")
-	protected := f.openFile("protected", os.O_RDONLY)
-	require.NoError(t, immutable.SetFlags(int(protected.Fd()), immutable.Flag, true))
-	require.ErrorIs(t, os.Truncate(protected.Name(), 0), unix.EPERM)
-	f.openFile("log", os.O_WRONLY|os.O_CREATE) // With a writer, the switch uses the flags.
-	require.NoError(t, errors.Join(f.layer.SetReadOnly(t.Context()), f.layer.SetWritable(t.Context())))
-	require.ErrorIs(t, os.Truncate(protected.Name(), 0), unix.EPERM, message)
+	f.runShell("mkdir directory; touch immutable appended both plain job-lock")
+	expectedFlags := map[string]uint32{
+		"immutable": immutable.Flag, "appended": appendFlag, "both": bothFlags, "plain": 0,
+		"job-lock": immutable.Flag, "directory": appendFlag,
+	}
+	useFile := func(name string, use func(file int)) {
+		file, err := os.Open(f.getPath(name))
+		require.NoError(t, err)
+		use(int(file.Fd()))
+		require.NoError(t, file.Close())
+	}
+	requireFlags := func() {
+		for name, expected := range expectedFlags {
+			useFile(name, func(file int) {
+				flags, err := unix.IoctlGetUint32(file, unix.FS_IOC_GETFLAGS)
+				require.NoError(t, err)
+				require.Equal(t, expected, flags&bothFlags, name)
+			})
+		}
+	}
+	for name, flags := range expectedFlags {
+		useFile(name, func(file int) { require.NoError(t, immutable.SetFlags(file, flags, true)) })
+	}
+	log := f.openFile("appended", os.O_WRONLY|os.O_APPEND) // With a writer, the switch uses the flags.
+	// In the second round, the overlay loads each inode while that has the switch's flag.
+	for _, reloadsInodes := range []bool{false, true} {
+		require.NoError(t, f.layer.SetReadOnly(t.Context()))
+		if reloadsInodes {
+			require.NoError(t, f.layer.mount.EvictInodes())
+			f.runShell("ls -l")
+		}
+		require.NoError(t, f.layer.SetWritable(t.Context()))
+		requireFlags()
+		_, err := log.WriteString("line\n")
+		require.NoError(t, errors.Join(err, os.Truncate(f.getPath("plain"), 1)))
+		require.ErrorIs(t, os.Truncate(f.getPath("immutable"), 0), unix.EPERM)
+	}
 }
 
 func TestCopyUpKeepsAnMtimeOutsideTheRangeOfExt4(t *testing.T) {

@@ -167,8 +167,8 @@ func (l Layer) visitFile(
 	}
 }
 
-// Clear removes the flags. An overlay inode copies the flag when it is loaded, so it is cleared there too, unless
-// overlayRoot is -1.
+// Clear removes the flags, except those that a job has set. An overlay inode copies the flag when it is loaded, so it
+// is cleared there too, unless overlayRoot is -1.
 func (l Layer) Clear(ctx context.Context, overlayRoot int) error {
 	merged := &mergedDirectories{layerRoot: l.Root, overlayRoot: overlayRoot}
 	defer merged.closeAll()
@@ -179,9 +179,9 @@ func (l Layer) Clear(ctx context.Context, overlayRoot int) error {
 		}
 		return file, nil // After any other error there is no overlay inode to clear.
 	}
-	clearAndClose := func(upper, mergedFile int) error {
+	clearAndClose := func(upper, mergedFile int, mayBeMapped bool) error {
 		defer fd.Close(mergedFile)
-		return ClearFlags(upper, mergedFile)
+		return clearFlagsExcept(upper, mergedFile, getJobFlags(upper, mayBeMapped))
 	}
 	runInWalk := func(_ int, change func() error) error { return change() }
 	err := l.walk(ctx, fd.Walker{
@@ -196,15 +196,22 @@ func (l Layer) Clear(ctx context.Context, overlayRoot int) error {
 			if err != nil {
 				return err
 			}
-			return clearAndClose(file, mergedFile)
+			return clearAndClose(file, mergedFile, locktable.MatchesPath("/"+entry.Name))
 		}),
-		Leave: func(directory int, _ fd.Entry) error { return clearAndClose(directory, merged.take(directory)) },
+		Leave: func(directory int, _ fd.Entry) error {
+			return clearAndClose(directory, merged.take(directory), false)
+		},
 	})
 	return errors.Join(err, l.visitOpenFiles(handles.Find, func(file openFile) error {
-		if file.upper < 0 {
-			return ClearFlags(file.upper, file.merged)
+		clearFile := func(bool) error {
+			path, _ := os.Readlink(fd.GetPath(file.merged)) // An empty path does not match.
+			mayBeMapped := file.isUnlinked || locktable.MatchesPath(path)
+			return clearFlagsExcept(file.upper, file.merged, getJobFlags(file.upper, mayBeMapped))
 		}
-		return l.ChangeFlags(file.upper, func(bool) error { return ClearFlags(file.upper, file.merged) })
+		if file.upper < 0 {
+			return clearFile(true)
+		}
+		return l.ChangeFlags(file.upper, clearFile)
 	}))
 }
 

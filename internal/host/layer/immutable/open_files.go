@@ -32,6 +32,7 @@ type openFile struct {
 	merged, upper int
 	inode         watch.Inode
 	isMapped      bool
+	isUnlinked    bool
 	// keepsMapping is true for a mapped file that is only shared memory: it has no name, or is a lock table.
 	// Its stores go on, because a job that only reads makes them too, and must not get SIGBUS.
 	keepsMapping bool
@@ -130,7 +131,31 @@ func (f openFile) rejectDescriptorWrites() error {
 }
 
 // ClearFlags clears every flag of a file or directory. merged may be -1, and so may upper if merged is not.
-func ClearFlags(upper, merged int) error {
+func ClearFlags(upper, merged int) error { return clearFlagsExcept(upper, merged, 0) }
+
+// getJobFlags returns those of mappedFlags that a job has set through the overlay. The switch sets both at once there,
+// and only on a file that mayBeMapped: a lock table, or one with no name. If upper is -1, any flag of another file
+// counts as the job's.
+func getJobFlags(upper int, mayBeMapped bool) (flags uint32) {
+	flags = mappedFlags
+	if upper >= 0 {
+		var value [8]byte
+		_, _ = unix.Fgetxattr(upper, mappedAttribute, value[:]) // It rarely exists.
+		if bytes.IndexByte(value[:], 'i') < 0 {
+			flags &^= Flag
+		}
+		if bytes.IndexByte(value[:], 'a') < 0 {
+			flags &^= appendFlag
+		}
+	}
+	if mayBeMapped && flags == mappedFlags {
+		return 0
+	}
+	return flags
+}
+
+// clearFlagsExcept is ClearFlags that leaves jobFlags in the overlay.
+func clearFlagsExcept(upper, merged int, jobFlags uint32) error {
 	if upper >= 0 {
 		if err := errors.Join(SetFlags(upper, Flag, false), SetFlags(upper, appendFlag, false)); err != nil {
 			return err
@@ -142,9 +167,11 @@ func ClearFlags(upper, merged int) error {
 		}
 	}
 	if merged >= 0 {
-		return SetFlags(merged, mappedFlags, false)
+		return SetFlags(merged, mappedFlags&^jobFlags, false)
 	}
-	_ = unix.Fremovexattr(upper, mappedAttribute) // It rarely exists.
+	if jobFlags == 0 {
+		_ = unix.Fremovexattr(upper, mappedAttribute) // It rarely exists.
+	}
 	return nil
 }
 
@@ -200,7 +227,8 @@ func (l Layer) openAnyHandle(fileHandles []handles.Handle) openFile {
 			file.merged, file.inode = l.openHandle(handle)
 		}
 	}
-	file.keepsMapping = file.isMapped && (fileHandles[0].LinkCount == 0 || locktable.MatchesFile(file.merged))
+	file.isUnlinked = fileHandles[0].LinkCount == 0
+	file.keepsMapping = file.isMapped && (file.isUnlinked || locktable.MatchesFile(file.merged))
 	return file
 }
 
