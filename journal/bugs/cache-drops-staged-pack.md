@@ -30,7 +30,7 @@ With a log line in `Disk.Drop`, the rounds showed an invalidation about every 2 
 
 **Cost.** A staged checkpoint writes one more file, which is not synced while the store is healthy. A host that has staged a pack makes one query every 5 s.
 
-**What remains.** A restart on a full disk loses the packs in memory. A reread after a missing pack still drops good cached copies, which now costs only requests.
+**What remains.** A restart on a full disk loses the packs in memory. The invalidation itself has [a later fix](failed-reread-drops-good-copies.md).
 
 Tests: `TestRecoveryTakesAStagedPackThatHasLeftItsHostsCache` fails without the fix, with the head rolled back. `internal/host/stagedcopy/retainer_test.go` has the rules of release.
 

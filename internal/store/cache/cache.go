@@ -133,17 +133,18 @@ func (c *Cache) Fetch(ctx context.Context, extent pack.Extent) ([]byte, error) {
 }
 
 // Refetch is Reread, except that the result is short where the pack ends.
-// It joins no fetch in progress, since that may carry the bad copy.
+// It joins no fetch in progress, since that may carry the bad copy. If it fails it drops no block, because the cached
+// ones may be the last good copy.
 func (c *Cache) Refetch(ctx context.Context, extent pack.Extent) ([]byte, error) {
 	extent = clampExtent(extent)
 	result := assembly{offset: extent.Offset, data: make([]byte, extent.Length)}
 	for part := range SplitExtent(extent) {
 		part = alignExtent(part)
-		c.Invalidate(part)
 		data, err := c.upstream.Refetch(ctx, part)
 		if err != nil {
 			return nil, err
 		}
+		c.Invalidate(part)
 		c.disk.putBlocks(part, data)
 		for key := range listBlocks(part) {
 			result.addBlock(key, sliceBlock(data, part.Offset, key))

@@ -11,6 +11,6 @@ import (
 type Upstream interface {
 	// Fetch returns the bytes of extent from the nearest copy.
 	Fetch(ctx context.Context, extent pack.Extent) ([]byte, error)
-	// Refetch drops the cached copies of extent, and returns its bytes from the store.
+	// Refetch returns the bytes of extent from the store, and drops their cached copies if it succeeds.
 	Refetch(ctx context.Context, extent pack.Extent) ([]byte, error)
 }

@@ -224,8 +224,13 @@ func (n *Node) Fetch(ctx context.Context, extent pack.Extent) ([]byte, error) {
 	return n.fetchAsReader(ctx, extent)
 }
 
-// Refetch implements cache.Upstream. It reads the store, and tells the hosts that may have a copy to drop it.
+// Refetch implements cache.Upstream. It reads the store, and then tells the hosts that may have a copy to drop it.
+// If the store cannot supply extent, they keep their copies.
 func (n *Node) Refetch(ctx context.Context, extent pack.Extent) ([]byte, error) {
+	data, err := n.store.Refetch(ctx, extent)
+	if err != nil {
+		return nil, err
+	}
 	members := n.membership.Load()
 	holders := members.rankOwners(getStripeKey(extent), members.relayCount+maxRank, nil)
 	for _, o := range members.rankOwners(getLoaderKey(extent.Pack), maxRank, nil) {
@@ -233,13 +238,25 @@ func (n *Node) Refetch(ctx context.Context, extent pack.Extent) ([]byte, error) 
 			holders = append(holders, o)
 		}
 	}
-	for _, o := range append(holders, members.cell...) {
-		if o.link != nil {
-			o.link.Send(transport.Request{Kind: transport.KindInvalidate, Extent: extent}, nil)
+	holders = append(holders, members.cell...)
+	replies := make(chan transport.Reply, len(holders))
+	pendingCount := 0
+	for _, o := range holders {
+		if o.link != nil && o.link.Send(transport.Request{Kind: transport.KindInvalidate, Extent: extent}, replies) {
+			pendingCount++
+		}
+	}
+	// The caller's next read should not get the bad copy again from a responsive host.
+	ctx, cancel := context.WithTimeout(ctx, n.getTakeoverDelay())
+	defer cancel()
+	for range pendingCount {
+		select {
+		case <-replies:
+		case <-ctx.Done():
 		}
 	}
 	n.invalidate(extent)
-	return n.loader.ranges.Refetch(ctx, extent)
+	return data, nil
 }
 
 func (n *Node) invalidate(extent pack.Extent) {

@@ -162,6 +162,27 @@ func TestRereadRepairsTheOwner(t *testing.T) {
 	})
 }
 
+func TestFailedRereadDropsNoCachedCopy(t *testing.T) {
+	for name, workspace := range map[string]uint64{"missing pack": missingWorkspace, "outage": 1} {
+		t.Run(name, func(t *testing.T) {
+			runFleet(t, 4, 0, func(t *testing.T, f *fleet) {
+				stripe := pack.Extent{Pack: pack.ID{Workspace: workspace}, Length: cache.StripeSize}
+				for _, h := range f.hosts {
+					h.config.Disk.InsertStripe(stripe, getPackBytes(stripe))
+				}
+				f.isStoreFailed.Store(workspace != missingWorkspace)
+
+				_, err := f.hosts[0].source.Reread(t.Context(), stripe)
+				require.Error(t, err)
+				time.Sleep(time.Second)
+				for _, h := range f.hosts {
+					require.True(t, h.config.Disk.Has(stripe), h.config.ID)
+				}
+			})
+		})
+	}
+}
+
 func TestWarmLoadsOwnersWithoutSendingBlocks(t *testing.T) {
 	runFleet(t, 4, 0, func(t *testing.T, f *fleet) {
 		whole := pack.Extent{Length: packSize}
