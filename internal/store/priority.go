@@ -31,6 +31,7 @@ type (
 	classKey     struct{}
 	mountKey     struct{}
 	pacedKey     struct{}
+	probeKey     struct{}
 	promotionKey struct{}
 )
 
@@ -79,6 +80,13 @@ func WithRemotePacing(ctx context.Context) context.Context {
 
 // HasRemotePacing reports whether ctx is from WithRemotePacing.
 func HasRemotePacing(ctx context.Context) bool { return ctx.Value(pacedKey{}) != nil }
+
+// WithProbe returns a context whose Get only tests whether the store replies. It does not wait for this process's
+// limit, and its bytes are no progress. The caller must bound the rate of probes.
+func WithProbe(ctx context.Context) context.Context { return context.WithValue(ctx, probeKey{}, true) }
+
+// IsProbe reports whether ctx is from WithProbe.
+func IsProbe(ctx context.Context) bool { return ctx.Value(probeKey{}) != nil }
 
 // Pressure reports whether the store, rather than this process, limits the rate of requests.
 type Pressure interface {

@@ -24,7 +24,7 @@ Its store reports no progress before a request ends, which is the worst case.
 
 A store that is out of bandwidth replies to a probe at once, so a fast probe proves little. Now a stall that more than a fifth of the owners share counts only after 24 s, and a host makes the reads of step 3 one at a time, with a pause of ten times their duration.
 Each figure is one run, and the GETs omit the probes. With byte progress, as the S3 client reports it, the last row is 30.8 s and 1.019×.
-One case stays bad: a store that replies to probes, and sends no byte of a pack for over 20 s. The extra reads then push loads past their timeout of 25 s. With 10 hosts at 2.5 MB/s, jobs failed in 8 of 10 runs; with byte progress, in none of 14.
+One case stayed bad until [a later fix](late-packs-fail-jobs.md): a store that replies to probes, and sends no byte of a pack for over 20 s. The extra reads then push loads past their timeout of 25 s. With 10 hosts at 2.5 MB/s, jobs failed in 8 of 10 runs; with byte progress, in none of 14.
 
 With one of 10 hosts partitioned or without the store, the simulated cold storm has a p99 of 3.3 to 3.6 s against 0.6 s, reads 1.07 times the snapshot, and fails no job on a healthy host.
 

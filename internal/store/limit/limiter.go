@@ -45,19 +45,23 @@ type Config struct {
 // Limiter admits the store requests of one process. It is safe for concurrent use, and needs no closing.
 //
 // A request is queued, then in flight with all of its attempts, then finished. So a request that backs off keeps its
-// part of the window. mutex guards all state but the progress fields, and no other lock is taken under it.
+// part of the window. mutex guards all state but the atomic fields, and no other lock is taken under it.
 type Limiter struct {
 	maxQueueLength int
 	metrics        metrics
 
 	progressCount atomic.Uint64
 	progressAt    atomic.Pointer[time.Time]
+	// probedAt is when the store last replied to a probe.
+	probedAt atomic.Pointer[time.Time]
 
 	mutex         sync.Mutex
 	window        window
 	baseLatencies map[requestKind]*baseLatency
 	queue         queue
-	inFlight      [store.ClassCount]load
+	// inFlight sums the requests of counted, which are those in flight that a probe has not overtaken.
+	inFlight [store.ClassCount]load
+	counted  map[*request]struct{}
 	// sentAt is when the last request was admitted.
 	sentAt time.Time
 	// limitedAt is the last time at which a request waited, or up to which the window has decayed.
@@ -82,11 +86,13 @@ func New(config Config) *Limiter {
 		maxQueueLength: cmp.Or(config.MaxQueueLength, defaultMaxQueueLength),
 		window:         window{hostCount: max(config.HostCount, 1)},
 		baseLatencies:  map[requestKind]*baseLatency{},
+		counted:        map[*request]struct{}{},
 		limitedAt:      time.Now(),
 		servedAt:       map[store.Operation]time.Time{},
 	}
 	l.window.size = l.window.getIdleSize()
 	l.progressAt.Store(&time.Time{})
+	l.probedAt.Store(&time.Time{})
 	l.metrics = newMetrics(config.Registerer, l)
 	return l
 }
@@ -234,18 +240,26 @@ func (l *Limiter) release(r *request, cost float64, hasFailed bool) {
 	if !hasFailed {
 		l.servedAt[r.operation] = now
 	}
+	l.removeFromWindow(r)
+	// Only a backlog is paced, and not its last request, so the store does not run idle as an overload ends.
+	if pause := l.window.getPause(s); pause > 0 && l.queue.length > 1 && l.pauseTimer == nil {
+		l.pauseTimer = time.AfterFunc(scale(pause, 0.5+rand.Float64()), l.endPause)
+	}
+	l.dispatch(now)
+}
 
+// removeFromWindow does nothing if r has been removed already.
+func (l *Limiter) removeFromWindow(r *request) {
+	if _, isCounted := l.counted[r]; !isCounted {
+		return
+	}
+	delete(l.counted, r)
 	inFlight := &l.inFlight[r.class]
 	inFlight.count--
 	inFlight.cost -= r.cost
 	if inFlight.count == 0 {
 		inFlight.cost = 0 // This drops the accumulated rounding error.
 	}
-	// Only a backlog is paced, and not its last request, so the store does not run idle as an overload ends.
-	if pause := l.window.getPause(s); pause > 0 && l.queue.length > 1 && l.pauseTimer == nil {
-		l.pauseTimer = time.AfterFunc(scale(pause, 0.5+rand.Float64()), l.endPause)
-	}
-	l.dispatch(now)
 }
 
 // recordSample sets s.target, and adapts the window and the budget to s.
@@ -294,16 +308,22 @@ func (l *Limiter) dispatch(now time.Time) {
 		if r == nil {
 			return
 		}
-		l.inFlight[r.class].count++
-		l.inFlight[r.class].cost += r.cost
-		l.sentAt = now
-		r.sentAt = now
-		r.wasQueueServed = l.servedAt[r.operation].After(r.createdAt)
-		r.costAtSend = l.getInFlightCost()
-		l.recordWait(r, now)
-		l.metrics.waitTimes[r.class].Observe(now.Sub(r.createdAt).Seconds())
-		close(r.admitted)
+		l.admit(r, now)
 	}
+}
+
+// admit lets r, which has left the queue, be sent.
+func (l *Limiter) admit(r *request, now time.Time) {
+	l.counted[r] = struct{}{}
+	l.inFlight[r.class].count++
+	l.inFlight[r.class].cost += r.cost
+	l.sentAt = now
+	r.sentAt = now
+	r.wasQueueServed = l.servedAt[r.operation].After(r.createdAt)
+	r.costAtSend = l.getInFlightCost()
+	l.recordWait(r, now)
+	l.metrics.waitTimes[r.class].Observe(now.Sub(r.createdAt).Seconds())
+	close(r.admitted)
 }
 
 // canSend reports whether the window has room for a request of class. The last request may overshoot the window.

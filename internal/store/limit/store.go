@@ -17,6 +17,8 @@ const (
 	ReadStallTimeout = 25 * time.Second
 	// WriteStallTimeout outlasts the 31 s for which MinIO waits for a paused node.
 	WriteStallTimeout = 50 * time.Second
+	// ProbedStallTimeout replaces a shorter timeout while the store replies to probes.
+	ProbedStallTimeout = time.Minute
 )
 
 const (
@@ -68,7 +70,9 @@ func (s *limitedStore) execute(parent context.Context, c call) error {
 		cost: getCost(c.size),
 	}
 	var err error
-	if store.HasRemotePacing(ctx) {
+	if store.IsProbe(ctx) {
+		err = s.limiter.sendProbe(ctx, c)
+	} else if store.HasRemotePacing(ctx) {
 		_, err = c.send(ctx)
 	} else if err = s.limiter.acquire(ctx, r); err == nil {
 		err = s.send(ctx, r, c)
@@ -99,9 +103,11 @@ func (s *limitedStore) send(ctx context.Context, r *request, c call) error {
 }
 
 // withStallTimeout returns a context that ends with errStalled once l has recorded no progress for timeout.
+// A reply to a probe counts as progress, until there has been no other for ProbedStallTimeout.
 func (l *Limiter) withStallTimeout(parent context.Context, timeout time.Duration) (context.Context, func()) {
 	ctx, cancel := context.WithCancelCause(parent)
 	go func() {
+		start := time.Now()
 		timer := time.NewTimer(timeout)
 		defer timer.Stop()
 		for {
@@ -110,12 +116,14 @@ func (l *Limiter) withStallTimeout(parent context.Context, timeout time.Duration
 				return
 			case <-timer.C:
 			}
-			idleTime := l.GetIdleTime()
-			if idleTime >= timeout {
+			idleTime := min(l.GetIdleTime(), time.Since(start))
+			probedRemaining := min(time.Until(l.probedAt.Load().Add(timeout)), ProbedStallTimeout-idleTime)
+			remaining := max(timeout-idleTime, probedRemaining)
+			if remaining <= 0 {
 				cancel(errStalled)
 				return
 			}
-			timer.Reset(timeout - idleTime)
+			timer.Reset(remaining)
 		}
 	}()
 	return ctx, func() { cancel(nil) }

@@ -75,7 +75,7 @@ func (r *Reader) Get(ctx context.Context, id pack.ID, offset, length int64) ([]b
 
 // Probe requests one byte of key, and returns nil if the store replies, even with a miss or a rejection.
 func (r *Reader) Probe(ctx context.Context, key string) error {
-	_, err := r.objects.Get(store.WithEarlyMiss(ctx), key, 0, 1)
+	_, err := r.objects.Get(store.WithProbe(store.WithEarlyMiss(ctx)), key, 0, 1)
 	if errors.Is(err, errcode.Unavailable) && !errors.Is(err, store.ErrUnconfirmedMiss) {
 		return err
 	}

@@ -111,12 +111,13 @@ func (c *call[Result]) startAttempt(ctx context.Context) {
 	c.running = append(c.running, a)
 	e.inFlightCount.Add(1)
 	c.store.attempts.WithLabelValues(c.operation).Inc()
+	sender := &client{store: c.store, address: e.address, recordActivity: recordActivity}
+	if !store.IsProbe(ctx) {
+		sender.reportEvent = func(event store.Event) { store.ReportEvent(ctx, event) }
+	}
 	go func() {
 		defer cancel()
-		a.result, a.err = c.send(ctx, &client{
-			store: c.store, address: e.address, recordActivity: recordActivity,
-			reportEvent: func(event store.Event) { store.ReportEvent(ctx, event) },
-		})
+		a.result, a.err = c.send(ctx, sender)
 		e.inFlightCount.Add(-1)
 		c.store.recordOutcome(e, a.startedAt, a.err)
 		c.finished <- a

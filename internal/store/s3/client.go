@@ -37,14 +37,14 @@ type client struct {
 	address bucketAddress
 	// recordActivity is called whenever bytes move.
 	recordActivity func()
-	// reportEvent is nil for a probe.
+	// reportEvent is nil for a probe, whose bytes are no progress.
 	reportEvent func(store.Event)
 }
 
 // recordProgress notes bytes that are neither in a socket's buffer nor those of an error.
 func (c *client) recordProgress() {
-	c.store.limiter.RecordProgress()
 	if c.reportEvent != nil {
+		c.store.limiter.RecordProgress()
 		c.reportEvent(store.EventActive)
 	}
 }

@@ -69,6 +69,8 @@ type fleet struct {
 	storeDelay                     atomic.Int64
 	isStoreFailed, isUnderPressure atomic.Bool
 	removedName                    atomic.Value
+	// packDelay is added to storeDelay for every request but a probe.
+	packDelay atomic.Int64
 	// isStoreStreaming makes a GET report progress before it ends.
 	isStoreStreaming atomic.Bool
 }

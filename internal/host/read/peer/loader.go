@@ -68,9 +68,9 @@ type loader struct {
 
 	mutex     sync.Mutex
 	histories *simplelru.LRU[pack.ID, *packHistory]
-	// loads has the queued and the running loads, and queue the former, oldest first.
-	loads map[pack.ID]*packLoad
-	queue []*packLoad
+	// loads has the queued and the running loads, queue the former, oldest first, and running the latter.
+	loads          map[pack.ID]*packLoad
+	queue, running []*packLoad
 	// isStoreFailing is set while the last load to end has failed.
 	isStoreFailing bool
 	fastLoadCount  int
@@ -125,10 +125,7 @@ func (l *loader) fetch(ctx context.Context, extent pack.Extent, kind transport.K
 	if !l.node.config.Disk.Has(extent) {
 		load, err := l.planRead(extent, kind)
 		if load != nil {
-			err = load.wait(ctx, l.node.config.Disk)
-		}
-		if errors.Is(err, errLoadNotStarted) && l.node.store.checkReachable(ctx) {
-			err = nil // The store hangs only on the packs of the running loads.
+			err = l.awaitLoad(ctx, load, kind == transport.KindLoad)
 		}
 		if err != nil {
 			return nil, err
@@ -239,7 +236,7 @@ func (l *loader) getHistory(id pack.ID) *packHistory {
 func (l *loader) startLoads() {
 	ownerCount := max(len(l.node.membership.Load().owners), 1)
 	limit := max(min(minLoadCount+l.fastLoadCount, fleetLoadCount/ownerCount, maxLoadCount), minLoadCount)
-	for len(l.loads)-len(l.queue) < limit && l.node.ctx.Err() == nil {
+	for len(l.running) < limit && l.node.ctx.Err() == nil {
 		load, isOwn := l.dequeueLoad()
 		if load == nil {
 			return
@@ -248,6 +245,7 @@ func (l *loader) startLoads() {
 			l.endLoad(load, fmt.Errorf("load pack %s: %w", load.id, errNoCopy))
 			continue
 		}
+		l.running = append(l.running, load)
 		load.state = loadClaiming
 		load.startedAt = time.Now()
 		load.length = l.getLoadLength(load.id)
@@ -288,6 +286,7 @@ func (l *loader) finishLoad(load *packLoad, err error) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	defer l.startLoads()
+	l.running = slices.DeleteFunc(l.running, func(running *packLoad) bool { return running == load })
 	l.endLoad(load, err)
 	if errors.Is(err, errNoCopy) {
 		return
@@ -308,21 +307,6 @@ func (l *loader) finishLoad(load *packLoad, err error) {
 		l.fastLoadCount = 0
 	}
 	l.isStoreFailing = err != nil && errcode.Classify(err) != errcode.NotFound
-	if l.isStoreFailing && min(time.Since(load.startedAt), l.node.config.GetStoreIdleTime()) >= storeStallTimeout {
-		l.failAwaitedLoads(err)
-	}
-}
-
-// failAwaitedLoads ends the queued loads that a read waits for, with the error of a load in a possible outage.
-// Otherwise each would wait for the store's timeout in turn. It needs the mutex.
-func (l *loader) failAwaitedLoads(err error) {
-	l.queue = slices.DeleteFunc(l.queue, func(queued *packLoad) bool {
-		isAwaited := isClosed(queued.demanded)
-		if isAwaited {
-			l.endLoad(queued, fmt.Errorf("load pack %s: %w: %w", queued.id, errLoadNotStarted, err))
-		}
-		return isAwaited
-	})
 }
 
 // endLoad needs the mutex.

@@ -2,8 +2,8 @@ package peer
 
 import (
 	"context"
-	"errors"
 	"fmt"
+	"slices"
 	"sync/atomic"
 	"time"
 
@@ -12,12 +12,14 @@ import (
 	"github.com/nuvola-labs/tine/internal/host/read/peer/transport"
 	"github.com/nuvola-labs/tine/internal/store"
 	"github.com/nuvola-labs/tine/internal/store/cache"
+	"github.com/nuvola-labs/tine/internal/store/limit"
 )
 
-const maxCopyAttemptCount = 3
-
-// errLoadNotStarted accompanies the error of another pack's load.
-var errLoadNotStarted = errors.New("not started after the failure of an earlier load")
+const (
+	maxCopyAttemptCount = 3
+	// A load is hung if it has run for hungLoadTime, and had no byte for storeStallTimeout.
+	hungLoadTime = 10 * time.Second
+)
 
 type loadState int
 
@@ -50,6 +52,8 @@ type packLoad struct {
 	// isAdmitted is set once the load may leave the queue. cancelPermit ends its wait for a permit, and may be nil.
 	isAdmitted   bool
 	cancelPermit context.CancelFunc
+	// activeAt is when the load's request was sent or last moved a byte. It is nil before that.
+	activeAt atomic.Pointer[time.Time]
 	// timePerMiB is that of the load's read of the store, unless that was short. It is final once done is closed.
 	timePerMiB time.Duration
 	// length and startedAt are set when the load leaves the queue.
@@ -72,18 +76,47 @@ func (p *packLoad) admit() {
 	}
 }
 
-// wait returns the load's error, or errNoCopy once disk, to which the load writes, is stalled.
-func (p *packLoad) wait(ctx context.Context, disk *cache.Disk) error {
-	for !disk.IsStalled() {
+// awaitLoad returns the error of load, or errNoCopy once the disk, to which load writes, is stalled. It never returns
+// the error of another load: in an outage it fails at its own timeout, wherever load is in the queue.
+// If canReadRange is set, it returns nil once load is queued behind hung ones, and the store replies to probes.
+func (l *loader) awaitLoad(ctx context.Context, load *packLoad, canReadRange bool) error {
+	n := l.node
+	start := time.Now()
+	for !n.config.Disk.IsStalled() {
+		if canReadRange && l.isBehindHungLoads(load) && n.store.repliesWithin(hungLoadTime/stallLatencyFactor) {
+			return nil
+		}
+		idleTime := min(time.Since(start), n.config.GetStoreIdleTime())
+		if idleTime >= storeStallTimeout {
+			n.store.refreshProbe() // A probe that starts now does not prolong an outage.
+		}
+		if idleTime >= limit.ReadStallTimeout && !n.store.checkReachable(ctx) {
+			return errcode.Unavailable.Errorf("load pack %s: the object store has served no request for %v",
+				load.id, limit.ReadStallTimeout)
+		}
 		select {
-		case <-p.done:
-			return p.err
+		case <-load.done:
+			return load.err
 		case <-time.After(maxPollInterval):
 		case <-ctx.Done():
-			return errcode.Unavailable.Errorf("load pack %s: %w", p.id, ctx.Err())
+			return errcode.Unavailable.Errorf("load pack %s: %w", load.id, ctx.Err())
 		}
 	}
-	return fmt.Errorf("load pack %s: %w", p.id, errNoCopy)
+	return fmt.Errorf("load pack %s: %w", load.id, errNoCopy)
+}
+
+// isBehindHungLoads reports whether load is queued, and each running load is hung.
+func (l *loader) isBehindHungLoads(load *packLoad) bool {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	if load.state != loadQueued || len(l.running) == 0 {
+		return false
+	}
+	return !slices.ContainsFunc(l.running, func(running *packLoad) bool {
+		activeAt := running.activeAt.Load()
+		return activeAt == nil || time.Since(*activeAt) < storeStallTimeout ||
+			time.Since(running.startedAt) < hungLoadTime
+	})
 }
 
 func (l *loader) runLoad(ctx context.Context, load *packLoad) error {
@@ -97,8 +130,11 @@ func (l *loader) runLoad(ctx context.Context, load *packLoad) error {
 		return fmt.Errorf("load pack %s: %w", load.id, errNoCopy)
 	}
 	l.setState(load, loadReading)
-	// If this load fails, the waiters of queued loads need a probe. One that starts now does not prolong an outage.
-	defer time.AfterFunc(peerTimeout, func() { l.node.store.refreshProbe() }).Stop()
+	ctx = store.WithTrace(ctx, func(event store.Event) {
+		if event == store.EventActive {
+			load.activeAt.Store(new(time.Now()))
+		}
+	})
 	ctx = store.WithPromotion(store.WithClass(ctx, store.ClassCacheLoad), load.demanded)
 	for _, extent := range pack.Coalesce(l.listMissingStripes(load), 0) {
 		start := time.Now()
@@ -179,6 +215,6 @@ func (l *loader) waitForLoad(ctx context.Context, id pack.ID) {
 	isRunning := load != nil && load.state != loadQueued
 	l.mutex.Unlock()
 	if isRunning {
-		_ = load.wait(ctx, l.node.config.Disk) // After a failure the caller finds no copy.
+		_ = l.awaitLoad(ctx, load, false) // After a failure the caller finds no copy.
 	}
 }

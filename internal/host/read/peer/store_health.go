@@ -30,6 +30,8 @@ type storeHealth struct {
 
 	mutex        sync.Mutex
 	requestCount int
+	// stallTimer runs while a request is in flight. It is nil before the first.
+	stallTimer *time.Timer
 	// running is nil unless a probe is in flight, and last until one has ended.
 	running, last *storeProbe
 }
@@ -62,8 +64,26 @@ func (h *storeHealth) beginRequest() {
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
 	h.requestCount++
-	if h.requestCount == 1 {
-		h.waitingSince.Store(new(time.Now()))
+	if h.requestCount > 1 {
+		return
+	}
+	h.waitingSince.Store(new(time.Now()))
+	if h.stallTimer == nil {
+		h.stallTimer = time.AfterFunc(storeStallTimeout, h.probeIfStalled)
+	} else {
+		h.stallTimer.Reset(storeStallTimeout)
+	}
+}
+
+// probeIfStalled lets the host's limiter tell hung requests from an outage.
+func (h *storeHealth) probeIfStalled() {
+	if h.isStalled() {
+		h.refreshProbe()
+	}
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	if h.requestCount > 0 {
+		h.stallTimer.Reset(maxPollInterval)
 	}
 }
 
@@ -73,6 +93,7 @@ func (h *storeHealth) endRequest(err error) {
 	h.requestCount--
 	if h.requestCount == 0 {
 		h.waitingSince.Store(nil)
+		h.stallTimer.Stop()
 	} else if err == nil {
 		h.waitingSince.Store(new(time.Now()))
 	}
@@ -123,7 +144,7 @@ func (h *storeHealth) repliesWithin(maxLatency time.Duration) bool {
 
 // checkReachable reports whether the store replies to this host. It waits for a probe until that has run for
 // failoverTimeout, or twice as long as the last one. In an outage the probe is older than that, so it adds no delay.
-// A probe can queue behind the host's other requests, so its timeout starts again whenever the store serves one.
+// A probe can share a full link with other requests, so its timeout starts again whenever the store serves one.
 func (h *storeHealth) checkReachable(ctx context.Context) bool {
 	running, last := h.refreshProbe()
 	if running == nil || (last != nil && last.err != nil) {

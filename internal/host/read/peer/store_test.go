@@ -91,6 +91,7 @@ type hostStore struct {
 
 func (s hostStore) Get(ctx context.Context, key string, offset, length int64) ([]byte, error) {
 	h := s.host
+	store.ReportEvent(ctx, store.EventActive) // As the limiter does, which not every host has.
 	isHung := strings.Contains(key, fmt.Sprintf("/%d-", hungWorkspace)) && path.Ext(key) != ".probe"
 	if h.faults.hasNoStoreRoute.Load() || isHung {
 		tick.Sleep(ctx, limit.ReadStallTimeout)
@@ -101,17 +102,20 @@ func (s hostStore) Get(ctx context.Context, key string, offset, length int64) ([
 		return nil, errcode.Unavailable
 	}
 	tick.Sleep(ctx, time.Duration(h.fleet.storeDelay.Load()))
+	if delay := time.Duration(h.fleet.packDelay.Load()); delay > 0 && !store.IsProbe(ctx) {
+		tick.Sleep(ctx, delay)
+	}
 	if ctx.Err() != nil || h.fleet.isStoreFailed.Load() {
 		return nil, errcode.Unavailable
 	}
 	id, _ := pack.ParseKey(clusterID, key) // The store reports an invalid key.
 	wait := startTransfer(ctx, int64(len(h.fleet.getBytes(id, offset, length))), h.network.reserveSegmentIngress)
 	defer wait()
-	if h.fleet.isStoreStreaming.Load() {
+	if h.fleet.isStoreStreaming.Load() && !store.IsProbe(ctx) {
 		defer h.recordStreamingProgress()()
 	}
 	data, err := s.Store.Get(ctx, key, offset, length)
-	if err == nil || errors.Is(err, errcode.NotFound) {
+	if (err == nil || errors.Is(err, errcode.NotFound)) && !store.IsProbe(ctx) {
 		h.limiter.RecordProgress() // As the client of S3 does, also for a host whose store the limiter does not wrap.
 	}
 	return data, err
