@@ -46,7 +46,7 @@ func TestFileThatIsWrittenAtALiveTimeOfARestoreKeepsItsModTime(t *testing.T) {
 	views := f.mounts.list()[0].views
 	require.NoError(t, views.Add(&view.View{
 		ID: views.NewID(), StoredTimes: []tree.Timestamp{{Seconds: 1}},
-		Start: written.ModTime().Add(-time.Microsecond), Step: time.Microsecond,
+		Start: written.ModTime().Add(-time.Microsecond), Offsets: []time.Duration{time.Microsecond},
 	}))
 	require.NoError(t, f.saveMount("job"))
 	require.Equal(t, tree.NewTimestamp(written.ModTime()), f.lookUpHead("job").ModTime, message)

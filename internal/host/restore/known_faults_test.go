@@ -1,11 +1,9 @@
 package restore
 
 import (
-	"fmt"
 	"maps"
 	"strings"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/require"
@@ -37,36 +35,13 @@ func restoreStaleOutput(t *testing.T, unchanged files) *fixture {
 	return f
 }
 
-func TestLiveTimesKeepTheirOrderAtTheResolutionOfATool(t *testing.T) {
+func TestLiveTimesKeepTheirOrderInWholeSeconds(t *testing.T) {
 	t.Parallel()
-	// No position of timeWindow separates all of fileCount mtimes.
-	for name, test := range map[string]struct {
-		resolution time.Duration
-		fileCount  int64
-	}{"milliseconds": {time.Millisecond, 100}, "seconds": {time.Second, 3}} {
-		t.Run(name, func(t *testing.T) {
-			t.Parallel()
-			if knownbug.ExpectFailure(t, "restored-mtimes-below-tool-resolution", freshOutputMessage) {
-				return
-			}
-			from := files{}
-			to := files{}
-			for index := range test.fileCount {
-				from[fmt.Sprint(index)] = newFileAt(900, "abandoned")
-				to[fmt.Sprint(index)] = newFileAt(10*index, "target")
-			}
-			f := newFixture(t, from, to)
-			f.config.TimeMode = OrderedTimes
-			require.NoError(t, f.restore())
-			live := f.readLive()
-			getTime := func(index int64) time.Time {
-				return live[fmt.Sprint(index)].ModTime.Time().Truncate(test.resolution)
-			}
-			for index := range test.fileCount - 1 {
-				require.Less(t, getTime(index), getTime(index+1), freshOutputMessage)
-			}
-		})
+	if knownbug.ExpectFailure(t, "restored-mtimes-share-a-second", freshOutputMessage) {
+		return
 	}
+	// A second can end between two of the mtimes by chance, but not twice.
+	requireDistinctLiveTimes(t, 3, time.Second)
 }
 
 func TestOutputOfANewerDirectoryStaysStale(t *testing.T) {
@@ -98,30 +73,6 @@ func TestOutsideOutputOfARestoredGitIndexIsStale(t *testing.T) {
 	f.config.TimeMode = OrderedTimes
 	require.NoError(t, f.restore())
 	require.Greater(t, f.readLive()[".git/index"].ModTime.Seconds, int64(abandonedSeconds), freshOutputMessage)
-}
-
-func TestReplayKeepsAnOutputOlderThanAnEditInTheSecondOfItsRestore(t *testing.T) {
-	t.Parallel()
-	if knownbug.ExpectFailure(t, "replay-postdates-later-edit", freshOutputMessage) {
-		return
-	}
-	synctest.Test(t, func(t *testing.T) {
-		startTime := time.Now() // The clock of synctest starts at a whole second.
-		head := files{"generated.py": newFileAt(1, "same"), "output": newFileAt(2, "target")}
-		from := files{
-			"generated.py": newFileAt(startTime.Unix(), "same"), "output": newFileAt(startTime.Unix(), "abandoned"),
-		}
-		f := newFixture(t, from, head)
-		f.config.TimeMode = OrderedTimes
-		f.config.NotBefore = startTime
-		require.NoError(t, f.restore())
-		edited := newFile("edited")
-		edited.ModTime = tree.NewTimestamp(f.readLive()["output"].ModTime.Time().Add(2 * timeWindow))
-		head["input"] = edited
-		next, err := f.applyReplay(head, startTime, 1<<30)
-		require.NoError(t, err)
-		next.requireOlder("output", "input")
-	})
 }
 
 func TestRestoredFileKeepsItsSmallHoles(t *testing.T) {

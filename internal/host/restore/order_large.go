@@ -161,7 +161,7 @@ func (s *newerSearch) mayHaveNewerFile(ctx context.Context, entryPath string, en
 }
 
 func (s *newerSearch) addFile(entryPath string, entry *tree.Entry) error {
-	if s.found[entryPath] != nil || s.plan.isWrittenAfterReplay(entry) {
+	if s.found[entryPath] != nil || s.plan.deferLaterEntry(entryPath, entry) {
 		return nil
 	}
 	s.found[entryPath] = entry

@@ -37,7 +37,7 @@ type selection struct {
 func (s *orderSearch) selectNewest(restoredTimes []tree.Timestamp) (selection, error) {
 	var all []*node
 	for entryPath, entry := range s.candidates {
-		if s.plan.isWrittenAfterReplay(entry) {
+		if s.plan.deferLaterEntry(entryPath, entry) {
 			continue
 		}
 		if len(restoredTimes) > 0 && view.CompareTimes(entry.ModTime, restoredTimes[0]) >= 0 {
@@ -69,11 +69,6 @@ func (s *orderSearch) reserveCopies(spare space, candidates ...*node) bool {
 		s.copies.removeFile(candidate.Path, candidate.New)
 	}
 	return false
-}
-
-// isWrittenAfterReplay reports whether entry is newer than the restore that the plan replays, if any.
-func (p *plan) isWrittenAfterReplay(entry *tree.Entry) bool {
-	return p.config.Replay != nil && entry.ModTime.Time().After(p.config.Replay.StartTime)
 }
 
 // findCopies returns the candidates that are neither in s.copies nor in the layer.

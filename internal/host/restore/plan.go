@@ -100,6 +100,8 @@ type plan struct {
 	oldestOutput    *snapshot.Difference
 	// maxCopyBytes bounds the copy-ups of unchanged files that get a new mtime.
 	maxCopyBytes int64
+	// laterEntries has, by path, the entries that were written after the restore that the plan replays.
+	laterEntries map[string]*tree.Entry
 	// referents has the paths that the restored symlinks lead to. escapingSymlink is one that leads to no saved path.
 	referents       map[string]bool
 	escapingSymlink string
@@ -133,7 +135,7 @@ func newPlan(ctx context.Context, config Config) (*plan, error) {
 		config: &config, stager: localdir.NewStager(config.Reader, config.ReportProgress),
 		root: &node{Difference: snapshot.Difference{Old: &config.From, New: &config.To}, live: newLiveEntry(status)},
 		view: &view.View{ID: config.Views.NewID()}, graftIndexes: map[string]int{},
-		linkSources:     map[tree.FileID]*node{},
+		linkSources: map[tree.FileID]*node{}, laterEntries: map[string]*tree.Entry{},
 		listMountPoints: sync.OnceValues(func() ([]string, error) { return listMountPoints(status.Dev) }),
 	}
 	if config.Replay != nil {

@@ -9,6 +9,7 @@ import (
 	"github.com/nuvola-labs/tine/internal/base/errcode"
 	"github.com/nuvola-labs/tine/internal/format/tree"
 	"github.com/nuvola-labs/tine/internal/host/restore/view"
+	"github.com/nuvola-labs/tine/internal/snapshot"
 )
 
 // Replay repeats the effect that a restore in an earlier mount had on mtimes.
@@ -30,10 +31,43 @@ var ErrReplayTooLarge = errcode.NoSpace.Errorf("the replay needs over half of th
 func (p *plan) addReplayedCopies() error {
 	copies := newCopyCounter()
 	err := p.countEditedFiles(copies)
-	p.staged.byteCount += copies.byteCount
-	p.staged.inodeCount += copies.inodeCount
+	p.staged.byteCount += copies.byteCount - p.replayedCopies.byteCount
+	p.staged.inodeCount += copies.inodeCount - p.replayedCopies.inodeCount
 	p.replayedCopies = copies.space
 	return err
+}
+
+// deferLaterEntry adds entry to p.laterEntries if it is newer than the restore that the plan replays, and reports
+// whether it is.
+func (p *plan) deferLaterEntry(entryPath string, entry *tree.Entry) bool {
+	isLater := p.config.Replay != nil && entry.ModTime.Time().After(p.config.Replay.StartTime)
+	if isLater {
+		p.laterEntries[entryPath] = entry
+	}
+	return isLater
+}
+
+// addLaterEntries adds a node for each of p.laterEntries that the window has overtaken. A replay's window can end
+// after that of its restore, because the job may have added files with old mtimes since.
+func (p *plan) addLaterEntries() error {
+	var overtaken []*node
+	for entryPath, entry := range p.laterEntries {
+		if p.view.GetLiveTime(entry) == entry.ModTime {
+			continue
+		}
+		candidate := &node{Difference: snapshot.Difference{Path: entryPath, Old: entry, New: entry}, action: editFile}
+		if err := p.readLiveFile(candidate); err != nil {
+			return err
+		}
+		if candidate.live != nil {
+			overtaken = append(overtaken, candidate)
+		}
+	}
+	if len(overtaken) == 0 {
+		return nil
+	}
+	p.nodes = append(overtaken, p.nodes...)
+	return p.addReplayedCopies()
 }
 
 // countEditedFiles adds to copies each further file that the plan copies up.

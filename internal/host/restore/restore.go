@@ -194,7 +194,7 @@ func (p *plan) apply(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	waitForCoarseClock(p.view.GetEnd())
+	p.waitForWindow(ctx)
 	failpoint.Reach("restore-before-swap")
 	if err := ctx.Err(); err != nil {
 		return err

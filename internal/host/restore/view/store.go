@@ -18,23 +18,24 @@ import (
 )
 
 const (
-	formatVersion = 1
+	formatVersion = 2
 	fileSuffix    = ".json"
 )
 
 // Store keeps the views of all mounts, in a file each, below Directory.
 type Store struct{ Directory string }
 
-// storedView has paths as bytes, because they need not be UTF-8.
+// storedView has paths as bytes, because they need not be UTF-8. Version 1 has Step in place of Offsets.
 type storedView struct {
-	Version      int           `json:"version"`
-	Base         []byte        `json:"base"`
-	Grafts       []storedGraft `json:"grafts"`
-	StoredTimes  [][2]int64    `json:"stored_times"`
-	Start        int64         `json:"start"`
-	Step         int64         `json:"step"`
-	KeptPatterns []string      `json:"kept_patterns"`
-	KeptBefore   [2]int64      `json:"kept_before"`
+	Version      int             `json:"version"`
+	Base         []byte          `json:"base"`
+	Grafts       []storedGraft   `json:"grafts"`
+	StoredTimes  [][2]int64      `json:"stored_times"`
+	Start        int64           `json:"start"`
+	Step         int64           `json:"step,omitempty"`
+	Offsets      []time.Duration `json:"offsets"`
+	KeptPatterns []string        `json:"kept_patterns"`
+	KeptBefore   [2]int64        `json:"kept_before"`
 }
 
 type storedGraft struct {
@@ -52,7 +53,7 @@ func decodeTime(value [2]int64) tree.Timestamp {
 
 func encodeView(source *View) ([]byte, error) {
 	stored := storedView{
-		Version: formatVersion, Base: source.Base[:], Start: source.Start.UnixNano(), Step: int64(source.Step),
+		Version: formatVersion, Base: source.Base[:], Start: source.Start.UnixNano(), Offsets: source.Offsets,
 		KeptPatterns: source.KeptPatterns, KeptBefore: encodeTime(source.KeptBefore),
 	}
 	for _, graft := range source.Grafts {
@@ -70,15 +71,21 @@ func decodeView(id ID, data []byte) (*View, error) {
 	if err := json.Unmarshal(data, &stored); err != nil {
 		return nil, errcode.Corrupt.Errorf("%w", err)
 	}
-	if stored.Version != formatVersion {
+	if stored.Version == 1 {
+		stored.Offsets = NewUniformOffsets(len(stored.StoredTimes), time.Duration(stored.Step))
+	} else if stored.Version != formatVersion {
 		return nil, errcode.Unsupported.Errorf(
 			"format version %d, and this release reads version %d: upgrade tine", stored.Version, formatVersion)
 	}
-	if stored.Step <= 0 || len(stored.Base) != len(object.Digest{}) {
-		return nil, errcode.Corrupt.Errorf("step %d or base %x is invalid", stored.Step, stored.Base)
+	if len(stored.Base) != len(object.Digest{}) {
+		return nil, errcode.Corrupt.Errorf("base %x is invalid", stored.Base)
+	}
+	if len(stored.Offsets) != len(stored.StoredTimes) || !slices.IsSorted(stored.Offsets) ||
+		len(stored.Offsets) > 0 && stored.Offsets[0] <= 0 {
+		return nil, errcode.Corrupt.Errorf("the offsets are not %d positive, sorted values", len(stored.StoredTimes))
 	}
 	decoded := &View{
-		ID: id, Base: object.Digest(stored.Base), Start: time.Unix(0, stored.Start), Step: time.Duration(stored.Step),
+		ID: id, Base: object.Digest(stored.Base), Start: time.Unix(0, stored.Start), Offsets: stored.Offsets,
 		KeptPatterns: stored.KeptPatterns, KeptBefore: decodeTime(stored.KeptBefore),
 	}
 	for _, graft := range stored.Grafts {

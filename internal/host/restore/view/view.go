@@ -61,10 +61,10 @@ type View struct {
 	// Base is the digest of the root directory that the grafts are part of.
 	Base   object.Digest
 	Grafts []Graft
-	// StoredTimes is sorted and distinct. The live mtime of StoredTimes[i] is Start + (i+1)*Step.
+	// StoredTimes and Offsets are sorted and distinct. The live mtime of StoredTimes[i] is Start + Offsets[i].
 	StoredTimes []tree.Timestamp
 	Start       time.Time
-	Step        time.Duration
+	Offsets     []time.Duration
 	// A file whose name matches one of KeptPatterns, and whose mtime is before KeptBefore, keeps its stored mtime,
 	// unless it has other names.
 	KeptPatterns []string
@@ -98,21 +98,34 @@ func (v *View) GetLiveTime(entry *tree.Entry) tree.Timestamp {
 	if !isFound || isKept {
 		return entry.ModTime
 	}
-	return tree.NewTimestamp(v.Start.Add(time.Duration(index+1) * v.Step))
+	return tree.NewTimestamp(v.Start.Add(v.Offsets[index]))
 }
 
 // GetResidueTime returns the mtime of a directory that the restore would have removed, had it not held excluded files.
 func (v *View) GetResidueTime() tree.Timestamp { return tree.NewTimestamp(v.Start) }
 
 // GetEnd returns the latest live mtime.
-func (v *View) GetEnd() time.Time { return v.Start.Add(time.Duration(len(v.StoredTimes)) * v.Step) }
+func (v *View) GetEnd() time.Time {
+	if len(v.Offsets) == 0 {
+		return v.Start
+	}
+	return v.Start.Add(v.Offsets[len(v.Offsets)-1])
+}
+
+// NewUniformOffsets returns count Offsets that are step apart.
+func NewUniformOffsets(count int, step time.Duration) []time.Duration {
+	offsets := make([]time.Duration, count)
+	for index := range offsets {
+		offsets[index] = time.Duration(index+1) * step
+	}
+	return offsets
+}
 
 func (v *View) getStoredTime(live tree.Timestamp) tree.Timestamp {
-	offset := live.Time().Sub(v.Start)
-	if offset <= 0 || offset%v.Step != 0 || offset/v.Step > time.Duration(len(v.StoredTimes)) {
-		return live
+	if index, isFound := slices.BinarySearch(v.Offsets, live.Time().Sub(v.Start)); isFound {
+		return v.StoredTimes[index]
 	}
-	return v.StoredTimes[offset/v.Step-1]
+	return live
 }
 
 // GetGraftName returns the name of Grafts[index] in the staging directory.

@@ -14,8 +14,8 @@ import (
 func newTestView(id ID) *View {
 	return &View{
 		ID: id, Grafts: []Graft{{Path: "a/\xff", Entry: tree.Entry{Type: tree.Directory, Ref: tree.EmptyDirectory}}},
-		StoredTimes: []tree.Timestamp{{Seconds: -5}, {Seconds: 7, Nanoseconds: 1}}, Start: time.Unix(1e9, 0), Step: 10,
-		KeptPatterns: []string{"*.o"}, KeptBefore: tree.Timestamp{Seconds: 1},
+		StoredTimes: []tree.Timestamp{{Seconds: -5}, {Seconds: 7, Nanoseconds: 1}}, Start: time.Unix(1e9, 0),
+		Offsets: []time.Duration{10, 20}, KeptPatterns: []string{"*.o"}, KeptBefore: tree.Timestamp{Seconds: 1},
 	}
 }
 
@@ -58,8 +58,15 @@ func TestViewsSurviveARestartAndTranslateBothWays(t *testing.T) {
 	require.ErrorIs(t, err, fs.ErrNotExist)
 }
 
+func TestViewOfFormatVersion1HasUniformOffsets(t *testing.T) {
+	decoded, err := decodeView(ID{}, []byte(`{"version":1,"base":"AAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAA=",
+		"stored_times":[[3,0],[4,0]],"start":7000000001,"step":10}`))
+	require.NoError(t, err)
+	require.Equal(t, tree.Timestamp{Seconds: 4}, decoded.getStoredTime(tree.Timestamp{Seconds: 7, Nanoseconds: 21}))
+}
+
 func TestLaterFormatVersionIsRejected(t *testing.T) {
-	_, err := decodeView(ID{}, []byte(`{"version":2}`))
+	_, err := decodeView(ID{}, []byte(`{"version":3}`))
 	require.ErrorIs(t, err, errcode.Unsupported)
 }
 
