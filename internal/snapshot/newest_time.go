@@ -25,8 +25,8 @@ type subtreeTime struct {
 	entryCount int64
 }
 
-// FindNewestTime returns the newest mtime of the regular files at any depth below directory, or the minimum timestamp
-// if there is none. Results are cached by digest, so it reads only the subtrees that no earlier call has read.
+// FindNewestTime returns the newest mtime of the regular files and directories at any depth below directory, or the
+// minimum timestamp if there is none. Results are cached by digest, so it reads only what no earlier call has read.
 // reportProgress is called, concurrently, for each directory that it lists.
 func (r *Reader) FindNewestTime(
 	ctx context.Context, directory *tree.Entry, reportProgress func(),
@@ -80,7 +80,7 @@ func (w timeWalk) visitChildren(
 		if err := cmp.Or(err, ctx.Err()); err != nil {
 			return err
 		}
-		if entry.Type == tree.File {
+		if entry.Type != tree.Symlink {
 			addTime(subtreeTime{newest: entry.ModTime})
 		}
 		if entry.Type != tree.Directory {

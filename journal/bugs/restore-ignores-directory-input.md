@@ -1,13 +1,15 @@
-# A restored output looks fresh if its newer input is a directory
+# A restored output looked fresh if its newer input was a directory
 
-This bug is open. A model tester found it with make, and with cargo's `rerun-if-changed`.
+A model tester found it with make, and with cargo's `rerun-if-changed`.
 
-**How it shows.** A job deletes a file in a directory that is a prerequisite, checkpoints, builds and restores. make then keeps the output that lists the deleted file. Nothing warns.
+**How it showed.** A job deletes a file in a directory that is a prerequisite, checkpoints, builds and restores. make then kept the output that lists the deleted file. Nothing warned.
 
-**Cause.** The output gets a live mtime. The search for newer unchanged entries (`addEditedFiles`, `addNearestFiles` and `hasNewerFile`) takes only regular files, so the directory keeps its old one. The code omits symlinks too, which was not run.
+**Cause.** The output got a live mtime. The search for newer unchanged entries took only regular files, so the directory kept its old one. So did a directory in which the restore replaced a file that the job had edited in place.
 
-**No fix was tried.** It needs a plan node for an unchanged directory, which the rollback, the limits on copies and the search of large mounts must all handle.
+**Fix.** With `ordered`, both searches take directories as they take files (`mayBeInput`), in a replay too. I had expected this to need a new kind of step in the journal, but the edit of a file's mtime and its rollback work on a directory as they are.
+Symlinks stay out: build tools follow them, and creating one sets its directory's mtime. `make -L` is the exception.
 
-**Mitigation.** `touch` the directory after the restore.
+**Cost.** Each newer directory is copied up, at 4 KiB, and counts toward the limits on copies. Most are above a newer file, and were copied anyway. A tree whose directories are all newer than its files pays for every one.
+An excluded or outside output that depends on such a directory is rebuilt once. Outputs in the target keep their order, so none of them is rebuilt.
 
-**Test.** `TestOutputOfANewerDirectoryStaysStale` is expected to fail.
+**Tests.** `TestOutputOfANewerDirectoryOrGitRefStaysStale`, `TestOutputOfANewerDirectoryWithARestoredFileStaysStale` and `TestReplayGivesNewTimesToRestoredRefsAndNewerDirectories`.

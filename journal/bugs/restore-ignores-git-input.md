@@ -1,15 +1,14 @@
-# An output that depends on a file in `.git` looks fresh after a restore
+# An output that depends on a git ref looked fresh after a restore
 
-This bug is open. A model tester found it with a version stamp. Neither case warns.
+A model tester found it with a version stamp. The same report's [case of the index](restore-ignores-git-index.md) is open.
 
-| The output | Result | Cause |
-|---|---|---|
-| Is restored, and was older than an unchanged `.git/refs/heads/main` | It names the previous commit | The search for newer files skips every path with `roleGit` |
-| Is outside the mount, and depends on a restored `.git/index` | It lists a file that the index has lost | `keepsStoredTime` gives an index no live mtime |
+**How it showed.** A restored output was older than an unchanged `.git/refs/heads/main`. After the restore make kept it, and it named the previous commit. Nothing warned.
 
-**No fix was tried.** The first needs the search to cover refs but not objects, and to edit them under git's locks. The second is a conflict: git trusts an entry's stat data only if the index is newer than the file,
-so a new mtime on the index would hide an edit from `git status`.
+**Cause.** The search for newer files skipped every path in `.git`. A replay did too, so in a later mount a restored ref was older than an outside output of the abandoned state.
 
-**Mitigation.** Delete the output after the restore.
+**Fix.** Both cover `HEAD`, `refs`, `packed-refs`, `logs` and `reftable`, also of submodules and linked worktrees (`mayHaveRefs`). Objects stay out, because they are large and no build names them.
+I had assumed that this needs git's locks. It does not: only the mtime changes, and a ref that git has replaced meanwhile keeps its own.
 
-**Tests.** `TestOutputOfANewerGitRefStaysStale` and `TestOutsideOutputOfARestoredGitIndexIsStale` are expected to fail.
+**Cost.** A copy-up of each newer ref file, of which only `packed-refs` can be large. A version stamp that is excluded or outside the mount is rebuilt once.
+
+**Tests.** `TestOutputOfANewerDirectoryOrGitRefStaysStale` and `TestReplayGivesNewTimesToRestoredRefsAndNewerDirectories`.

@@ -79,6 +79,7 @@ func (p *plan) searchOrder(ctx context.Context, roles map[tree.Timestamp]role) (
 	if err != nil {
 		return nil, selection{}, err
 	}
+	search.addEditedDirectories()
 	for entryPath, entry := range search.candidates {
 		if p.isReferent(entryPath) {
 			roles[entry.ModTime] |= getRole(entryPath)
@@ -103,6 +104,7 @@ func (p *plan) keepOrder(ctx context.Context, roles map[tree.Timestamp]role) err
 	firstIndex, _ := slices.BinarySearchFunc(restoredTimes, selected.cutoff, view.CompareTimes)
 	restoredTimes = restoredTimes[firstIndex:]
 	var touched []*node
+	var directoryTimes []tree.Timestamp
 	var olderRoles role
 	for _, candidate := range selected.nodes {
 		for len(restoredTimes) > 0 && view.CompareTimes(restoredTimes[0], candidate.New.ModTime) < 0 {
@@ -111,8 +113,14 @@ func (p *plan) keepOrder(ctx context.Context, roles map[tree.Timestamp]role) err
 		}
 		// An equal mtime counts too, so that an output which was written in the tick of its input stays fresh.
 		isFreshOutput := roles[candidate.New.ModTime]&roleSource != 0 && getRole(candidate.Path) == roleAny &&
+			!isDirectory(candidate.New) &&
 			slices.ContainsFunc(projects, func(project *node) bool { return isAtOrBelow(candidate.Path, project.Path) })
 		if olderRoles&^roleGit == 0 && !isFreshOutput && !p.isReferent(candidate.Path) {
+			continue
+		}
+		if edited := search.editedDirectories[candidate.Path]; edited != nil {
+			edited.isReordered = true
+			directoryTimes = append(directoryTimes, edited.New.ModTime)
 			continue
 		}
 		if err := p.readLiveFile(candidate); err != nil {
@@ -124,6 +132,9 @@ func (p *plan) keepOrder(ctx context.Context, roles map[tree.Timestamp]role) err
 	}
 	for _, current := range touched {
 		roles[current.New.ModTime] |= getRole(current.Path)
+	}
+	for _, modTime := range directoryTimes {
+		roles[modTime] |= roleAny
 	}
 	p.nodes = append(touched, p.nodes...)
 	return search.addWarnings(ctx, selected)
@@ -173,6 +184,8 @@ type orderSearch struct {
 	candidates map[string]*tree.Entry
 	// editedPaths has the entries that differ from the base.
 	editedPaths map[string]bool
+	// editedDirectories has the candidates that have a node in the plan already.
+	editedDirectories map[string]*node
 	// isComplete is true if there is a project, and candidates has all of its files.
 	isComplete bool
 	// orderedFrom is the mtime from which on candidates has every newer file that the search should cover.
@@ -188,7 +201,7 @@ type orderSearch struct {
 func newOrderSearch(p *plan) *orderSearch {
 	return &orderSearch{
 		plan: p, candidates: map[string]*tree.Entry{}, editedPaths: map[string]bool{}, copies: newCopyCounter(),
-		orderedFrom: earliestTime,
+		orderedFrom: earliestTime, editedDirectories: map[string]*node{},
 	}
 }
 
@@ -284,7 +297,7 @@ func (p *plan) hasAnyName(ctx context.Context, directory tree.Ref, names []strin
 }
 
 func (s *orderSearch) isIgnored(entryPath string, entry *tree.Entry) bool {
-	return entry == nil || getRole(entryPath) == roleGit || s.plan.isOmitted(entryPath, entry)
+	return entry == nil || !s.plan.isSearched(entryPath, entry) || s.plan.isOmitted(entryPath, entry)
 }
 
 func (s *orderSearch) addEditedFiles(ctx context.Context, project *node) error {
@@ -302,14 +315,17 @@ func (s *orderSearch) addEditedFiles(ctx context.Context, project *node) error {
 		return config.Reader.DiffChildren(ctx, d, func(child snapshot.Difference) error {
 			visitedCount++
 			s.editedPaths[child.Path] = true
-			switch planned := parent.findChild(child.Path); {
+			planned := parent.findChild(child.Path)
+			switch {
 			case visitedCount > maxEditedCount:
 				return fs.SkipAll
 			case s.isIgnored(child.Path, child.New), planned != nil && planned.action != editDirectory:
-			case isDirectory(child.New):
-				return visit(cmp.Or(planned, &node{}), child)
-			case child.New.Type == tree.File:
+				return nil
+			case planned == nil && s.plan.mayBeInput(child.Path, child.New):
 				s.candidates[child.Path] = child.New
+			}
+			if isDirectory(child.New) {
+				return visit(cmp.Or(planned, &node{}), child)
 			}
 			return nil
 		})
@@ -334,13 +350,16 @@ func (s *orderSearch) addNearestFiles(ctx context.Context, queue []*node) error 
 				visitedCount++
 			}
 			switch {
-			case parent.findChild(entryPath) != nil, getRole(entryPath) == roleGit:
+			case parent.findChild(entryPath) != nil, !s.plan.isSearched(entryPath, entry):
+				continue
 			case s.plan.isOmitted(entryPath, entry):
 				s.excludedPaths = append(s.excludedPaths, entryPath)
-			case isDirectory(entry):
-				queue = append(queue, &node{Difference: snapshot.Difference{Path: entryPath, New: entry}})
-			case entry.Type == tree.File:
+				continue
+			case s.plan.mayBeInput(entryPath, entry):
 				s.candidates[entryPath] = entry
+			}
+			if isDirectory(entry) {
+				queue = append(queue, &node{Difference: snapshot.Difference{Path: entryPath, New: entry}})
 			}
 		}
 	}

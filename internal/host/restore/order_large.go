@@ -104,7 +104,7 @@ func (s *newerSearch) addReferent(ctx context.Context, referent string) error {
 // addEntry adds the unchanged files at and below entryPath that are newer than the threshold.
 // planned is the node of entryPath, or nil.
 func (s *newerSearch) addEntry(ctx context.Context, planned *node, entryPath string, entry *tree.Entry) error {
-	if planned != nil && planned.action != editDirectory || getRole(entryPath) == roleGit {
+	if planned != nil && planned.action != editDirectory || !s.plan.isSearched(entryPath, entry) {
 		return nil
 	}
 	// An edited directory is listed in any case, because its restored children need no search.
@@ -116,8 +116,11 @@ func (s *newerSearch) addEntry(ctx context.Context, planned *node, entryPath str
 		case s.plan.isOmitted(entryPath, entry):
 			s.excludedPaths = append(s.excludedPaths, entryPath)
 			return nil
-		case !isDirectory(entry):
-			return s.addFile(entryPath, entry)
+		case s.isNewer(entry.ModTime) && s.plan.mayBeInput(entryPath, entry):
+			err = s.addFile(entryPath, entry)
+		}
+		if err != nil || !isDirectory(entry) {
+			return err
 		}
 		planned = &node{}
 	}
@@ -144,6 +147,10 @@ func (s *newerSearch) isNewer(modTime tree.Timestamp) bool {
 func (s *newerSearch) mayHaveNewerFile(ctx context.Context, entryPath string, entry *tree.Entry) (bool, error) {
 	if !isDirectory(entry) {
 		return entry.Type == tree.File && s.isNewer(entry.ModTime), nil
+	}
+	// A repository's objects, which the search leaves out, need not be read.
+	if s.isNewer(entry.ModTime) || getRole(entryPath) == roleGit {
+		return true, nil
 	}
 	config := s.plan.config
 	if config.IsBaseImported && !s.plan.isOmitted(entryPath, entry) {
@@ -205,7 +212,7 @@ func (s *newerSearch) raiseThreshold() error {
 			return errTooManyNewerFiles
 		}
 		s.thresholds = s.thresholds[index:]
-		if s.copies.hasFile(entryPath) {
+		if !s.editedPaths[entryPath] {
 			s.copies.removeFile(entryPath, s.found[entryPath])
 		}
 		delete(s.found, entryPath)

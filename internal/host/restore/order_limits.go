@@ -76,7 +76,7 @@ func (s *orderSearch) findCopies(candidates []*node) (needsCopy map[*node]bool, 
 	needsCopy = map[*node]bool{}
 	upperNames := map[string][]string{}
 	for _, candidate := range candidates {
-		if s.copies.hasFile(candidate.Path) {
+		if s.copies.hasFile(candidate.Path) || s.editedDirectories[candidate.Path] != nil {
 			continue
 		}
 		directory, name := path.Split(s.plan.renames.getOldPath(candidate.Path))
@@ -110,7 +110,9 @@ func (s *orderSearch) limitCopies(candidates []*node, needsCopy map[*node]bool, 
 		isIntermediate := view.MatchName(intermediatePatterns, entry.Name)
 		isLarge := entry.Ref.Size > min(remainingBytes, uint64(max(spare.byteCount-s.copies.byteCount, 0)))
 		if counts[isIntermediate] < maxTouchCount && !isLarge && s.reserveCopies(spare, candidate) {
-			counts[isIntermediate]++
+			if !isDirectory(entry) {
+				counts[isIntermediate]++
+			}
 			remainingBytes -= entry.Ref.Size
 			selected.nodes = append(selected.nodes, candidate)
 			continue

@@ -33,7 +33,7 @@ const (
 	// editDirectory keeps a live directory, so that processes inside it stay there, and changes its children.
 	// If the target lacks the directory, it is removed after the commit, or stays as a residue.
 	editDirectory
-	// editFile changes the mode and mtime of a file whose content is right.
+	// editFile changes the mode and mtime of a file whose content is right, or the mtime of an unchanged directory.
 	editFile
 	// renameAway marks a directory that one of the plan's renames moves to another node's path.
 	renameAway
@@ -44,6 +44,8 @@ type node struct {
 	snapshot.Difference
 	action   action
 	children []*node
+	// isReordered marks an edited directory that gets a live mtime although its stored one does not change.
+	isReordered bool
 	// live is nil if the mount has nothing at the path.
 	live *liveEntry
 	// freed is what replacing the live entry frees in the layer.

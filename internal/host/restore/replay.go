@@ -120,8 +120,12 @@ func (p *plan) checkReplaySpace(reserved space) error {
 func (p *plan) planReplayedEntry(ctx context.Context, at location, planned *node) (*node, error) {
 	replay := p.config.Replay
 	current := planned.New
+	if current == nil || planned.live == nil {
+		return nil, nil
+	}
 	// The names of a hard link must be replaced together, wherever they are.
-	if current == nil || planned.live == nil || getRole(planned.Path) == roleGit && !current.HasLinks() {
+	isInGit := getRole(planned.Path) == roleGit
+	if isInGit && !current.HasLinks() && !mayHaveRefs(planned.Path, current) {
 		return nil, nil
 	}
 	restored, err := p.config.Reader.ResolvePath(ctx, replay.Restored, planned.Path)
@@ -132,7 +136,7 @@ func (p *plan) planReplayedEntry(ctx context.Context, at location, planned *node
 	isOlder := view.CompareTimes(current.ModTime, tree.NewTimestamp(replay.StartTime)) < 0
 	if isDirectory(current) {
 		isWhole := !isDirectory(planned.Old) && isUnchanged && isOlder
-		if isWhole && !current.HasLinks() && len(planned.Path) <= maxMovedPathLength {
+		if isWhole && !isInGit && !current.HasLinks() && len(planned.Path) <= maxMovedPathLength {
 			return planned, nil // It becomes a graft.
 		}
 		if err := p.planDirectory(ctx, at, planned); err != nil || len(planned.children) == 0 && !isOlder {

@@ -85,7 +85,7 @@ func (p *plan) keepStoredTimes(ctx context.Context) error {
 
 // hasNewTime reports whether an edited entry gets a live mtime. Otherwise it keeps the one that it has in the mount.
 func (n *node) hasNewTime() bool {
-	return n.action == editFile || !isDirectory(n.Old) || n.Old.ModTime != n.New.ModTime
+	return n.action == editFile || n.isReordered || !isDirectory(n.Old) || n.Old.ModTime != n.New.ModTime
 }
 
 // keepsStoredTime is true for a git index. git trusts the stat data of an entry only if the index is newer than the

@@ -110,7 +110,7 @@ func (v verifier) checkFlags(at location, path string) error {
 }
 
 func (v verifier) hasMetadata(status *unix.Stat_t, entry *tree.Entry) bool {
-	if entry == nil || getType(status) != entry.Type || uint64(status.Size) != entry.Ref.Size {
+	if entry == nil || getType(status) != entry.Type || !isDirectory(entry) && uint64(status.Size) != entry.Ref.Size {
 		return false
 	}
 	modTime := getModTime(status)
