@@ -1,9 +1,11 @@
 package localdir
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"fmt"
+	"iter"
 	"os"
 	"slices"
 
@@ -17,6 +19,9 @@ import (
 
 // maxConcurrentDirectories hides the latency of the store.
 const maxConcurrentDirectories = 32
+
+// zeroBlock has the size of the smallest hole in ext4.
+var zeroBlock [4096]byte
 
 // writer creates a snapshot's entries in local directories. Export and Restore share it.
 type writer struct {
@@ -98,10 +103,14 @@ func (w *writer) writeContent(ctx context.Context, file *os.File, content tree.R
 		if !isHole {
 			// Quotas and reserved blocks depend on the credentials of the write, not on those of the open.
 			err = w.identity.Do(func() error {
-				_, err := file.WriteAt(data, offset)
-				return err
+				for start, end := range listDataRanges(data, offset) {
+					if _, err := file.WriteAt(data[start:end], offset+int64(start)); err != nil {
+						return err
+					}
+					writtenEnd = offset + int64(end)
+				}
+				return nil
 			})
-			writtenEnd = offset + int64(len(data))
 		}
 		offset += int64(len(data))
 		w.reportProgress(0, int64(len(data)))
@@ -111,6 +120,27 @@ func (w *writer) writeContent(ctx context.Context, file *os.File, content tree.R
 		return err
 	}
 	return file.Truncate(offset)
+}
+
+// listDataRanges yields the start and end of each range of data that has no block of zeros. data is at fileOffset, and
+// the blocks are aligned in the file.
+func listDataRanges(data []byte, fileOffset int64) iter.Seq2[int, int] {
+	return func(yield func(start, end int) bool) {
+		start := 0
+		for index := 0; index < len(data); {
+			end := min(index+len(zeroBlock)-int((fileOffset+int64(index))%int64(len(zeroBlock))), len(data))
+			if bytes.Equal(data[index:end], zeroBlock[:end-index]) {
+				if start < index && !yield(start, index) {
+					return
+				}
+				start = end
+			}
+			index = end
+		}
+		if start < len(data) {
+			yield(start, len(data))
+		}
+	}
 }
 
 // setMetadata sets the mode last, because a change of owner clears setuid.
