@@ -32,16 +32,14 @@ func (f *fixture) restoreJob(ref string) error {
 	return err
 }
 
-func TestFileThatIsWrittenAtALiveTimeOfARestoreKeepsItsModTime(t *testing.T) {
-	t.Parallel()
-	const message = "the checkpoint has the mtime of a restored file"
-	if knownbug.ExpectFailure(t, "restore-backdates-new-file", message) {
-		return
-	}
+// requireModTimeIsSaved writes a file at a live mtime of a restore, calls afterWrite, and saves the mount.
+func requireModTimeIsSaved(t *testing.T, afterWrite func(f *fixture, path string)) {
 	f := startFixture(t)
 	f.forkWithWork("job")
-	written, err := os.Stat(f.getPath("job") + "/work")
+	path := f.getPath("job") + "/work"
+	written, err := os.Stat(path)
 	require.NoError(t, err)
+	afterWrite(f, path)
 	// A restore chooses its live mtimes at random, so the test adds the view of one that has hit the file's.
 	views := f.mounts.list()[0].views
 	require.NoError(t, views.Add(&view.View{
@@ -49,7 +47,27 @@ func TestFileThatIsWrittenAtALiveTimeOfARestoreKeepsItsModTime(t *testing.T) {
 		Start: written.ModTime().Add(-time.Microsecond), Offsets: []time.Duration{time.Microsecond},
 	}))
 	require.NoError(t, f.saveMount("job"))
-	require.Equal(t, tree.NewTimestamp(written.ModTime()), f.lookUpHead("job").ModTime, message)
+	require.Equal(t, tree.NewTimestamp(written.ModTime()), f.lookUpHead("job").ModTime, backdatedMessage)
+}
+
+const backdatedMessage = "the checkpoint has the mtime of a restored file"
+
+func TestFileThatIsWrittenAtALiveTimeOfARestoreKeepsItsModTime(t *testing.T) {
+	t.Parallel()
+	requireModTimeIsSaved(t, func(*fixture, string) {})
+}
+
+func TestFileThatIsWrittenAtALiveTimeOfARestoreKeepsItsModTimeAfterAChmod(t *testing.T) {
+	t.Parallel()
+	if knownbug.ExpectFailure(t, "restore-backdates-new-file", backdatedMessage) {
+		return
+	}
+	requireModTimeIsSaved(t, func(f *fixture, path string) {
+		f.waitUntil("a new ctime", func() bool {
+			var status unix.Stat_t
+			return os.Chmod(path, 0o600) == nil && unix.Stat(path, &status) == nil && status.Ctim != status.Mtim
+		})
+	})
 }
 
 // observedSource calls beforeRead in each Read.

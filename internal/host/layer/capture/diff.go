@@ -82,8 +82,17 @@ func (d *differ) diffRoots() *snapshot.Change {
 func (p *Policy) newChange(source *node, entryType tree.Type) snapshot.Change {
 	return snapshot.Change{
 		Name: source.name, Type: entryType, Mode: source.mode & tree.ModeMask, Size: source.size,
-		ModTime: p.Views.GetStoredTime(source.modTime),
+		ModTime: p.getStoredTime(source),
 	}
+}
+
+// getStoredTime returns the mtime that a checkpoint saves. A write during a restore can hit one of its live mtimes by
+// chance. That write sets the ctime to the same value, which a restore does not.
+func (p *Policy) getStoredTime(source *node) tree.Timestamp {
+	if source.changeTime == source.modTime.Time().UnixNano() {
+		return source.modTime
+	}
+	return p.Views.GetStoredTime(source.modTime)
 }
 
 func (d *differ) diffDirectory(
