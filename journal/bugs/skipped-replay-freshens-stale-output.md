@@ -13,6 +13,6 @@ A restore whose checkpoint is lost drops the unordered replays before it likewis
 
 **Cost.** Such a mount plans each replay twice. Workspaces with only default restores have no second plan.
 
-**Not covered.** A later replay that passes the prediction, and then reaches the layer's limit or a corrupt file while it stages, is still skipped alone.
+**Not covered.** A later replay that passes the prediction, and then reaches the layer's limit or a corrupt file while it stages, was skipped alone until [a later fix](failed-replay-freshens-stale-output.md).
 
 **Tests.** `TestSkippedReplayKeepsAnOutputStaleAfterAnUnorderedOne` and `TestLostCheckpointDropsTheUnorderedReplaysBeforeIt`.

@@ -36,6 +36,8 @@ type injector struct {
 	hasLostData atomic.Bool
 	// shouldFailExtraSpace makes the next WithExtraSpace fail, which clears it. A restore then changes no file.
 	shouldFailExtraSpace atomic.Bool
+	// extraSpaceSkipCount is the number of calls that succeed before that one.
+	extraSpaceSkipCount atomic.Int64
 	// hasCrashed makes every step fail, so the worker has no more effect.
 	hasCrashed atomic.Bool
 	// independentCaptureCount counts the captures that make their caller read a whole layer.
@@ -262,7 +264,7 @@ func (l faultyLayer) CheckVolume() error {
 }
 
 func (l faultyLayer) WithExtraSpace(extraBytes, extraInodes int64, run func() error) error {
-	if l.shouldFailExtraSpace.Swap(false) {
+	if l.extraSpaceSkipCount.Add(-1) < 0 && l.shouldFailExtraSpace.Swap(false) {
 		return errors.Join(errInjected, l.cause)
 	}
 	return l.Layer.WithExtraSpace(extraBytes, extraInodes, run)

@@ -2,6 +2,7 @@ package mount
 
 import (
 	"context"
+	"errors"
 	"os"
 	"strings"
 	"testing"
@@ -144,4 +145,38 @@ func TestRecoveredMountIsNotReadyBeforeItsReplay(t *testing.T) {
 	require.NoError(t, runMount(false)(f, f.newCall("mount"), "job"))
 	requireReplayedModTime(t, f)
 	require.Equal(t, record.Mounted, f.mounts.list()[0].reconciler.getState().stage)
+}
+
+func TestReplayThatFailsWhileItIsAppliedUndoesAnUnorderedOne(t *testing.T) {
+	t.Parallel()
+	f := startFixture(t)
+	source := t.TempDir()
+	f.writeWork(source, "base")
+	require.NoError(t, os.WriteFile(source+"/output", nil, 0o644))
+	require.NoError(t, os.Chtimes(source+"/output", time.Time{}, time.Unix(1000, 0)))
+	f.importDirectory("built", source)
+	path := f.forkRef("built", "job")
+	restoreJob := func(requestID, mode string) {
+		request := &tinev1.RestoreRequest{RequestId: requestID, Mount: "job", Ref: "built", Mtimes: mode}
+		_, err := f.Restore(t.Context(), f.newCall(requestID), request)
+		require.NoError(t, err)
+	}
+	require.NoError(t, os.Remove(path+"/output"))
+	restoreJob("output", "now")
+	f.writeWork(path, "abandoned")
+	restoreJob("input", "ordered")
+	require.NoError(t, runUnmount(false)(f, f.newCall("unmount"), "job"))
+	f.waitForCleanup()
+
+	f.faults.cause = unix.EMLINK
+	f.faults.extraSpaceSkipCount.Store(1)
+	f.faults.shouldFailExtraSpace.Store(true)
+	c := f.newCall("mount")
+	require.NoError(t, runMount(false)(f, c, "job"))
+	require.Contains(t, strings.Join(c.GetWarnings(), "\n"), "maximum number of hard links")
+	output, outputErr := os.Stat(f.getPath("job") + "/output")
+	input, inputErr := os.Stat(f.getPath("job") + "/work")
+	require.NoError(t, errors.Join(outputErr, inputErr))
+	require.Less(t, output.ModTime(), input.ModTime(), "the stale output looks fresh")
+	require.Equal(t, "base", f.checkStatus("job"))
 }

@@ -103,6 +103,24 @@ func (u *ReplayUsage) Add(ctx context.Context, config Config) error {
 	return p.countEditedFiles(u.copies)
 }
 
+// UndoReplays gives the regular files their stored mtimes again. From must equal To. That copies up the files of
+// grafts, so it can return ErrReplayTooLarge.
+func UndoReplays(ctx context.Context, config Config) error {
+	config.Replay = nil
+	config.TimeMode = StoredTimes
+	p, err := newPlan(ctx, config)
+	if err == nil {
+		err = p.addReplayedCopies()
+	}
+	if err == nil {
+		err = p.checkReplaySpace(space{})
+	}
+	if err == nil {
+		_, err = Apply(ctx, config, func() error { return nil })
+	}
+	return err
+}
+
 // checkReplaySpace leaves the other half of the layer to the job. No rollback can undo a copy-up, and new mtimes for
 // only some files could make a stale output in the mount look fresh. reserved does not count as free.
 func (p *plan) checkReplaySpace(reserved space) error {

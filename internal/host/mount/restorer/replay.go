@@ -31,6 +31,9 @@ const linkLimitReplayWarning = "a file of one of the workspace's restores has th
 	"the restored files have their stored mtimes: delete any build outputs outside the mount that are older than " +
 	"that restore"
 
+const unorderedReplayWarning = "the files of a restore with --mtimes=now have their new mtimes, and those of a later " +
+	"restore do not, so a stale build output in the mount can look fresh: delete it, or fork the head"
+
 // PlanReplays returns the intent that gives a new mount the mtimes of its workspace's earlier restores, or nil.
 // See restore.Replay. The checkpoints need no pins: only this mount can publish, and so make keep_last trim them.
 func PlanReplays(
@@ -150,13 +153,31 @@ func (r *Restorer) applyReplays(ctx context.Context, c *call.Call, config restor
 	if err != nil {
 		return err
 	}
+	hasUnorderedTimes := false
 	for _, selected := range configs {
-		_, err := restore.Apply(ctx, selected, func() error { return nil })
-		if err := r.reportSkippedReplay(c, err); err != nil {
+		_, cause := restore.Apply(ctx, selected, func() error { return nil })
+		if err := r.reportSkippedReplay(c, cause); err != nil {
 			return err
+		}
+		if cause == nil {
+			hasUnorderedTimes = hasUnorderedTimes || selected.TimeMode == restore.CurrentTimes
+		} else if hasUnorderedTimes { // selectReplays has not predicted this failure.
+			if err := r.undoReplays(ctx, c, config); err != nil {
+				return err
+			}
 		}
 	}
 	return r.Git.FinishRestore(ctx, config.To, nil)
+}
+
+func (r *Restorer) undoReplays(ctx context.Context, c *call.Call, config restore.Config) error {
+	err := restore.UndoReplays(ctx, config)
+	if r.explainSkippedReplay(err) == "" {
+		return err
+	}
+	c.AddWarnings(unorderedReplayWarning)
+	r.Logger.Warn("outputs in the mount may look fresh", "workspace", r.getName(), "error", err)
+	return nil
 }
 
 func isUnordered(replay record.Replay) bool { return replay.IsUnordered }
