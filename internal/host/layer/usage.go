@@ -35,7 +35,8 @@ type usage struct {
 	// extraBytes and extraInodes are those of WithExtraSpace. fairBytes, unless it is 0, replaces the limit on bytes.
 	extraBytes, extraInodes, fairBytes atomic.Int64
 	// isHeld is true while a restriction has flagged the open files.
-	isHeld atomic.Bool
+	isHeld           atomic.Bool
+	restrictionCount atomic.Int64
 	// overrun is set while a job is far beyond its limit despite the restriction. isRestoring suspends it.
 	overrun     atomic.Pointer[error]
 	isRestoring atomic.Bool
@@ -245,6 +246,7 @@ func (l *Layer) restrict(mount *overlay.Mount) {
 			return 0
 		})
 		defer admitWrites() // If no open is rejected, the layer grows until it turns read-only.
+		l.usage.restrictionCount.Add(1)
 		held := flags.HoldOpenFiles()
 		l.usage.isHeld.Store(true)
 		for ctx.Err() == nil && l.getMeasured().exceeds(l.getLimit()) {
@@ -265,6 +267,9 @@ func (l *Layer) restrict(mount *overlay.Mount) {
 		l.manager.usageLimiter.restrictedCount.Add(-1)
 	})
 }
+
+// GetRestrictionCount returns how often the layer's limit has made the writes to its open files fail with EPERM.
+func (l *Layer) GetRestrictionCount() int64 { return l.usage.restrictionCount.Load() }
 
 func (l *Layer) getMeasured() amount {
 	l.usage.mutex.Lock()

@@ -57,6 +57,7 @@ type Layer interface {
 	GetSuspectName() string
 	ClearSuspectName() error
 	IsLimitedByQuota() bool
+	GetRestrictionCount() int64
 	SetRestoring(isRestoring bool)
 	UsedBytes() (int64, error)
 	CountCopyUps(ctx context.Context) (layer.CopyUps, error)

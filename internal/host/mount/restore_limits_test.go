@@ -2,7 +2,6 @@ package mount
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"math/rand/v2"
 	"os"
@@ -83,9 +82,6 @@ func (s observedSource) Read(ctx context.Context, extent pack.Extent) ([]byte, e
 
 func TestRestoreOfAFileAboveTheLayersCapacityGivesNoSpace(t *testing.T) {
 	t.Parallel()
-	if knownbug.ExpectFailure(t, "oversize-restore-is-permission-denied", "write 0: operation not permitted") {
-		return
-	}
 	const freeBytes = 8 << 20
 	f := startFixture(t)
 	data := make([]byte, 3*freeBytes)
@@ -95,19 +91,15 @@ func TestRestoreOfAFileAboveTheLayersCapacityGivesNoSpace(t *testing.T) {
 	f.importDirectory("large", source)
 
 	// Past twice freeBytes, the restore's next read waits until the layer's restriction has flagged its file.
-	var staged *os.File
 	f.Reader = snapshot.NewReader(observedSource{f.packs, func() {
-		if slots, _ := filepath.Glob(f.getPath("job") + "/" + exclude.StagingPrefix + "*/0"); len(slots) == 0 {
+		slots, _ := filepath.Glob(f.getPath("job") + "/" + exclude.StagingPrefix + "*/0")
+		if len(slots) == 0 {
 			return
-		} else if staged == nil {
-			staged, _ = os.OpenFile(slots[0], os.O_WRONLY, 0) // Stat reports a failure.
-			t.Cleanup(func() { require.NoError(t, staged.Close()) })
 		}
-		status, err := staged.Stat()
-		require.NoError(t, err)
 		f.waitUntil("the restriction", func() bool {
-			_, err := staged.WriteAt(data[:1], 0)
-			return status.Size() < 2*freeBytes || errors.Is(err, unix.EPERM)
+			var status unix.Statx_t
+			err := unix.Statx(unix.AT_FDCWD, slots[0], 0, unix.STATX_SIZE, &status)
+			return err != nil || status.Size < 2*freeBytes || status.Attributes&unix.STATX_ATTR_IMMUTABLE != 0
 		})
 	}}, snapshot.ReaderConfig{})
 	options := &controlv1.WorkspaceOptions{ExcludePatterns: []string{"filler"}}

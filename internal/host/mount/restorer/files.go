@@ -6,10 +6,12 @@ import (
 	"errors"
 	"os"
 	"slices"
+	"time"
 
 	"golang.org/x/sys/unix"
 
 	"github.com/nuvola-labs/tine/internal/base/errcode"
+	"github.com/nuvola-labs/tine/internal/base/tick"
 	"github.com/nuvola-labs/tine/internal/git/gitmount"
 	"github.com/nuvola-labs/tine/internal/host/call"
 	"github.com/nuvola-labs/tine/internal/host/checkpoint"
@@ -17,6 +19,12 @@ import (
 	"github.com/nuvola-labs/tine/internal/host/record"
 	"github.com/nuvola-labs/tine/internal/host/restore"
 	"github.com/nuvola-labs/tine/internal/snapshot/exclude"
+)
+
+// A restore polls for the end of the flag by which the layer's limit has stopped its write.
+const (
+	flagPollInterval   = 20 * time.Millisecond
+	flagReleaseTimeout = 30 * time.Second
 )
 
 // openRestore returns the configuration for intent. The caller closes its Root.
@@ -137,7 +145,7 @@ func (r *Restorer) applyRestore(ctx context.Context, c *call.Call, config restor
 	}
 	// A build can end before the exchange is durable, or start after the plan.
 	earlyWarnings := restore.CheckRunningBuild(config.Root)
-	result, err := restore.Apply(ctx, config, func() error {
+	result, err := r.applyFiles(ctx, config, func() error {
 		applied := *r.Record.Restore
 		applied.IsApplied = true
 		return r.saveRestoreIntent(&applied)
@@ -152,6 +160,26 @@ func (r *Restorer) applyRestore(ctx context.Context, c *call.Call, config restor
 		c.AddWarnings(slices.Concat(result.Warnings, earlyWarnings, restore.CheckRunningBuild(config.Root))...)
 	}
 	return r.Git.FinishRestore(ctx, config.To, result.SkippedPaths)
+}
+
+// applyFiles is restore.Apply, and gives errcode.NoSpace for the EPERM by which the layer's limit stops a write.
+func (r *Restorer) applyFiles(
+	ctx context.Context, config restore.Config, recordCommit func() error,
+) (restore.Result, error) {
+	restrictionCount := r.Layer.GetRestrictionCount()
+	result, err := restore.Apply(ctx, config, recordCommit)
+	if !errors.Is(err, unix.EPERM) || r.Record.Restore.IsApplied || r.Layer.GetRestrictionCount() == restrictionCount {
+		return result, err
+	}
+	// The file cannot be deleted until the layer has seen that it is closed.
+	for deadline := time.Now().Add(flagReleaseTimeout); errors.Is(err, restore.ErrInterrupted); {
+		if ctx.Err() != nil || time.Now().After(deadline) || !r.isWritable() {
+			return result, err
+		}
+		tick.Sleep(ctx, flagPollInterval)
+		err = restore.RollBack(ctx, config)
+	}
+	return result, errcode.NoSpace.Errorf("nothing was restored: the layer has reached its limit, max_layer_size")
 }
 
 // ignoreLeftover returns an error of the clean-up only while the mount is not writable or has a lock left. Otherwise

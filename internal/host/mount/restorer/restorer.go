@@ -85,6 +85,7 @@ type Layer interface {
 	HasUpperEntry(path string) (bool, error)
 	IsMounted() bool
 	IsLimitedByQuota() bool
+	GetRestrictionCount() int64
 	// SetRestoring keeps the files that a restore has staged or replaced from making the mount read-only.
 	SetRestoring(isRestoring bool)
 }
