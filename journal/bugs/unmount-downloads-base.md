@@ -10,4 +10,6 @@ A mount of the workspace that wrote its base also read every directory that it h
 
 **Cost.** Each host still reads such a file once in ten minutes, and checks that start together may each read a range. A loss within those minutes goes unnoticed, as for the rest of the base.
 
-**Tests.** `TestForksOfOneBaseReadItsPackOnce` and `TestUnmountDoesNotReadAMovedDirectoryOfItsBase`.
+**Undone in part.** The remembered results [lost data](unmount-trusts-old-check.md), so only checks that overlap now share a read.
+
+**Tests.** `TestCheckSharesOnlyAReadThatBeginsAfterIt` and `TestUnmountDoesNotReadAMovedDirectoryOfItsBase`.

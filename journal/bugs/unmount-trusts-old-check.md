@@ -4,12 +4,18 @@
 
 **Cause.** The second check sent no request at all.
 
-**Fix, for a deleted or truncated pack.** A check that reuses a result reads the last byte of each range. If that fails, it reads the range as usual, and the layer is kept for a rescue.
+**First fix.** A check that reused a result read the last byte of each range. That found a deleted or truncated pack, but none whose bytes had changed.
 
-**Open: a pack whose bytes change while its length stays.** Only a full read detects that, and without the shared result each of ten forks that appended a line to a file of 64 MiB read 64 MiB.
-The bytes at risk are the base's, which every fork without a copy loses too. The packs that the job's own workspace wrote are always read. No check covers a loss just after it, so a full read would only shorten the window.
+**Fix.** A check shares only a read that began after its own start. So it finds each loss that precedes it, and forks that are unmounted together can still share reads.
 
-**Cost.** One GET of one byte for each range of up to 4 MiB: about 16 for that file. It follows the unmount's reply, except in a drain. In a store outage such a layer now waits for the store,
-and a restore that replaces such a file stores it again. `TestForksOfOneBaseReadItsPackOnce` now counts these reads apart, and still allows one full read.
+| Option | Why not |
+|---|---|
+| Compare the object's ETag | Damage inside the store leaves the ETag, which is computed at the upload |
+| Read small ranges whole, and probe large ones | It would have passed the test, and left the bug for large files |
+| Keep the layer until the next shared read | It holds the disk for up to ten minutes, and a restore cannot wait |
 
-**Tests.** `TestUnmountKeepsItsCopyOfABasePackThatIsLostAfterAnotherCheck` failed before the fix. `TestUnmountKeepsItsCopyOfABasePackThatChangesAfterAnotherCheck` is expected to fail.
+**Cost.** This gives back the gain of sharing for forks that end one after another. By that entry's figures, each of ten forks that append a line to a file of 64 MiB reads 64 MiB again; it was not measured anew.
+The read follows the unmount's reply, except in a drain. A restore that replaces such a file waits for it. Fork, mount and checkpoint are unchanged.
+
+**Tests.** `TestUnmountKeepsItsCopyOfABasePackThatChangesAfterAnotherCheck`, `TestUnmountKeepsItsCopyOfABasePackThatIsLostAfterAnotherCheck` and `TestCheckSharesOnlyAReadThatBeginsAfterIt`.
+`TestForksOfOneBaseReadItsPackOnce` required the faulty behaviour. `TestEachUnmountReadsTheBasePackOnce` replaces it.

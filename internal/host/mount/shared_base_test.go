@@ -11,7 +11,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/nuvola-labs/tine/internal/base/errcode"
-	"github.com/nuvola-labs/tine/internal/dev/knownbug"
 	"github.com/nuvola-labs/tine/internal/host/mount/lifecycle"
 	"github.com/nuvola-labs/tine/internal/server/servertest"
 	"github.com/nuvola-labs/tine/internal/store"
@@ -66,9 +65,6 @@ func TestUnmountKeepsItsCopyOfABasePackThatIsLostAfterAnotherCheck(t *testing.T)
 
 func TestUnmountKeepsItsCopyOfABasePackThatChangesAfterAnotherCheck(t *testing.T) {
 	t.Parallel()
-	if knownbug.ExpectFailure(t, "unmount-trusts-old-check", "the unmount has deleted the last copy") {
-		return
-	}
 	requireLayerKeptAfterDamage(t, func(data []byte) ([]byte, error) {
 		return slices.Repeat([]byte{0xff}, len(data)), nil
 	})

@@ -34,9 +34,7 @@ const (
 	maxRangeBytes    = 4 << 20
 	// Reads of more than maxUrgentRangeBytes wait behind the reads of jobs.
 	maxUrgentRangeBytes = 1 << 20
-	// An object in another workspace's pack is read once in sharedResultValidity, since all forks of a base share it.
-	// Meanwhile each check reads only the last byte of its range.
-	sharedResultValidity = 10 * time.Minute
+	// All forks of a base share the objects in its packs, so one read serves each check that had begun before it.
 	maxSharedResultCount = 1 << 17
 )
 
@@ -46,7 +44,7 @@ type LossChecker struct {
 	stored           cache.Upstream
 	getStoreProgress func() uint64
 	runningBytes     *semaphore.Weighted
-	// sharedResults has the time at which each such object was found intact.
+	// sharedResults has the start of the last read that found each object in another workspace's pack intact.
 	sharedResults *lru.Cache[pack.Locator, time.Time]
 }
 
@@ -71,6 +69,7 @@ type SelectFunc func(ctx context.Context, object snapshot.Object) (isChecked, de
 func (l *LossChecker) CheckSelected(
 	parent context.Context, c *call.Call, workspaceID uint64, root tree.Ref, selects SelectFunc,
 ) (isComplete bool, err error) {
+	startedAt := time.Now()
 	var progressCount atomic.Uint64
 	var hasSkipped atomic.Bool
 	subcall := c.NewSubcall()
@@ -85,7 +84,7 @@ func (l *LossChecker) CheckSelected(
 	startReads := func() {
 		for _, next := range groupIntoRanges(pending) {
 			reads.Go(func() error {
-				err := l.checkRange(ctx, next, next.extent.Pack.Workspace != workspaceID)
+				err := l.checkRange(ctx, next, next.extent.Pack.Workspace != workspaceID, startedAt)
 				if err == nil {
 					progressCount.Add(1)
 				} else if !errors.Is(err, errcode.Corrupt) {
@@ -152,30 +151,29 @@ func groupIntoRanges(objects []snapshot.Object) []*objectRange {
 	return ranges
 }
 
-func (l *LossChecker) lacksSharedResult(object snapshot.Object) bool {
-	checkedAt, isKnown := l.sharedResults.Get(object.Ref.Locator)
-	return !isKnown || time.Since(checkedAt) >= sharedResultValidity
+// hasSharedResults reports whether reads that began after since have found all of objects intact.
+func (l *LossChecker) hasSharedResults(objects []snapshot.Object, since time.Time) bool {
+	return !slices.ContainsFunc(objects, func(object snapshot.Object) bool {
+		readAt, isKnown := l.sharedResults.Get(object.Ref.Locator)
+		return !isKnown || !readAt.After(since)
+	})
 }
 
-// hasLastByte is false if the pack of extent has been deleted or truncated since its last check, or cannot be read.
-func (l *LossChecker) hasLastByte(ctx context.Context, extent pack.Extent) bool {
-	data, err := l.stored.Fetch(ctx, pack.Extent{Pack: extent.Pack, Offset: extent.End() - 1, Length: 1})
-	return err == nil && len(data) == 1
-}
-
-func (l *LossChecker) checkRange(ctx context.Context, checked *objectRange, isShared bool) error {
+// checkRange is part of a check that began at startedAt.
+func (l *LossChecker) checkRange(ctx context.Context, checked *objectRange, isShared bool, startedAt time.Time) error {
 	byteCount := min(int64(checked.extent.Length), maxLossCheckBytes)
 	if err := l.runningBytes.Acquire(ctx, byteCount); err != nil {
 		return err
 	}
 	defer l.runningBytes.Release(byteCount)
 	// This follows the wait, in which another mount's check may have read the range.
-	if isShared && !slices.ContainsFunc(checked.objects, l.lacksSharedResult) && l.hasLastByte(ctx, checked.extent) {
+	if isShared && l.hasSharedResults(checked.objects, startedAt) {
 		return nil
 	}
 	if byteCount > maxUrgentRangeBytes {
 		ctx = store.WithClass(ctx, store.ClassLargeUpload)
 	}
+	readAt := time.Now()
 	data, err := l.stored.Fetch(ctx, checked.extent)
 	if errcode.Classify(err) == errcode.NotFound {
 		return errcode.Corrupt.Errorf("pack %s is missing from the store", checked.extent.Pack)
@@ -197,7 +195,7 @@ func (l *LossChecker) checkRange(ctx context.Context, checked *objectRange, isSh
 			return err
 		}
 		if isShared {
-			l.sharedResults.Add(object.Ref.Locator, time.Now())
+			l.sharedResults.Add(object.Ref.Locator, readAt)
 		}
 	}
 	return nil
