@@ -100,10 +100,12 @@ func TestLaterWorkspaceIsHiddenFromEveryProcessOfAJob(t *testing.T) {
 		list_names() { touch $1.list; wait_until test -e $1.names; cat $1.names; }
 	`
 	for name, script := range map[string]string{
-		"a process that outlives a killed runner": `
+		"a process that outlives a killed runner and helper": `
 			start_job killed 'setsid --fork --wait bash $SCRATCH/list killed shared/later' \
 				main --at workspace --no-isolation
-			touch killed.continue; wait_until test -e killed.ready; kill -9 $(cat killed.pid); wait || true
+			touch killed.continue; wait_until test -e killed.ready
+			kill -STOP $!; wait_until grep -q '^State:.T' /proc/$!/status
+			kill -9 $(pgrep -P $!) $!; wait || true
 			tine fork main shared/later >&2; list_names killed; tine discard killed >&2`,
 		"a command that has left the job's namespace": `
 			start_job nested 'slave="unshare --mount --propagation slave"

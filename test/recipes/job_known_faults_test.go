@@ -19,7 +19,7 @@ func TestWriteBackDoesNotRestoreAHardLinkThatTheHostHasRemoved(t *testing.T) {
 		test ! -e tmp/opened || { echo "the deleted name" is back >&2; exit 1; }`)
 }
 
-func TestKilledRunLeavesNoProcessOfAJobWithoutIsolation(t *testing.T) {
+func TestKilledRunAndHelperLeaveNoProcessOfAJobWithoutIsolation(t *testing.T) {
 	t.Parallel()
 	if knownbug.ExpectFailure(t, "child-survives-killed-run", "the child has survived") {
 		return
@@ -27,6 +27,7 @@ func TestKilledRunLeavesNoProcessOfAJobWithoutIsolation(t *testing.T) {
 	newSmallFixture(t).runScript(jobFunctions + `is_deleted() { ! tine log job >/dev/null 2>&1; }
 		tine run main --rm --name job --at checkout --no-isolation -- \
 			setsid --fork --wait bash -c 'echo $$ >$SCRATCH/child; exec sleep 600' >/dev/null 2>&1 &
-		wait_until test -s child; kill -KILL $!; wait_until is_deleted
+		wait_until test -s child; kill -STOP $!; wait_until grep -q '^State:.T' /proc/$!/status
+		kill -KILL $(pgrep -P $!) $!; wait_until is_deleted
 		! kill $(cat child) || { echo "the child" has survived >&2; exit 1; }`)
 }

@@ -33,12 +33,12 @@ func TestGeneratedPathOfAnInterruptedRunIsNotReused(t *testing.T) {
 func TestSurvivorOfARemovedJobCannotReachTheNextMountAtItsJobPath(t *testing.T) {
 	t.Parallel()
 	for name, removeJob := range map[string]string{
-		"killed":                "kill -KILL $!; wait_until is_deleted job",
-		"stopped and discarded": "kill -STOP $!; wait_until is_stopped $!; tine discard job; kill -KILL $!",
+		"killed":                "kill -KILL $helper $!; wait_until is_deleted job",
+		"stopped and discarded": "tine discard job; kill -KILL $helper $!",
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			// An isolated job has no survivor.
+			// A job has a survivor only if it is not isolated, and neither its runner nor its helper can end that.
 			newSmallFixture(t).runScript(jobFunctions + `
 				is_deleted() { ! tine log $1 >/dev/null 2>&1; }
 				is_stopped() { grep -q '^State:.T' /proc/$1/status; }
@@ -48,7 +48,8 @@ func TestSurvivorOfARemovedJobCannotReachTheNextMountAtItsJobPath(t *testing.T) 
 					echo late >$0/late; touch $SCRATCH/ended'
 				tine run parent --rm --name job --no-isolation -- \
 					setsid --fork --wait bash -c "$child" $path >/dev/null 2>&1 &
-				wait_until test -e started; ` + removeJob + `
+				wait_until test -e started; helper=$(pgrep -P $!)
+				kill -STOP $!; wait_until is_stopped $!; ` + removeJob + `
 				test $(tine mount parent --json | jq -r .path) = $path
 				touch continue; wait_until test -e ended
 				test -e $path/edit; test ! -e $path/late`)

@@ -4,7 +4,7 @@ import (
 	"cmp"
 	"fmt"
 	"os"
-	"os/signal"
+	"sync/atomic"
 	"syscall"
 	"time"
 
@@ -19,39 +19,6 @@ const (
 	// unkillableTimeout is how long processes may survive SIGKILL before they are reported.
 	unkillableTimeout = 10 * time.Second
 )
-
-// superviseChildren forwards signals until the process commandPID ends, then ends the other children.
-// Once detached is closed it kills them all, since they would write outside the fork.
-// One goroutine both signals and reaps, so no signal can reach a reused pid.
-func superviseChildren(
-	commandPID, callerGroup int, hasOwnGroup bool,
-	signals <-chan os.Signal, detached <-chan struct{}, killTimeout time.Duration,
-) (int, error) {
-	control := jobControl{callerGroup: callerGroup, commandGroup: commandPID}
-	childEvents := make(chan os.Signal, 1)
-	signal.Notify(childEvents, syscall.SIGCHLD)
-	defer signal.Stop(childEvents)
-	for {
-		switch status, hasChanged, _ := reapChildren(commandPID); {
-		case hasChanged && !status.Stopped():
-			control.returnTerminal()
-			return getExitStatus(status), terminateChildren(killTimeout)
-		case hasChanged && hasOwnGroup:
-			control.handleStop(status.StopSignal())
-		}
-		select {
-		case <-childEvents:
-		case <-control.retry:
-			control.resumeCommand()
-		case <-detached:
-			detached = nil
-			killTimeout = 0
-			_ = syscall.Kill(commandPID, syscall.SIGKILL)
-		case received := <-signals:
-			forwardSignal(commandPID, hasOwnGroup, received.(syscall.Signal))
-		}
-	}
-}
 
 // forwardSignal needs the caller to be the parent of commandPID, and not to have reaped it.
 func forwardSignal(commandPID int, hasOwnGroup bool, received syscall.Signal) {
@@ -71,8 +38,8 @@ func forwardSignal(commandPID int, hasOwnGroup bool, received syscall.Signal) {
 	}
 }
 
-// killGroupOnExit makes the kernel send SIGKILL to a process group when this process exits or calls closePipe. The
-// parent-death signal reaches only the command, whose children could write into the next mount at the same path.
+// killGroupOnExit makes the kernel send SIGKILL to a process group when this process exits or calls closePipe. If the
+// helper is killed too, its parent-death signal reaches only the command, whose children could write to a later mount.
 //
 // Closing one end of a pipe signals the owner of the other, if that has O_ASYNC. Either end may be closed first.
 func killGroupOnExit(groupID int) (closePipe func(), err error) {
@@ -121,7 +88,8 @@ func getExitStatus(status syscall.WaitStatus) int {
 // Each child gets SIGTERM at once. The other descendants of the first scan get it after killTimeout, so their parents
 // have that long to end them in order. Later ones get none, so a handler's commands can finish. Whatever remains after
 // twice killTimeout gets SIGKILL, and so does everything after killTimeout if no descendant needs SIGTERM by then.
-func terminateChildren(killTimeout time.Duration) error {
+// Once isAborted, which may be nil, is true, no timeout applies.
+func terminateChildren(killTimeout time.Duration, isAborted *atomic.Bool) error {
 	killDelay := killTimeout
 	start := time.Now()
 	var descendants []procfs.ProcStat
@@ -150,7 +118,7 @@ func terminateChildren(killTimeout time.Duration) error {
 		} else if notifyProcesses(descendants, isNotified) > 0 {
 			killDelay = 2 * killTimeout
 		}
-		if elapsed >= killDelay {
+		if elapsed >= killDelay || isAborted != nil && isAborted.Load() {
 			for _, child := range children {
 				_ = syscall.Kill(child.PID, syscall.SIGKILL) // The timeout above reports a failure.
 			}

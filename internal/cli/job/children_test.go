@@ -21,7 +21,7 @@ const testKillTimeout = 20 * scanInterval
 // startTermination calls terminateChildren. waitForResult stops the clock until the child pid has exited.
 func startTermination(t *testing.T, pid int) (waitForResult func() error) {
 	result := make(chan error, 1)
-	go func() { result <- terminateChildren(testKillTimeout) }()
+	go func() { result <- terminateChildren(testKillTimeout, nil) }()
 	synctest.Wait()
 	return func() error {
 		err := fd.Retry(func() error {

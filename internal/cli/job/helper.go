@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"io/fs"
 	"os"
 	"os/exec"
 	"runtime"
@@ -20,22 +19,18 @@ import (
 var errParentExited = errors.New("tine run has exited")
 
 // ExecIfHelper returns at once unless a Job has started this process. It then carries out its helperPlan and
-// executes or supervises the command, or exits. Call it first in main.
+// supervises the command, and exits. Call it first in main.
 func ExecIfHelper() {
 	if len(os.Args) < 4 || os.Args[1] != helperMarker {
 		return
 	}
 	DelayFirstCollection()
-	runtime.LockOSThread() // Capabilities and the parent-death signal belong to the thread that calls exec.
-	parentID := os.Getppid()
+	runtime.LockOSThread() // Capabilities and the parent-death signal belong to the thread that forks.
 	var plan helperPlan
 	var listeners []int
 	err := json.Unmarshal([]byte(os.Args[2]), &plan)
 	if err == nil {
 		listeners, err = plan.prepareProcess()
-	}
-	if err == nil && plan.Isolation == nil {
-		err = plan.dropPrivileges(parentID)
 	}
 	if errors.Is(err, errParentExited) { // A parent that has only shut the socket down has its own reason.
 		os.Exit(1)
@@ -47,10 +42,8 @@ func ExecIfHelper() {
 		os.Exit(0)
 	}
 	path, err := exec.LookPath(os.Args[3])
-	if err == nil && plan.Isolation != nil {
+	if err == nil {
 		os.Exit(plan.runInit(path, os.Args[3:], listeners))
-	} else if err == nil {
-		err = &fs.PathError{Op: "exec", Path: path, Err: syscall.Exec(path, os.Args[3:], os.Environ())}
 	}
 	os.Exit(reportStartError(os.Stderr, err))
 }
@@ -151,30 +144,6 @@ func (p *helperPlan) showFork(fork int, overlays []int) error {
 	// A namespace that the job creates gets the host's mounts through this one, and so with the daemon's covers.
 	if err := unix.Mount("", "/", "", unix.MS_REC|unix.MS_SHARED, ""); err != nil {
 		return fmt.Errorf("share the mounts within the job: %w", err)
-	}
-	return nil
-}
-
-// dropPrivileges leaves the rights that the command would have without the helper.
-func (p *helperPlan) dropPrivileges(parentID int) error {
-	if owner := p.Credential; owner != nil {
-		err := errors.Join(syscall.Setgroups(nil), syscall.Setgid(int(owner.Gid)), syscall.Setuid(int(owner.Uid)))
-		if err != nil {
-			return fmt.Errorf("become user %d:%d: %w", owner.Uid, owner.Gid, err)
-		}
-	}
-	if p.HasNamespace && os.Geteuid() != 0 {
-		var none [2]unix.CapUserData
-		if err := unix.Capset(&unix.CapUserHeader{Version: unix.LINUX_CAPABILITY_VERSION_3}, &none[0]); err != nil {
-			return fmt.Errorf("drop the capabilities: %w", err)
-		}
-	}
-	// A change of credentials clears the parent-death signal.
-	if err := unix.Prctl(unix.PR_SET_PDEATHSIG, uintptr(unix.SIGKILL), 0, 0, 0); err != nil {
-		return err
-	}
-	if os.Getppid() != parentID {
-		return errParentExited
 	}
 	return nil
 }

@@ -7,6 +7,7 @@ import (
 	"io/fs"
 	"os"
 	"os/signal"
+	"sync/atomic"
 	"syscall"
 
 	"golang.org/x/sys/unix"
@@ -15,8 +16,8 @@ import (
 	"github.com/nuvola-labs/tine/internal/linux/fd"
 )
 
-// runInit is the init process of an isolated job, and returns the command's exit status. The kernel would withhold
-// most signals from a command that had pid 1 itself, and make it reap the orphans.
+// runInit is the parent of the command and of its orphans, and returns the command's exit status. The kernel would
+// withhold most signals from a command that had pid 1 itself, and make it reap the orphans.
 func (p *helperPlan) runInit(path string, arguments []string, listeners []int) int {
 	// The terminal's signals reach the command directly, and the runner's come through the socket.
 	_, _ = CatchSignals()
@@ -27,12 +28,13 @@ func (p *helperPlan) runInit(path string, arguments []string, listeners []int) i
 	if err != nil {
 		return reportStartError(os.Stderr, &fs.PathError{Op: "exec", Path: path, Err: err})
 	}
-	status := p.waitForCommand(commandPID, childEvents)
+	var hasRunnerExited atomic.Bool
+	status := p.waitForCommand(commandPID, childEvents, &hasRunnerExited)
 	report := helperReport{ExitStatus: status}
-	if _, _, hasChildren := reapChildren(0); hasChildren {
+	if _, _, hasChildren := reapChildren(0); hasChildren && p.Isolation != nil {
 		report.DaemonEntries = p.Isolation.Files.ListDaemonEntries()
 	}
-	if err := errors.Join(terminateChildren(p.KillTimeout), publisher.Close()); err != nil {
+	if err := errors.Join(terminateChildren(p.KillTimeout, &hasRunnerExited), publisher.Close()); err != nil {
 		report.Failure = err.Error()
 	}
 	_ = fd.SendMessage(p.Socket, report) // It fails only if the runner has exited.
@@ -41,7 +43,10 @@ func (p *helperPlan) runInit(path string, arguments []string, listeners []int) i
 
 // startChild starts the command with the rights that it would have without the helper, and tells the runner its pid.
 func (p *helperPlan) startChild(path string, arguments []string) (pid int, err error) {
-	if os.Geteuid() != 0 {
+	if err := unix.Prctl(unix.PR_SET_CHILD_SUBREAPER, 1, 0, 0, 0); err != nil {
+		return 0, os.NewSyscallError("prctl", err)
+	}
+	if p.HasNamespace && os.Geteuid() != 0 {
 		// Without inheritable capabilities there are no ambient ones, so the exec drops them all.
 		header := unix.CapUserHeader{Version: unix.LINUX_CAPABILITY_VERSION_3}
 		var sets [2]unix.CapUserData
@@ -54,10 +59,16 @@ func (p *helperPlan) startChild(path string, arguments []string) (pid int, err e
 	}
 	pid, err = syscall.ForkExec(path, arguments, &syscall.ProcAttr{
 		Env: os.Environ(), Files: []uintptr{0, 1, 2},
-		Sys: &syscall.SysProcAttr{Setpgid: p.HasOwnGroup, Foreground: p.TakesTerminal, Credential: p.Credential},
+		Sys: &syscall.SysProcAttr{
+			Setpgid: p.HasOwnGroup, Foreground: p.TakesTerminal, Credential: p.Credential, Pdeathsig: syscall.SIGKILL,
+		},
 	})
 	if err != nil {
 		return 0, err
+	}
+	if p.Isolation == nil {
+		_ = fd.SendMessage(p.Socket, helperReport{CommandPID: pid}) // waitForCommand sees that the runner has exited.
+		return pid, nil
 	}
 	// The kernel translates the pid in credentials into the receiver's PID namespace.
 	credentials := &unix.Ucred{Pid: int32(pid), Uid: uint32(os.Getuid()), Gid: uint32(os.Getgid())}
@@ -84,6 +95,9 @@ func startInitCommand(socket int) (commandPID int, err error) {
 	if err := errors.Join(err, json.Unmarshal(text[:textLength], &report), report.getError()); err != nil {
 		return 0, err
 	}
+	if report.CommandPID != 0 {
+		return report.CommandPID, nil
+	}
 	credentials, err := unix.ParseUnixCredentials(&messages[0]) // With SO_PASSCRED, every message has them.
 	if err != nil {
 		return 0, err
@@ -92,15 +106,27 @@ func startInitCommand(socket int) (commandPID int, err error) {
 }
 
 // waitForCommand reaps orphans, forwards the runner's signals and reports the command's stops, until the command ends.
-func (p *helperPlan) waitForCommand(commandPID int, childEvents <-chan os.Signal) (exitStatus int) {
+// When the runner exits, even after the return, it sets hasRunnerExited. It then kills the command.
+func (p *helperPlan) waitForCommand(
+	commandPID int, childEvents <-chan os.Signal, hasRunnerExited *atomic.Bool,
+) (exitStatus int) {
 	signals := make(chan syscall.Signal, len(forwardedSignals))
+	commandEnded := make(chan struct{})
+	defer close(commandEnded)
 	go func() {
 		for {
 			var input helperInput
-			if _, err := p.waitForParent(&input); err != nil {
+			if _, err := p.waitForParent(&input); err != nil && p.Isolation != nil {
 				os.Exit(signalStatusBase + int(syscall.SIGKILL)) // The kernel kills the rest of the job.
+			} else if err != nil {
+				hasRunnerExited.Store(true)
+				signals <- syscall.SIGKILL
+				return
 			}
-			signals <- input.Signal
+			select {
+			case signals <- input.Signal:
+			case <-commandEnded:
+			}
 		}
 	}()
 	for {
@@ -118,13 +144,15 @@ func (p *helperPlan) waitForCommand(commandPID int, childEvents <-chan os.Signal
 	}
 }
 
-// superviseInit is superviseChildren for an isolated job. It also returns the last report of the init process, which is
-// empty if that was killed or could not start the command.
+// superviseInit forwards signals to the helper initPID until that ends. Once detached is closed it kills the helper,
+// since the job would write outside the fork. last is empty if the helper was killed or could not start the command.
 func superviseInit(
 	initPID int, started *startedCommand, callerGroup int, signals <-chan os.Signal, detached <-chan struct{},
 ) (exitStatus int, last helperReport) {
 	control := jobControl{callerGroup: callerGroup, commandGroup: started.commandPID}
-	defer control.reclaimTerminal()
+	if started.isolation != nil {
+		defer control.reclaimTerminal()
+	}
 	defer control.returnTerminal()
 	reports := make(chan helperReport)
 	go receiveReports(started.socket, reports)

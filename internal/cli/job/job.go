@@ -5,7 +5,8 @@
 // a path must not share a daemon, so it gets its own network (package network), process table, System V IPC and
 // per-user files (package userstate). None of the three is enough alone, and a failure of one fails the job.
 //
-// The helper of an isolated job stays as the init process of its PID namespace. Any other becomes the command.
+// The helper stays as the command's parent, and adopts its orphans, so that all of them end if the runner is killed.
+// That of an isolated job is the init process of its PID namespace.
 package job
 
 import (
@@ -112,7 +113,7 @@ func (j Job) Run(signals <-chan os.Signal) (result Result, err error) {
 		return Result{ExitStatus: signalStatusBase + int(pending.(syscall.Signal))}, nil
 	default:
 	}
-	// Orphans, daemons included, then become children of this process.
+	// If the helper is killed, its orphans then become children of this process.
 	if err := unix.Prctl(unix.PR_SET_CHILD_SUBREAPER, 1, 0, 0, 0); err != nil {
 		return Result{}, fmt.Errorf("become a subreaper: %w", err)
 	}
@@ -124,15 +125,16 @@ func (j Job) Run(signals <-chan os.Signal) (result Result, err error) {
 	if err != nil {
 		return Result{}, err
 	}
-	defer func() { _ = command.Process.Release() }() // reapChildren waits for it, so Wait is not called.
+	defer func() { _ = command.Process.Release() }() // superviseInit waits for it, so Wait is not called.
 	detached, finishWatch := started.watch.start()
-	if started.isolation == nil {
-		status, err := superviseChildren(
-			command.Process.Pid, callerGroup, hasOwnGroup(command), signals, detached, j.KillTimeout)
-		return Result{ExitStatus: status}, errors.Join(finishWatch(), err)
-	}
 	status, last := superviseInit(command.Process.Pid, started, callerGroup, signals, detached)
 	err = errors.Join(finishWatch(), last.getError())
+	if started.isolation == nil {
+		if last.Failure == "" { // If the helper was killed, its children now belong to this process.
+			err = errors.Join(err, terminateChildren(0, nil))
+		}
+		return Result{ExitStatus: status}, err
+	}
 	outcome, finishErr := started.isolation.finish(last.DaemonEntries)
 	return Result{ExitStatus: status, Outcome: outcome}, errors.Join(err, finishErr)
 }
@@ -157,7 +159,7 @@ func (j Job) newCommand(callerGroup int) *exec.Cmd {
 	command.Stdout = j.Stdout
 	command.Stderr = j.Stderr
 	command.Env = append(command.Environ(), j.Environment...)
-	command.SysProcAttr = &syscall.SysProcAttr{Setpgid: true, Pdeathsig: syscall.SIGKILL}
+	command.SysProcAttr = &syscall.SysProcAttr{Setpgid: true}
 	// An interactive command must stay in the terminal's foreground group. Any other gets a group of its own.
 	if isStdinInForeground(callerGroup) {
 		command.SysProcAttr.Setpgid = callerGroup != syscall.Getpgrp()

@@ -62,7 +62,7 @@ func TestLeftoverEndsItsOwnChildBeforeThatGetsSIGTERM(t *testing.T) {
 	_, err = bufio.NewReader(input).ReadString('\n')
 	require.NoError(t, err)
 
-	require.NoError(t, terminateChildren(2*time.Minute))
+	require.NoError(t, terminateChildren(2*time.Minute, nil))
 	require.FileExists(t, directory+"/state")
 }
 

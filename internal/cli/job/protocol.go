@@ -19,20 +19,20 @@ type helperPlan struct {
 	// Isolation is nil unless the helper also has PID, network and IPC namespaces.
 	Isolation *isolationPlan
 	// Socket is the descriptor of a SOCK_SEQPACKET connection to the runner. The runner sends helperInput and the
-	// helper sends helperReport, in this order, of which a helper without a namespace has only step 4:
+	// helper sends helperReport, in this order, of which a helper without a namespace has only steps 4 and 5:
 	//
 	//  1. The helper sends its mount and network namespaces.
 	//  2. The runner sends the descriptors of helperInput.
 	//  3. The helper sends the files of a forkWatch, and the sockets of the network's relay.
-	//  4. The runner lets the command start. A successful exec closes the socket.
-	//  5. An init process sends the command's pid as credentials, then each stop of the command, and then its end.
+	//  4. The runner lets the command start.
+	//  5. The helper sends the command's pid, then each stop of the command, and then its end.
 	//     The runner sends each signal to forward.
 	//
 	// A report with a Failure may replace any other, and is the last.
 	Socket int
 	// Credential is the user that runs the command, if that is not the helper's.
 	Credential *syscall.Credential
-	// HasOwnGroup, TakesTerminal and KillTimeout are for an init process.
+	// HasOwnGroup, TakesTerminal and KillTimeout apply to the command.
 	HasOwnGroup, TakesTerminal bool
 	KillTimeout                time.Duration
 	// IsDryRun makes the helper exit in place of executing the command.
@@ -75,6 +75,8 @@ func (i *helperInput) setDescriptors(descriptors []int) {
 type helperReport struct {
 	Failure    string         `json:",omitempty"`
 	StopSignal syscall.Signal `json:",omitempty"`
+	// CommandPID is 0 for an isolated job, whose helper sends the pid as credentials.
+	CommandPID int `json:",omitempty"`
 	// ExitStatus and DaemonEntries come once the command and its descendants have ended, or with the Failure of that.
 	ExitStatus    int      `json:",omitempty"`
 	DaemonEntries []string `json:",omitempty"`

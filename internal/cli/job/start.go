@@ -3,7 +3,6 @@ package job
 import (
 	"encoding/json"
 	"errors"
-	"fmt"
 	"io"
 	"os"
 	"os/exec"
@@ -28,7 +27,7 @@ type startedCommand struct {
 	waitForGrant func() error
 	fork         int
 	watch        *forkWatch
-	// isolation is nil unless the helper is an init process. commandPID is then its child, or 0 if that did not start.
+	// isolation is nil unless the job is isolated. commandPID is the helper's child, or 0 if that did not start.
 	isolation  *isolationSession
 	commandPID int
 }
@@ -82,7 +81,7 @@ func (j Job) CheckStart() error {
 	return command.Wait()
 }
 
-// startCommand starts command through the helper, and returns once that has executed it or has exited with the status
+// startCommand starts command through the helper, and returns once that has started it or has exited with the status
 // of a command that cannot be started. The result needs closing after an error too.
 func (j Job) startCommand(command *exec.Cmd, isDryRun bool) (started *startedCommand, err error) {
 	plan := helperPlan{
@@ -101,6 +100,7 @@ func (j Job) startCommand(command *exec.Cmd, isDryRun bool) (started *startedCom
 			return started, err
 		}
 		plan.Isolation = &started.isolation.plan
+		command.SysProcAttr.Pdeathsig = syscall.SIGKILL // The end of an init process takes every other with it.
 		if !plan.HasOwnGroup && (isTypedCommand() || isInteractiveShell(j.Arguments)) {
 			plan.HasOwnGroup, plan.TakesTerminal = true, true
 		}
@@ -113,21 +113,16 @@ func (j Job) startCommand(command *exec.Cmd, isDryRun bool) (started *startedCom
 	return started, nil
 }
 
-// runHelper is startCommand for a complete plan. The helper waits until killGroupOnExit has returned, so the command
-// never has a child that would survive this process.
+// runHelper is startCommand for a complete plan.
 func (j Job) runHelper(command *exec.Cmd, plan helperPlan, started *startedCommand) (err error) {
 	started.socket, err = j.startHelper(command, plan)
 	if err != nil {
 		return err
 	}
-	// The end of an init process takes every other with it.
-	if plan.HasOwnGroup && plan.Isolation == nil {
-		started.killGroup, err = killGroupOnExit(command.Process.Pid)
-		if err != nil {
-			fmt.Fprintf(j.Stderr, "tine: if this process is killed, the command's children keep running: %s\n", err)
-		}
-	}
 	err = j.prepareHelper(plan, started)
+	if started.commandPID > 0 && plan.HasOwnGroup && plan.Isolation == nil {
+		started.killGroup, _ = killGroupOnExit(started.commandPID) // It matters only if the helper is killed too.
+	}
 	if err == nil || errors.Is(err, io.EOF) { // The helper's exit status says why it has closed the socket.
 		return nil
 	}
@@ -144,12 +139,7 @@ func (j Job) prepareHelper(plan helperPlan, started *startedCommand) (err error)
 			return err
 		}
 	}
-	if plan.Isolation != nil {
-		started.commandPID, err = startInitCommand(started.socket)
-		return err
-	}
-	_ = fd.SendMessage(started.socket, helperInput{})
-	_, err = receiveReport(started.socket)
+	started.commandPID, err = startInitCommand(started.socket)
 	return err
 }
 
