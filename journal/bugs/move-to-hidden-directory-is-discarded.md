@@ -9,12 +9,13 @@ The write-back's backup covers only a source in a private directory.
 
 [The isolation's entry](../job-isolation.md#the-write-back-lost-files) has the options. Nothing in the copy tells it from a cache entry, and writing all hidden files back would overwrite the state of the user's live daemons.
 
-Two more options were considered, and not built:
+Three more options were considered, and not built:
 
 | Option | Why it is incomplete |
 |---|---|
 | Watch the job's unlinks in shared directories, and write back a hidden file that matches one | A match by name, size or content misses `gzip`, `tar` and `install -s`, each followed by `rm` |
 | Write back `~/.local/bin` and similar directories | A list of names misses the next one, such as `~/.ssh` or `~/.fonts` |
+| Save each discarded file whose mtime precedes the job in the user's backup directory | `mv` keeps the mtime, but so does unpacking. Each job would leave a permanent copy of the packages that it has unpacked, and `cp` then `rm` would still lose the file |
 
 **Mitigation.** `--share` for the destination.
 

@@ -6,6 +6,11 @@ This bug is open. It is the remainder of [a fix](write-back-revives-deleted-file
 
 **Cause.** The write-back tells a copy from a new file by `trusted.overlay.origin`. Without its index, overlayfs does not set that on the copy of a file with hard links. The fix's entry has the other tests that were considered.
 
+**Attempt.** An overlay with `index=on`, tried by hand on ext4, does mark the copy. But it also shows a write through one name under every other, and gives those no upper entry.
+After `echo job >>c; rm c`, the other name `d` had the line, and the upper directory only a whiteout. The write-back would lose that write without a word unless it searched the host's whole directory for other names, which is worse than a restored name.
+
+Two more options fail by reading. A whiteout after a trial removal shows the lower directory's present state, not its earlier one. A flag that copies inherit from the work directory also passes to copied directories, and from those to new files.
+
 **Mitigation.** `--share` for that directory.
 
 **Test.** `TestWriteBackDoesNotRestoreAHardLinkThatTheHostHasRemoved` is expected to fail.
