@@ -250,7 +250,8 @@ func (d *daemon) openCatalog() (*checkpoint.Catalog, error) {
 	saved := record.LoadDeadline(deadlinePath)
 	keeper := lease.NewKeeper(lease.Config{
 		Service: client, HostID: d.host.Get().ID, InstanceID: instanceID, PeerAddress: peerAddress,
-		Deadline: lease.Instant(saved.SinceBoot), Grace: saved.Grace, CallTimeout: call.ControlTimeout,
+		OriginalDirectory: d.detectLocalClone(),
+		Deadline:          lease.Instant(saved.SinceBoot), Grace: saved.Grace, CallTimeout: call.ControlTimeout,
 		OnChange: func() { d.mounts.Load().ReportLeaseChange() },
 		OnPeers: func(peers []*controlv1.Peer, removedNames []string) {
 			client.SetHostCount(len(peers))

@@ -11,6 +11,8 @@ import (
 
 	"github.com/nuvola-labs/tine/api/controlv1"
 	"github.com/nuvola-labs/tine/internal/format/object"
+	"github.com/nuvola-labs/tine/internal/host/record"
+	"github.com/nuvola-labs/tine/internal/host/supervisor"
 	"github.com/nuvola-labs/tine/internal/host/unconfirmed"
 	"github.com/nuvola-labs/tine/internal/store/storeid"
 )
@@ -34,6 +36,34 @@ func getInstanceID(dataDirectory string) (string, error) {
 	}
 	digest := object.Hash(fmt.Appendf(bootID, " %d %d", status.Dev, status.Ino))
 	return fmt.Sprintf("%x", digest[:16]), nil
+}
+
+// findRunningOriginal returns the data directory of which this host's is a copy, if a supervisor on this machine has
+// locked it, or "". Unlike a renewal, that lock lasts through a stall or a replacement of the original's worker.
+func (d *daemon) findRunningOriginal() string {
+	host := d.host.Get()
+	ownStatus, ownErr := os.Stat(d.config.DataDirectory)
+	originalStatus, originalErr := os.Stat(host.DataDirectory)
+	if ownErr != nil || originalErr != nil || os.SameFile(ownStatus, originalStatus) {
+		return ""
+	}
+	original, err := record.LoadHost(host.DataDirectory)
+	if err != nil || original.ID != host.ID || !supervisor.IsRunning(host.DataDirectory) {
+		return ""
+	}
+	return host.DataDirectory
+}
+
+// detectLocalClone returns the result of findRunningOriginal. Without an original, it records the host's own directory.
+// The previous worker must have exited.
+func (d *daemon) detectLocalClone() (originalDirectory string) {
+	if originalDirectory = d.findRunningOriginal(); originalDirectory != "" {
+		return originalDirectory
+	}
+	if err := d.host.SaveDataDirectory(); err != nil {
+		d.logger.Warn("cannot record the path of the data directory in host.json", "error", err)
+	}
+	return ""
 }
 
 // runStoreVerifier verifies the host's store until ctx ends. It sends a probe only when the settings are new to this

@@ -10,6 +10,7 @@ import (
 
 // cloneInto gives the stopped host clone a copy of h's data directory and certificate, and restarts h.
 // The two share a mount namespace here, so the copy's mounts move to clone's own mount directory.
+// The copy's host.json names its own directory, as on another machine, so only the servers can reveal the original.
 func (h host) cloneInto(clone host) {
 	h.Helper()
 	for _, stopped := range []host{h, clone} {
@@ -18,7 +19,7 @@ func (h host) cloneInto(clone host) {
 	}
 	h.runScript("", "FROM="+h.node.Directory+" TO="+clone.node.Directory+`
 		sync -f $FROM; rm -rf $TO/data; cp -a --sparse=always $FROM/data $FROM/host.pem $TO
-		find $TO/data/mounts -type f -exec sed -i "s|$FROM/|$TO/|g" {} +
+		find $TO/data/mounts $TO/data/host.json -type f -exec sed -i "s|$FROM/|$TO/|g" {} +
 		mkdir -p $TO/mounts; cp -a $FROM/mounts/. $TO/mounts`)
 	require.NoError(h, h.cluster.Start(h.Context(), h.node.Name))
 	h.waitForHealth(h.node, "200", "")
@@ -72,6 +73,36 @@ func TestIdleCloneNamesTheCause(t *testing.T) {
 	clone.requireError("fenced", "same host id", "fork", "main")
 	require.Contains(t, clone.runScript("", "tine host status"), "clone")
 	require.Equal(t, "writable", original.runTine("fork", "main").State)
+}
+
+// The original sends no renewal for as long as the clone runs.
+func TestCloneIsFencedWhileTheOriginalsWorkerIsReplaced(t *testing.T) {
+	t.Parallel()
+	original, clone := startHosts(t, devcluster.Options{ServerCount: 1})
+	original.importScript("main", "echo base > base")
+	path := original.runTine("fork", "main", "--name", "job").Path
+	original.runScript(path, "echo unsaved > unsaved")
+	clone.stopDaemon()
+	original.runScript(original.node.Directory,
+		"cp host.pem "+clone.node.Directory+"; cp data/host.json "+clone.node.DataDirectory)
+
+	recovery := original.pauseAt("worker-before-recovery")
+	original.killWorker()
+	recovery.waitUntilReached()
+	require.NoError(t, clone.cluster.Start(t.Context(), clone.node.Name))
+	clone.requireError("fenced", "same host id", "fork", "main")
+	clone.killWorker()
+	clone.requireError("fenced", original.node.DataDirectory, "fork", "main")
+	recovery.resume()
+	original.waitForState("job", "writable")
+	original.runTine("checkpoint", "job")
+	require.Equal(t, "base\nunsaved\n", original.runScript(original.runTine("fork", "job").Path, "ls"))
+
+	// Once the original has stopped, the copy is a data directory that has moved.
+	original.stopDaemon()
+	clone.restartDaemon()
+	clone.waitForHealth(clone.node, "200", "")
+	require.Contains(t, clone.runScript(clone.node.DataDirectory, "cat host.json"), clone.node.DataDirectory)
 }
 
 // Two copies of a running machine share the session and the attempt counter. The test gives one disk the state that

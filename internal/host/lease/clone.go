@@ -18,6 +18,7 @@ import (
 //
 // A process does not reconcile while the service says that another instance may still be running, and stops once
 // that instance has shown that it is. So it is the copy that is fenced, not the host on which jobs run.
+// A copy on the machine of its original needs no such evidence: see Config.OriginalDirectory.
 
 const (
 	// The renewals of a dead process may still arrive, but the service counts only those that follow a new reply.
@@ -71,6 +72,16 @@ func (k *Keeper) checkSoleProcess(response *controlv1.RenewResponse) error {
 		return k.duplicateError
 	}
 	return k.cloneError
+}
+
+func (k *Keeper) fenceLocalClone() {
+	if k.config.OriginalDirectory == "" {
+		return
+	}
+	k.mutex.Lock()
+	k.fenceClone(fmt.Sprintf("is running on this machine in %q", k.config.OriginalDirectory))
+	k.mutex.Unlock()
+	k.notifyChange()
 }
 
 // fenceClone loses every lease, and ends this process's use of the control service. It needs k.mutex.

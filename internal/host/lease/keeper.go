@@ -42,6 +42,9 @@ type Config struct {
 	// InstanceID is the same for two processes only if they cannot run at the same time. The Keeper takes the session
 	// of an earlier process at once if their ids are equal or empty, and otherwise when that one has stopped renewing.
 	InstanceID string
+	// OriginalDirectory, unless it is empty, is the data directory of a running daemon with the same HostID.
+	// The Keeper is then a clone's, and starts no session.
+	OriginalDirectory string
 	// Deadline and Grace are those that an earlier process on this boot last saw. They hold until the first
 	// reconciliation.
 	Deadline Instant
@@ -140,6 +143,7 @@ func NewKeeper(config Config) *Keeper {
 func (k *Keeper) Run(ctx context.Context) {
 	k.setRunning(true)
 	defer k.setRunning(false)
+	k.fenceLocalClone()
 	k.requestReconciliation()
 	var group sync.WaitGroup
 	group.Go(func() { k.runReconciliations(ctx) })

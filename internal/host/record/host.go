@@ -20,6 +20,8 @@ type Host struct {
 	IsDraining bool   `json:"draining"`
 	// FlushBases are those of the last reconciliation.
 	FlushBases []uint64 `json:"flush_bases,omitempty"`
+	// DataDirectory is the absolute path at which a daemon last served this record. A copy has that of its original.
+	DataDirectory string `json:"data_directory,omitempty"`
 
 	formatVersion int
 }
@@ -44,11 +46,11 @@ func Open(dataDirectory, clusterID string) (Store, Host, error) {
 	if err := os.MkdirAll(s.getMountDirectory(), 0o700); err != nil {
 		return s, Host{}, err
 	}
-	var host Host
-	err := readFile(s.getHostPath(), &host)
+	host, err := LoadHost(dataDirectory)
 	if errors.Is(err, fs.ErrNotExist) {
 		host = Host{ID: strings.ToLower(rand.Text()), ClusterID: clusterID, formatVersion: hostFormatVersion}
-		err = errors.Join(s.SaveHost(host), fd.SyncDirectory(filepath.Dir(dataDirectory)))
+		host.DataDirectory, err = filepath.Abs(dataDirectory)
+		err = errors.Join(err, s.SaveHost(host), fd.SyncDirectory(filepath.Dir(dataDirectory)))
 	}
 	if err == nil && host.ClusterID != clusterID {
 		err = errcode.FailedPrecondition.Errorf(
@@ -60,6 +62,12 @@ func Open(dataDirectory, clusterID string) (Store, Host, error) {
 		s.fillReserve()
 	}
 	return s, host, err
+}
+
+// LoadHost reads the host.json of dataDirectory, and changes nothing there.
+func LoadHost(dataDirectory string) (host Host, err error) {
+	err = readFile(Store{directory: dataDirectory}.getHostPath(), &host)
+	return host, err
 }
 
 func (s Store) getHostPath() string { return filepath.Join(s.directory, "host.json") }

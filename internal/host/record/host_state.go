@@ -1,6 +1,7 @@
 package record
 
 import (
+	"path/filepath"
 	"slices"
 	"sync"
 
@@ -49,6 +50,15 @@ func (s *HostState) SetFlushBases(bases []uint64) error {
 		return nil
 	}
 	return s.saveChange(func(host *Host) { host.FlushBases = bases })
+}
+
+// SaveDataDirectory sets Host.DataDirectory durably. It writes nothing unless the directory has moved.
+func (s *HostState) SaveDataDirectory() error {
+	path, err := filepath.Abs(s.store.directory)
+	if err != nil || path == s.Get().DataDirectory {
+		return err
+	}
+	return s.saveChange(func(host *Host) { host.DataDirectory = path })
 }
 
 // RaiseFormatVersion makes earlier releases reject the data directory. Until then they can still replace this one.
