@@ -35,4 +35,4 @@ With a log line in `Disk.Drop`, the rounds showed an invalidation about every 2 
 Tests: `TestRecoveryTakesAStagedPackThatHasLeftItsHostsCache` fails without the fix, with the head rolled back. `internal/host/stagedcopy/retainer_test.go` has the rules of release.
 
 With the fix, 90 further rounds lost no pack. One of them found [a mount that hung](mount-copies-dropped-packs.md). At the old rate of about one loss in 160 rounds, that count proves little.
-In a model's run with host crashes, 12 checkpoints were lost by a recovery after their host had lost power 5 to 8 s after writing them. The late sync is the likely cause, which was not proved.
+In a model's run with host crashes, 12 checkpoints were lost by a recovery after their host had lost power 5 to 8 s after writing them. See [the late sync](power-loss-drops-retained-pack.md).

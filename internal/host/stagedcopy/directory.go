@@ -9,7 +9,7 @@
 //     or if every call that needed it has failed.
 //  3. A copy is checked against the catalog's checksum before its first use by a process.
 //
-// A copy is not what makes a pack durable, so it is synced only if the pack is still staged at the next poll.
+// A mount's copy is not what makes a pack durable, so it is synced only if the pack is still staged at the next poll.
 // One that a power loss has damaged is deleted, and the recovery of its mount copies the pack again.
 package stagedcopy
 
@@ -21,11 +21,11 @@ import (
 	"path/filepath"
 	"sync"
 
+	"golang.org/x/sync/errgroup"
 	"golang.org/x/sys/unix"
 
 	"github.com/nuvola-labs/tine/internal/base/errcode"
 	"github.com/nuvola-labs/tine/internal/format/pack"
-	"github.com/nuvola-labs/tine/internal/linux/fd"
 	"github.com/nuvola-labs/tine/internal/store/cache"
 )
 
@@ -34,6 +34,8 @@ const (
 	fileNameFormat = "%x-%x-%x-%x-%x"
 	// maxDirectoryBytes bounds the copies. A mount that needs more waits for the store.
 	maxDirectoryBytes = 4 << 30
+	// maxConcurrentSyncs is the number of files that can share one commit of the filesystem's journal.
+	maxConcurrentSyncs = 16
 )
 
 // Directory has one file for each copy. It is safe for concurrent use.
@@ -175,22 +177,38 @@ func (d *Directory) deleteCopy(id pack.ID) {
 
 // syncCopies makes all copies survive a power loss.
 func (d *Directory) syncCopies() error {
-	var errs []error
-	for _, id := range d.listIDs() {
-		if f, isFound := d.getFile(id); isFound && !f.isSynced {
-			errs = append(errs, syncFile(d.getPath(id, f)))
-			d.updateFile(id, func(f *file) { f.isSynced = true })
-		}
-	}
-	if len(errs) == 0 {
+	paths := d.takeUnsyncedPaths()
+	if len(paths) == 0 {
 		return nil
 	}
-	return errors.Join(append(errs, fd.SyncDirectory(d.path), fd.SyncDirectory(filepath.Dir(d.path)))...)
+	var group errgroup.Group
+	group.SetLimit(maxConcurrentSyncs)
+	for _, path := range append(paths, d.path, filepath.Dir(d.path)) {
+		group.Go(func() error { return syncFile(path) })
+	}
+	return group.Wait()
 }
 
+// takeUnsyncedPaths returns each copy only once, since a repeated fsync would not write the pages of a failed one.
+func (d *Directory) takeUnsyncedPaths() (paths []string) {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	for id, f := range d.files {
+		if !f.isSynced {
+			f.isSynced = true
+			d.files[id] = f
+			paths = append(paths, d.getPath(id, f))
+		}
+	}
+	return paths
+}
+
+// syncFile takes a directory too. It ignores a copy that has been deleted meanwhile.
 func syncFile(path string) error {
 	opened, err := os.Open(path)
-	if err != nil {
+	if errors.Is(err, os.ErrNotExist) {
+		return nil
+	} else if err != nil {
 		return err
 	}
 	return errors.Join(opened.Sync(), opened.Close())

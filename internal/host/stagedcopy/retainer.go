@@ -20,6 +20,8 @@ import (
 const (
 	// retainerPollInterval exceeds the time for which a pack is staged while the store is healthy.
 	retainerPollInterval = 5 * time.Second
+	// minSyncInterval bounds the flushes of a busy host's disk. The first pack after a pause is synced at once.
+	minSyncInterval = 100 * time.Millisecond
 	// maxUnregisteredPollCount is the number of consecutive replies that must call a pack unregistered. Its publication
 	// may be pending, or a restore may return to a state from before it became garbage.
 	maxUnregisteredPollCount = 24
@@ -44,6 +46,8 @@ type RetainerConfig struct {
 type Retainer struct {
 	config         RetainerConfig
 	maxMemoryBytes int
+	// syncSignal holds a value while the directory may have a copy whose sync has not started.
+	syncSignal chan struct{}
 
 	// mutex guards inMemory and memoryBytes. It is never held during I/O.
 	mutex       sync.Mutex
@@ -57,10 +61,14 @@ type Retainer struct {
 
 // NewRetainer returns a Retainer. The caller must call Run.
 func NewRetainer(config RetainerConfig) *Retainer {
-	return &Retainer{config: config, maxMemoryBytes: maxRetainedMemoryBytes, inMemory: map[pack.ID][]byte{}}
+	return &Retainer{
+		config: config, maxMemoryBytes: maxRetainedMemoryBytes,
+		syncSignal: make(chan struct{}, 1), inMemory: map[pack.ID][]byte{},
+	}
 }
 
-// RetainPack keeps a copy of data. It only logs a failure, because the servers are what makes the pack durable.
+// RetainPack keeps a copy of data. It does not wait for the sync, and only logs a failure, because the servers are what
+// makes the pack durable.
 func (r *Retainer) RetainPack(id pack.ID, data []byte) {
 	diskErr := r.writeToDisk(id, data)
 	if diskErr == nil {
@@ -76,7 +84,14 @@ func (r *Retainer) writeToDisk(id pack.ID, data []byte) error {
 	if err := r.config.Directory.checkDiskSpace(int64(len(data)) + minFreeDiskBytes); err != nil {
 		return err
 	}
-	return r.config.Directory.writeCopy(id, data, pack.ComputeChecksum(data))
+	err := r.config.Directory.writeCopy(id, data, pack.ComputeChecksum(data))
+	if err == nil {
+		select {
+		case r.syncSignal <- struct{}{}:
+		default:
+		}
+	}
+	return err
 }
 
 func (r *Retainer) writeToMemory(id pack.ID, data []byte) error {
@@ -115,14 +130,35 @@ func (r *Retainer) ReadPack(id pack.ID) []byte {
 	return r.config.Directory.readWhole(id)
 }
 
-// Run releases the packs that are no longer needed, until ctx ends. No other process may write the directory.
+// Run syncs the new copies, and releases those that are no longer needed, until ctx ends. No other process may write
+// the directory.
 func (r *Retainer) Run(ctx context.Context) {
+	var syncer sync.WaitGroup
+	defer syncer.Wait()
+	syncer.Go(func() { r.runSyncs(ctx) })
 	for tick.Sleep(ctx, retainerPollInterval) {
 		r.releasePacks(ctx)
 	}
 }
 
-// releasePacks makes one poll. It syncs the copies only if a pack has been staged since the previous poll.
+// runSyncs starts with the copies of the previous worker. It is apart from the polls, which wait for the servers.
+func (r *Retainer) runSyncs(ctx context.Context) {
+	for {
+		if err := r.config.Directory.syncCopies(); err != nil {
+			r.config.Logger.Warn("cannot sync the retained staged packs", "error", err)
+		}
+		if !tick.Sleep(ctx, minSyncInterval) {
+			return
+		}
+		select {
+		case <-r.syncSignal:
+		case <-ctx.Done():
+			return
+		}
+	}
+}
+
+// releasePacks makes one poll.
 func (r *Retainer) releasePacks(ctx context.Context) {
 	ids := r.config.Directory.listIDs()
 	for id, data := range r.listInMemory() {
@@ -135,14 +171,6 @@ func (r *Retainer) releasePacks(ctx context.Context) {
 	r.unregisteredCounts = map[pack.ID]int{}
 	for page := range slices.Chunk(ids, limits.MaxCheckedCopyCount) {
 		r.releasePage(ctx, page, previousCounts)
-	}
-	for id, count := range r.unregisteredCounts {
-		if _, wasKept := previousCounts[id]; wasKept && count == 0 {
-			if err := r.config.Directory.syncCopies(); err != nil {
-				r.config.Logger.Warn("cannot sync the retained staged packs", "error", err)
-			}
-			return
-		}
 	}
 }
 

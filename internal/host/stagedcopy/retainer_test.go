@@ -5,6 +5,8 @@ import (
 	"log/slog"
 	"math"
 	"testing"
+	"testing/synctest"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -84,7 +86,7 @@ func TestUnregisteredPackIsReleasedOnlyAfterConsecutiveReplies(t *testing.T) {
 	require.Nil(t, f.ReadPack(retainedID))
 }
 
-func TestPackInMemoryMovesToTheDiskAndIsSyncedAtItsSecondPoll(t *testing.T) {
+func TestPackInMemoryMovesToTheDisk(t *testing.T) {
 	path := t.TempDir() + "/retained"
 	f := newRetainerFixture(t, path)
 	f.config.Directory.maxBytes = 0
@@ -95,11 +97,37 @@ func TestPackInMemoryMovesToTheDiskAndIsSyncedAtItsSecondPoll(t *testing.T) {
 	require.Nil(t, f.ReadPack(otherID))
 
 	f.config.Directory.maxBytes = math.MaxInt64
-	for _, isSyncExpected := range []bool{false, true} {
-		f.runPolls(1, nil)
-		written, _ := f.config.Directory.getFile(retainedID)
-		require.Equal(t, isSyncExpected, written.isSynced)
-	}
+	f.runPolls(1, nil)
+	require.Len(t, f.syncSignal, 1)
 	require.Zero(t, f.memoryBytes)
 	require.Equal(t, retainedData, newRetainerFixture(t, path).ReadPack(retainedID))
+}
+
+func TestRetainedPackIsSyncedWithoutWaitingForAPoll(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		path := t.TempDir() + "/retained"
+		newRetainerFixture(t, path).RetainPack(retainedID, retainedData)
+		f := newRetainerFixture(t, path)
+		f.config.CheckCopies = func(
+			ctx context.Context, _ *controlv1.CheckCopiesRequest,
+		) (*controlv1.CheckCopiesResponse, error) {
+			<-ctx.Done()
+			return nil, errcode.Unavailable
+		}
+		requireSynced := func(id pack.ID) {
+			synctest.Wait()
+			written, _ := f.config.Directory.getFile(id)
+			require.True(t, written.isSynced, "pack %s", id)
+		}
+		go f.Run(t.Context())
+		requireSynced(retainedID) // The previous worker has written it.
+
+		time.Sleep(retainerPollInterval + time.Second) // A poll now waits for the servers.
+		firstID, secondID := pack.NewID(4, 5, 6), pack.NewID(7, 8, 9)
+		f.RetainPack(firstID, retainedData)
+		requireSynced(firstID)
+		f.RetainPack(secondID, retainedData)
+		time.Sleep(minSyncInterval)
+		requireSynced(secondID)
+	})
 }
