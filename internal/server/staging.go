@@ -2,9 +2,11 @@ package server
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"os"
 	"path/filepath"
+	"slices"
 
 	"connectrpc.com/connect"
 	"golang.org/x/sys/unix"
@@ -115,7 +117,8 @@ func (s *server) describeStaging(ctx context.Context, status *controlv1.GetClust
 }
 
 // rollBackAll waits until each staged pack from before the last restore or recovery is stored or lost, and then rolls
-// back the workspaces that have lost one.
+// back the workspaces that have lost one. A workspace with an unreadable candidate delays only itself, and the
+// ancestors whose roll-backs would release its candidates. The error then wraps gc.ErrUnreadable.
 func (s *server) rollBackAll(ctx context.Context) error {
 	cluster, err := readLatest(ctx, s, (*catalog.Reader).GetCluster)
 	if err != nil {
@@ -124,19 +127,32 @@ func (s *server) rollBackAll(ctx context.Context) error {
 	if err := s.staging.WaitForFlush(ctx, cluster.GetFenceIndex()); err != nil {
 		return err
 	}
+	var skippedID uint64
+	var unreadableErr error
+	var refs []string
 	for {
-		var candidates []*controlv1.Checkpoint
-		workspaceID, err := readLocal(ctx, s, func(reader *catalog.Reader) (id uint64, err error) {
-			id, candidates, err = reader.FindRollBack()
-			return id, err
+		pending, err := readLocal(ctx, s, func(reader *catalog.Reader) (catalog.PendingRollBack, error) {
+			return reader.FindRollBack(skippedID)
 		})
-		if err != nil || workspaceID == 0 {
+		if err != nil {
 			return err
 		}
-		if err := s.rollBack(ctx, workspaceID, candidates); err != nil {
+		if pending.WorkspaceID == 0 {
+			break
+		}
+		err = s.rollBack(ctx, pending.WorkspaceID, pending.Candidates)
+		if unreadable, isUnreadable := errors.AsType[*unreadableError](err); isUnreadable {
+			skippedID = pending.QueuedID
+			unreadableErr = err
+			refs = append(refs, unreadable.refs...)
+		} else if err != nil {
 			return err
 		}
 	}
+	slices.Sort(refs)
+	refs = slices.Compact(refs)
+	s.audits.unreadableRefs.Store(new(refs[:min(len(refs), maxListedCorruptCount)]))
+	return unreadableErr
 }
 
 // rollBack makes the first intact one of candidates the head of the workspace.

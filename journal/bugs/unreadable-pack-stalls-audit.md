@@ -18,6 +18,6 @@ The S3 client takes 8 s to give up, and 2,000 forks of one trunk would each have
 
 **Cost.** Until the operator repairs or deletes the object or its workspaces, the audit does not end. So the scrub and the collection of bundles wait, and the first fork of each older checkpoint past the cursor reads its trees.
 
-**Limits.** Two steps before the audit still stop at an unreadable pack: the roll-back of a workspace whose candidate needs it, and the copy of a pack with an unacknowledged DELETE.
+**Limits.** Two steps before the audit still wait for an unreadable pack: [the roll-back of a workspace whose candidate needs it](unreadable-candidate-blocks-roll-backs.md), and the copy of a pack with an unacknowledged DELETE.
 
 **Tests.** `TestAuditPassesAnUnreadablePack` and `TestUnreadablePackEndsAVerificationOnlyInAnOutage`.

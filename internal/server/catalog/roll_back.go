@@ -63,25 +63,34 @@ func (t *transaction) queueRollBack(workspace *catalogv1.Workspace) {
 	t.putValue(newKey(rollBackTable, workspace.GetId()), nil)
 }
 
-// FindRollBack returns the id of a workspace that has lost a pack, or 0, and its candidates in the order of preference:
-// its own, newest first, and then those of each ancestor up to the checkpoint that was forked.
-func (r *Reader) FindRollBack() (workspaceID uint64, candidates []*controlv1.Checkpoint, err error) {
-	for suffix := range r.scan(newKey(rollBackTable)) {
-		workspaceID = r.findLostDescendant(suffix.getNumber(0))
+// PendingRollBack describes the next roll-back of a workspace that has lost a pack.
+type PendingRollBack struct {
+	// WorkspaceID is QueuedID, or a fork of that workspace which must be rolled back first.
+	QueuedID, WorkspaceID uint64
+	// Candidates are in the order of preference: the workspace's own, newest first, and then those of each ancestor up
+	// to the checkpoint that was forked.
+	Candidates []*controlv1.Checkpoint
+}
+
+// FindRollBack returns the roll-back with the lowest QueuedID above afterID, or one whose ids are 0.
+func (r *Reader) FindRollBack(afterID uint64) (pending PendingRollBack, err error) {
+	for suffix := range r.scanRange(1, newKey(rollBackTable, afterID+1), newKey(rollBackTable).getPrefixEnd()) {
+		pending.QueuedID = suffix.getNumber(0)
+		pending.WorkspaceID = r.findLostDescendant(pending.QueuedID)
 		break
 	}
-	workspace := r.getWorkspace(workspaceID)
+	workspace := r.getWorkspace(pending.WorkspaceID)
 	if workspace.GetIsDeleted() {
-		return workspaceID, nil, r.err
+		return pending, r.err
 	}
-	candidates = r.listCandidates(workspace, workspace.GetHeadSequence())
+	pending.Candidates = r.listCandidates(workspace, workspace.GetHeadSequence())
 	for _, source := range workspace.GetStagedSources() {
 		if source.GetFirstSequence() == 0 {
 			ancestor := r.getWorkspace(source.GetWorkspaceId())
-			candidates = append(candidates, r.listCandidates(ancestor, source.GetSequence())...)
+			pending.Candidates = append(pending.Candidates, r.listCandidates(ancestor, source.GetSequence())...)
 		}
 	}
-	return workspaceID, candidates, r.err
+	return pending, r.err
 }
 
 // findLostDescendant returns id, or a fork that must be rolled back first because the roll-back of id releases its
