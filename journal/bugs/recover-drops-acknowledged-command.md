@@ -6,6 +6,17 @@
 
 **Cause.** The follower and its leader are no majority of five. Its disk looks the same whether the command was committed, or overwritten and rejected.
 
-**Attempt.** Applying the whole log [published fenced checkpoints](recover-applies-fenced-checkpoint.md). The commit hint settles the case of a leader. For a follower, the reply would have to wait until it has synced the commit too; that was not tried.
+**Attempt.** Applying the whole log [published fenced checkpoints](recover-applies-fenced-checkpoint.md). The commit hint settles the case of a leader. 
+**No fix is possible.** Take two runs that are equal until the follower has synced the command and sent its reply. In one, a third server logs it too, and the call is acknowledged. In the other, the leader and this follower are cut off,
+the other three overwrite the entry, and the caller is told `fenced`. The recovery has only this disk, which is the same in both, so one of the two callers gets a wrong result. Naming the call is all that it can do.
+
+| Option | Why it does not help |
+|---|---|
+| The reply waits until a majority has synced the commit | It adds a round trip and a sync to every call, and the two followers outside that majority are as before |
+| The reply waits for all five | One stopped server then stops the service |
+| The recovery asks the hosts | They keep only the highest index that they have seen. An overwritten entry has that index too |
+| The recovery reads the backups' log | It has the entry only if the others ran on for seconds. `cluster restore` then loses less than this recovery |
+
+The same follower may also lack the command altogether, since a commit needs only three. So the runbook recovers where the data is newest: a majority's disks always include the command, and the leader's includes its commit.
 
 **Test.** `TestRecoveryOfAFollowerAmongFiveAppliesAnAcknowledgedCommand`, marked as expected to fail. It copies the follower's disk just before the reply that the commit needs.
