@@ -54,15 +54,31 @@ export function fillRequiredFields<Response>(schema: DescMessage, response: Resp
 
 // `create` would drop an unknown field, and a misspelled selector would then widen a deletion.
 function checkFieldNames(schema: DescMessage, request: object): void {
+  checkPlainObject(schema.name, request);
   for (const [name, value] of Object.entries(request) as [string, unknown][]) {
-    if (name.startsWith("$") || value === undefined) continue;
+    if (name === "$typeName" || name === "$unknown" || value === undefined) continue;
     const field = schema.field[name];
     if (!field) throw new TypeError(`${schema.name} has no field ${JSON.stringify(name)}`);
     if (field.fieldKind === "list" && !Array.isArray(value)) throw new TypeError(`${name} must be an array`);
-    if (field.fieldKind !== "message" || value === null) continue;
+    if (value === null) continue;
+    if (field.fieldKind === "map") checkPlainObject(name, value);
+    if (field.fieldKind !== "message") continue;
     if (typeof value !== "object")
       throw new TypeError(`${name} has type ${typeof value}, expected a ${field.message.name}`);
+    const typeName = "$typeName" in value ? value.$typeName : undefined;
+    if (typeName !== undefined && typeName !== field.message.typeName) {
+      throw new TypeError(`${name} is a ${JSON.stringify(typeName)}, expected a ${field.message.name}`);
+    }
     checkFieldNames(field.message, value);
+  }
+}
+
+// `create` takes a Date, a Map or a Promise for an empty message, such as a duration of 0. The comparison accepts the
+// Object.prototype of any realm.
+function checkPlainObject(name: string, value: unknown): void {
+  const prototype: unknown = Object.getPrototypeOf(value);
+  if (prototype !== null && Object.getPrototypeOf(prototype) !== null) {
+    throw new TypeError(`${name} must be a plain object, not ${Object.prototype.toString.call(value)}`);
   }
 }
 

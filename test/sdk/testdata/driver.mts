@@ -103,6 +103,11 @@ async function checkErrors(client: tine.Client, large: Buffer) {
     () => client.fork({ ref: "\udcff" }),
     () => client.listWorkspaces({ pageSize: -1 }),
     () => client.delete(misspelledSelection),
+    ...[new Date(), { $ms: 1 }, { $typeName: "google.protobuf.Timestamp", seconds: 1n }].map(
+      (olderThan) => () => client.delete({ selector: "task=old", olderThan: olderThan as never }),
+    ),
+    () => client.fork({ ref: "source", workspaceOptions: { labels: new Map([["keep", "yes"]]) as never } }),
+    () => client.listWorkspaces(Promise.resolve({ selector: "task=old" }) as never),
     () => client.upload({ name: "bad name" }, () => Array<Buffer>(20).fill(large)),
   ]) {
     await assert.rejects(call, tine.InvalidArgumentError);
