@@ -22,6 +22,7 @@ import (
 
 	"github.com/nuvola-labs/tine/api/controlv1"
 	"github.com/nuvola-labs/tine/internal/base/errcode"
+	"github.com/nuvola-labs/tine/internal/base/lazyregexp"
 	"github.com/nuvola-labs/tine/internal/protocol/naming"
 )
 
@@ -86,6 +87,18 @@ func Check(grant *controlv1.Grant, mode Mode, name string) error {
 	}
 	return errcode.PermissionDenied.Errorf("the token may not %s workspace %.200q; its patterns for that are %q",
 		mode, name, ListPatterns(grant, mode))
+}
+
+var patternCharacters = lazyregexp.New(`^[A-Za-z0-9._*?\[\]^-]+$`)
+
+// CheckPattern rejects a pattern of names that is malformed, or that would silently match nothing, such as a list.
+func CheckPattern(pattern string, maxLength int) error {
+	_, err := path.Match(pattern, "")
+	if err != nil || len(pattern) > maxLength || !patternCharacters.MatchString(pattern) {
+		return errcode.InvalidArgument.Errorf("pattern %.200q: expected one workspace name of at most %d bytes, in "+
+			"which *, ?, [a-z] and [^a-z] match as in a shell; give more patterns separately", pattern, maxLength)
+	}
+	return nil
 }
 
 // GetLiteralPrefix returns the text with which every match of pattern starts.

@@ -11,7 +11,6 @@ import (
 	"encoding/base64"
 	"errors"
 	"math"
-	"path"
 	"slices"
 	"time"
 
@@ -31,15 +30,13 @@ const (
 	DefaultUID = 65534
 
 	// These keep a token below the 8 KiB that most proxies allow a header.
-	maxPatternBytes = 3 << 10
-	maxPatternCount = 64
-	maxNameLength   = 128
+	maxPatternBytes  = 3 << 10
+	maxPatternCount  = 64
+	maxPatternLength = 128
+	maxNameLength    = 128
 )
 
-var (
-	idPattern        = lazyregexp.New(`^[A-Z2-7]{26}$`)
-	workspacePattern = lazyregexp.New(`^[A-Za-z0-9._*?\[\]^-]{1,128}$`)
-)
+var idPattern = lazyregexp.New(`^[A-Z2-7]{26}$`)
 
 // Claims is the payload of a token. Its audience is the cluster's id, and its subject a name for the audit log.
 type Claims struct {
@@ -57,9 +54,8 @@ func (c *Claims) Validate() error {
 	patterns := slices.Concat(c.ReadPatterns, c.WritePatterns)
 	byteCount := 0
 	for _, pattern := range patterns {
-		if _, err := path.Match(pattern, ""); err != nil || !workspacePattern.MatchString(pattern) {
-			return errcode.InvalidArgument.Errorf("pattern %.200q: expected one workspace name, in which *, ? and "+
-				"[a-z] match as in a shell; repeat the flag for more", pattern)
+		if err := access.CheckPattern(pattern, maxPatternLength); err != nil {
+			return err
 		}
 		byteCount += len(pattern)
 	}

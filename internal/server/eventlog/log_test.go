@@ -142,6 +142,27 @@ func TestSelectorAlsoGetsTheUpdateThatEndsItsMatch(t *testing.T) {
 	require.Equal(t, f.getCursor(), response.GetCursor())
 }
 
+func TestPatternSelectsAsInAShellOrIsRejected(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t)
+	cursor := f.getCursor()
+	f.setLabel("a", 0)
+	f.setLabel("b", 0)
+	for _, pattern := range []string{"[!a]*", "[^a]*"} {
+		request := &controlv1.ListEventsRequest{Cursor: cursor, NamePatterns: []string{pattern}}
+		response, err := f.List(t.Context(), request)
+		require.NoError(t, err)
+		require.NotEmpty(t, response.GetEvents(), pattern)
+		for _, event := range response.GetEvents() {
+			require.Equal(t, "b", event.GetWorkspace(), pattern)
+		}
+	}
+	for _, pattern := range []string{"{a,b}*", "a*,b*", "a*\r", "[[:alpha:]]", "!a*", "a* b*", "[a"} {
+		_, err := f.List(t.Context(), &controlv1.ListEventsRequest{Cursor: cursor, NamePatterns: []string{pattern}})
+		require.ErrorIs(t, err, errcode.InvalidArgument, pattern)
+	}
+}
+
 func TestCursorThatCannotBeContinuedIsRejected(t *testing.T) {
 	t.Parallel()
 	f := newFixture(t)

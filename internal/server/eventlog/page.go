@@ -1,12 +1,11 @@
 package eventlog
 
 import (
-	"path"
+	"strings"
 
 	"google.golang.org/protobuf/proto"
 
 	"github.com/nuvola-labs/tine/api/controlv1"
-	"github.com/nuvola-labs/tine/internal/base/errcode"
 	"github.com/nuvola-labs/tine/internal/protocol/access"
 	"github.com/nuvola-labs/tine/internal/protocol/limits"
 	"github.com/nuvola-labs/tine/internal/server/catalog"
@@ -28,14 +27,17 @@ type selection struct {
 }
 
 func newSelection(request *controlv1.ListEventsRequest, grant *controlv1.Grant) (s selection, err error) {
-	s = selection{grant: grant, patterns: request.GetNamePatterns()}
-	if err := limits.CheckCount("number of name patterns", len(s.patterns), maxPatternCount); err != nil {
+	s = selection{grant: grant}
+	patterns := request.GetNamePatterns()
+	if err := limits.CheckCount("number of name patterns", len(patterns), maxPatternCount); err != nil {
 		return s, err
 	}
-	for _, pattern := range s.patterns {
+	for _, pattern := range patterns {
+		pattern = strings.ReplaceAll(pattern, "[!", "[^") // path.Match lacks the negation of POSIX.
 		if err := checkPattern(pattern); err != nil {
 			return s, err
 		}
+		s.patterns = append(s.patterns, pattern)
 	}
 	s.matchLabels, err = catalog.ParseSelector(request.GetSelector())
 	return s, err
@@ -46,10 +48,7 @@ func checkPattern(pattern string) error {
 	if access.GetLiteralPrefix(pattern) == pattern {
 		return limits.CheckName(pattern)
 	}
-	if _, err := path.Match(pattern, ""); err != nil {
-		return errcode.InvalidArgument.Errorf("name pattern %.300q: %w", pattern, err)
-	}
-	return limits.CheckCount("length of a name pattern", len(pattern), maxPatternLength)
+	return access.CheckPattern(pattern, maxPatternLength)
 }
 
 func (s selection) contains(event *controlv1.Event) bool {
