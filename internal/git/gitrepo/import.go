@@ -114,7 +114,16 @@ func (i *Import) prepare(ctx context.Context, request Request) error {
 	repository.reportActivity = request.ReportActivity
 	isFastForward := request.HeadCommit != "" && repository.isAncestor(ctx, request.HeadCommit, source.commit)
 	if request.HeadCommit != "" && !isFastForward && !request.Force && !request.IsBase {
-		if repository.isAncestor(ctx, source.commit, request.HeadCommit) {
+		isAncestor := repository.isAncestor(ctx, source.commit, request.HeadCommit)
+		if !isAncestor && !request.IsHeadCorrupt {
+			// The repository may lack the head's commit, as that of an upload does.
+			history, err := ReadHistory(ctx, request.Reader, *request.Head)
+			if err != nil {
+				return err
+			}
+			isAncestor = history.Contains(source.commit)
+		}
+		if isAncestor {
 			if request.IsHeadCorrupt {
 				return errcode.Corrupt.Errorf("the store has lost data of the workspace's later commit %s; "+
 					"import that commit again, or use --force to go back to commit %s", request.HeadCommit,

@@ -116,6 +116,16 @@ func TestTrunkMovesBackOnlyByForce(t *testing.T) {
 	}
 }
 
+func TestAncestorFromARepositoryWithoutTheHeadIsNoOp(t *testing.T) {
+	trunk := newTrunk(t, gittest.Shell{}, "")
+	first := trunk.commit("echo 1 >file")
+	trunk.importRevision(trunk.commit("echo 2 >file"), false)
+	trunk.run("git reset -q --hard HEAD~; git reflog expire --expire=now --all; git gc -q --prune=now")
+	hasMoved, err := trunk.tryImport(first, false)
+	require.NoError(t, err)
+	require.False(t, hasMoved)
+}
+
 func TestImportReplacesAHeadThatIsNoImport(t *testing.T) {
 	trunk := newTrunk(t, gittest.Shell{}, "")
 	files := snapshottest.Files{
