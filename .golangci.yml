@@ -215,5 +215,6 @@ linters:
           list-mode: lax
           allow:
             - github.com/nuvola-labs/tine/internal/base/errcode
+            - github.com/nuvola-labs/tine/internal/git/gitconfig
             - github.com/nuvola-labs/tine/internal/protocol/archive
           deny: *project-packages

@@ -19,6 +19,7 @@ import (
 
 	"github.com/nuvola-labs/tine/api/tinev1"
 	"github.com/nuvola-labs/tine/internal/base/errcode"
+	"github.com/nuvola-labs/tine/internal/git/gitconfig"
 	"github.com/nuvola-labs/tine/internal/protocol/archive"
 )
 
@@ -144,7 +145,7 @@ func (c *Client) uploadCommit(
 	upload.RevisionRef, revisionErr = query("rev-parse", "--symbolic-full-name", "--verify", "--end-of-options",
 		revision)
 	upload.HeadBranch, headErr = query("branch", "--show-current")
-	upload.OriginUrl, originErr = query("config", "--default", "", "--get", "remote.origin.url")
+	upload.OriginUrl, originErr = gitconfig.ReadOriginURL(query)
 	upload.SourcePath, pathErr = filepath.Abs(path)
 	if err := cmp.Or(revisionErr, headErr, originErr, pathErr); err != nil {
 		return nil, &Error{Code: FailedPrecondition, Message: fmt.Sprintf("read the repository %q: %v", path, err)}

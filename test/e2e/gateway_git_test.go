@@ -17,7 +17,8 @@ func TestUploadedCommitHasTheRepositoryAndBranchOfALocalImport(t *testing.T) {
 			git init -q -b trunk $name; mkdir $name/directory; echo $name > $name/directory/file; git -C $name add .
 			git -C $name -c user.name=a -c user.email=a@example.com commit -qm $name
 		done
-		git -C source branch release; git clone -q --bare source bare; git -C source remote add origin ../other`)
+		git -C source branch release; git clone -q --bare source bare; git -C source remote add origin ../other
+		git -C source remote set-url --add origin ../mirror`)
 	const script = `show() { echo $(tine cat $1 .git/HEAD) $(tine cat $1 directory/file); }
 		{ GIT_DIR=$PWD/other/.git tine import --git source $prefix-head
 		tine import --git bare $prefix-named --rev release; show $prefix-named >named

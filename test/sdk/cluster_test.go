@@ -34,6 +34,7 @@ func newFixture(t *testing.T, gatewayCount int) *fixture {
 	f.environment = []string{"TINE_SOCKET=" + f.host.Socket}
 	f.runScript(`git init -q -b main repository; cd repository; mkdir src; echo original > src/file; git add .
 		git remote add origin https://user:secret@example.com/repository
+		git remote set-url --add origin https://example.com/mirror
 		git -c user.name=Test -c user.email=test@example.com commit -qm First`)
 	return f
 }

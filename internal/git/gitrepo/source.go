@@ -11,6 +11,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/nuvola-labs/tine/internal/base/errcode"
+	"github.com/nuvola-labs/tine/internal/git/gitconfig"
 	"github.com/nuvola-labs/tine/internal/git/gitindex"
 )
 
@@ -60,7 +61,12 @@ func inspectSource(ctx context.Context, request Request) (*source, error) {
 	query(&result.commit, "rev-parse", "--quiet", "--verify", revision+"^{commit}")
 	query(&result.revisionRef, "rev-parse", "--quiet", "--verify", "--symbolic-full-name", revision)
 	query(&result.headRef, "symbolic-ref", "--quiet", "HEAD")
-	query(&result.originURL, "config", "--get", "remote.origin.url")
+	group.Go(func() (err error) {
+		result.originURL, err = gitconfig.ReadOriginURL(func(arguments ...string) (string, error) {
+			return result.git.run(ctx, "", arguments...)
+		})
+		return err
+	})
 	if err := group.Wait(); err != nil {
 		return nil, err
 	}

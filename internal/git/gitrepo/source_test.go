@@ -44,6 +44,16 @@ func TestNoSecretOfTheSourceIsImported(t *testing.T) {
 	}
 }
 
+func TestOriginIsTheURLThatGitFetchesFrom(t *testing.T) {
+	trunk := newTrunk(t, gittest.Shell{}, "")
+	for _, step := range []struct{ added, expected string }{
+		{"/first", "/first"}, {"/second", "/first"}, {"", trunk.source}, {"/third", "/third"}, {"/fourth", "/third"},
+	} {
+		trunk.importRevision(trunk.commit("git config --add remote.origin.url '"+step.added+"'"), false)
+		require.Equal(t, step.expected, trunk.shell.Run(t, trunk.export(), "git config remote.origin.url"), step.added)
+	}
+}
+
 func TestNoHookOrFilterRuns(t *testing.T) {
 	trunk := newTrunk(t, gittest.Shell{}, "")
 	trunk.commit(`echo '* filter=mark eol=crlf' >.gitattributes; echo pointer >file`)

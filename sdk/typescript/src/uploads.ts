@@ -75,7 +75,10 @@ async function uploadCommit(caller: Caller, path: string, upload: pb.UploadReque
         "run `git fetch --unshallow`, or import on a host",
     );
   }
-  const originUrl = await runGit("config", "--default", "", "--get", "remote.origin.url");
+  // git fetches from the first URL, and an empty one resets the list. The one that -c appends makes the key exist.
+  const urls = await runGit("-c", "remote.origin.url=", "config", "--null", "--get-all", "remote.origin.url");
+  const originUrls = urls.split("\0").slice(0, -2);
+  const originUrl = originUrls[originUrls.lastIndexOf("") + 1] ?? "";
   upload.originUrl = originUrl.replace(/^(https?:\/\/)[^/]*@/i, "$1"); // That removes credentials.
   upload.sourcePath = resolvePath(path);
   upload.revision = commit;

@@ -72,11 +72,21 @@ class GatewayCaller(Caller):
             )
         upload.revision_ref = _read_text(path, [*parse, "--symbolic-full-name", "--end-of-options", revision])
         upload.head_branch = _read_text(path, ["git", "branch", "--show-current"])
-        origin_url = _read_text(path, ["git", "config", "--default", "", "--get", "remote.origin.url"])
+        origin_url = _read_origin_url(path)
         upload.origin_url = re.sub(r"(?i)^(https?://)[^/]*@", r"\1", origin_url)  # That removes credentials.
         upload.source_path = os.path.abspath(path)
         command = ["git", "pack-objects", "--revs", "--stdout", "--delta-base-offset", "-q"]
         return self.upload(upload, lambda: _read_output(path, command, upload.revision + "\n"))
+
+
+def _read_origin_url(directory: str) -> str:
+    """Returns the URL that git fetches from: the first one after the last empty one, which resets the list."""
+    # The value that -c appends makes the key exist.
+    command = ["git", "-c", "remote.origin.url=", "config", "--null", "--get-all", "remote.origin.url"]
+    selected = ""
+    for url in _read_text(directory, command).split("\0")[:-2]:
+        selected = url and (selected or url)
+    return selected
 
 
 def _read_text(directory: str, command: list[str]) -> str:
