@@ -23,6 +23,7 @@ import (
 	"github.com/nuvola-labs/tine/api/tinev1/tinev1connect"
 	"github.com/nuvola-labs/tine/client"
 	"github.com/nuvola-labs/tine/internal/base/errcode"
+	"github.com/nuvola-labs/tine/internal/dev/stall"
 )
 
 // step is what the fake daemon does with one call.
@@ -209,7 +210,6 @@ func TestMutationErrorsAreClassified(t *testing.T) {
 		"rejection after lost reply":   {[]step{dropConnection, failWith(errcode.Unavailable)}, client.OutcomeUnknown},
 		"final error after lost reply": {[]step{dropConnection, failWith(errcode.AlreadyExists)}, client.AlreadyExists},
 		"truncated error":              {[]step{truncateError, failWith(errcode.NotFound)}, client.NotFound},
-		"daemon's deadline":            {[]step{blockUntilDone}, client.Unavailable},
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
@@ -220,6 +220,18 @@ func TestMutationErrorsAreClassified(t *testing.T) {
 			require.Equal(t, test.expected == client.OutcomeUnknown, failure.RequestID == "chosen")
 		})
 	}
+}
+
+func TestDaemonsDeadlineGivesUnavailable(t *testing.T) {
+	_, host := startDaemon(t, 2*time.Second, blockUntilDone)
+	var err error
+	stall.RepeatIfLate(t, func() bool {
+		_, err = host.Fork(t.Context(), &tinev1.ForkRequest{RequestId: "chosen"})
+		return errors.Is(err, client.OutcomeUnknown)
+	})
+	failure, _ := errors.AsType[*client.Error](err)
+	require.Equal(t, client.Unavailable, failure.Code, err)
+	require.Empty(t, failure.RequestID)
 }
 
 func TestUnsentRequestIsNotOutcomeUnknown(t *testing.T) {
@@ -247,8 +259,9 @@ func TestMutationWithoutRequestIDIsNotRepeated(t *testing.T) {
 }
 
 func TestProgressExtendsTimeoutUntilItStops(t *testing.T) {
-	const advanceCount = 30 // At one poll in 100 ms, these outlast the timeout.
-	daemon, host := startDaemon(t, time.Second, blockUntilDone)
+	t.Parallel()
+	const advanceCount = 150 // At one poll in 100 ms, these last twice the timeout.
+	daemon, host := startDaemon(t, 7*time.Second, blockUntilDone)
 	daemon.progressSteps.Store(advanceCount)
 	var lastCount uint64
 	ctx := client.WithProgress(t.Context(), func(progress *tinev1.GetProgressResponse) {
@@ -256,7 +269,7 @@ func TestProgressExtendsTimeoutUntilItStops(t *testing.T) {
 	})
 	_, err := host.Import(ctx, nil)
 	require.ErrorIs(t, err, client.OutcomeUnknown)
-	require.ErrorContains(t, err, "no progress for 1s")
+	require.ErrorContains(t, err, "no progress for 7s")
 	require.EqualValues(t, 1000, lastCount)
 }
 

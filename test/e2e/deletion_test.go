@@ -131,7 +131,7 @@ func TestRejectedRestoresTrimNothingThatARestoreOverwrote(t *testing.T) {
 
 func TestDiscardDeletesItsWorkspaceAfterANewEpochAndARestartInAnOutage(t *testing.T) {
 	t.Parallel()
-	h, observer := startHosts(t, devcluster.Options{ServerCount: 1, Grace: 4 * time.Second})
+	h, observer := startHosts(t, devcluster.Options{ServerCount: 1, Grace: shortGrace})
 	h.importScript("main", "true")
 	h.runScript(h.runTine("fork", "main", "--name", "job").Path, "touch saved")
 	require.NoError(t, h.cluster.Kill(t.Context(), h.node.Name))

@@ -8,7 +8,6 @@ import (
 	"path/filepath"
 	"strings"
 	"testing"
-	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -137,7 +136,7 @@ func TestChangesOfMetadataMatchExt4InASnapshotWithHardLinks(t *testing.T) {
 
 func TestHardLinkWithNoNameInTheLayerObeysTheLease(t *testing.T) {
 	t.Parallel()
-	first, second := startHosts(t, devcluster.Options{ServerCount: 1, Grace: 4 * time.Second})
+	first, second := startHosts(t, devcluster.Options{ServerCount: 1, Grace: shortGrace})
 	first.importScript("main", "echo base | tee open > closed; mkdir other; ln open closed other")
 	mount := second.runTine("fork", "main", "--name", "job")
 	run, stop := second.startShell(mount.Path)

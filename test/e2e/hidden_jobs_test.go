@@ -21,6 +21,7 @@ func startHostInPIDNamespace(t *testing.T) (h host, enter, root string) {
 	daemon := h.newCommand("/", "unshare", "--pid", "--fork", "--kill-child", "--mount-proc",
 		devclustertest.GetBinary(), "host", "--config", h.node.ConfigPath)
 	daemon.Env = append(os.Environ(), "TINE_BPF_DEADLINE=false", "AWS_EC2_METADATA_DISABLED=true")
+	daemon.Stderr = t.Output()
 	require.NoError(t, daemon.Start())
 	t.Cleanup(func() { _ = daemon.Wait() }) // The end of the test kills it.
 	enter = fmt.Sprintf("nsenter --mount=/proc/%[1]d/ns/mnt --pid=/proc/%[1]d/ns/pid_for_children ", daemon.Process.Pid)
@@ -32,7 +33,7 @@ func TestCallerOutsideThePIDNamespaceOfTheDaemonIsRejected(t *testing.T) {
 	h, enter, _ := startHostInPIDNamespace(t)
 	for _, arguments := range [][]string{{"run", "main", "--rm", "--", "true"}, {"fork", "main"}} {
 		rejected := h.tryTine(arguments...)
-		require.Equal(t, "unsupported", rejected.Error.Code)
+		require.Equal(t, "unsupported", rejected.Error.Code, "tine %q: %s", arguments, rejected.Error.Message)
 		require.Contains(t, rejected.Error.Message, "--pid=host")
 	}
 	require.Equal(t, "main\n", h.runScript("", enter+"tine list --json | jq -r '.workspaces[].name'"))

@@ -4,7 +4,6 @@ import (
 	"errors"
 	"os"
 	"testing"
-	"time"
 
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sys/unix"
@@ -15,7 +14,7 @@ import (
 
 func TestSymlinkCannotChangeAfterTheGraceWindow(t *testing.T) {
 	t.Parallel()
-	h := startHost(t, devcluster.Options{ServerCount: 1, Grace: 4 * time.Second})
+	h := startHost(t, devcluster.Options{ServerCount: 1, Grace: shortGrace})
 	h.importScript("main", "true")
 	path := h.runTine("fork", "main", "--name", "job").Path
 	run, _ := h.startShell(path)

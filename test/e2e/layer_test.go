@@ -6,7 +6,6 @@ import (
 	"runtime/debug"
 	"syscall"
 	"testing"
-	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -47,7 +46,7 @@ func TestMountsReturnAfterTheirJournalAborts(t *testing.T) {
 
 func TestGraceDeadlineStopsWritesToUnlinkedAndMappedFiles(t *testing.T) {
 	t.Parallel()
-	h := startHost(t, devcluster.Options{ServerCount: 1, Grace: 4 * time.Second})
+	h := startHost(t, devcluster.Options{ServerCount: 1, Grace: shortGrace})
 	h.importScript("main", "touch copied; head -c 4096 /dev/zero > mapped")
 	path := h.runTine("fork", "main", "--name", "job").Path
 	run, _ := h.startShell(path)

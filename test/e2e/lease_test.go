@@ -38,7 +38,7 @@ func (h host) startShell(directory string) (run func(line string) string, stop f
 }
 
 func TestOutageStopsWritesInAContainerAndThenResumesThem(t *testing.T) {
-	first, second := startHosts(t, devcluster.Options{ServerCount: 1, Grace: 4 * time.Second})
+	first, second := startHosts(t, devcluster.Options{ServerCount: 1, Grace: shortGrace})
 	first.importScript("main", "echo cold > uncached; touch log")
 	mount := second.runTine("fork", "main", "--name", "job", "--owner", jobOwner)
 	run, stop := second.inContainer(mount.Path).startShell(mount.Path)
@@ -52,6 +52,7 @@ func TestOutageStopsWritesInAContainerAndThenResumesThem(t *testing.T) {
 	require.Len(t, second.runTine("status", "job").Changes, 2)
 	second.requireError("unavailable", "control service", "checkpoint", "job", "--timeout", "1s")
 	second.requireError("unavailable", "control service", "fork", "main", "--timeout", "1s")
+	second.waitUntil("the deadline", func() bool { return second.sumMetric("tine_host_grace_remaining_seconds") <= 0 })
 
 	require.NoError(t, first.cluster.Start(t.Context(), "server0"))
 	second.waitForState("job", "writable")
@@ -68,7 +69,7 @@ func TestOutageStopsWritesInAContainerAndThenResumesThem(t *testing.T) {
 
 func TestBlockedEstimateDoesNotDelayTheReadOnlySwitch(t *testing.T) {
 	t.Parallel()
-	h := startHost(t, devcluster.Options{ServerCount: 1, Grace: 4 * time.Second})
+	h := startHost(t, devcluster.Options{ServerCount: 1, Grace: shortGrace})
 	h.importScript("main", "true")
 	path := h.runTine("fork", "main").Path + "/file"
 	estimate := h.pauseAt("switch-estimate")

@@ -2,7 +2,6 @@ package e2e
 
 import (
 	"testing"
-	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -11,7 +10,7 @@ import (
 
 func TestStatusNamesWhyAMountIsFenced(t *testing.T) {
 	t.Parallel()
-	h, other := startHosts(t, devcluster.Options{ServerCount: 1, HostCount: 2, Grace: 4 * time.Second})
+	h, other := startHosts(t, devcluster.Options{ServerCount: 1, HostCount: 2, Grace: shortGrace})
 	h.importScript("main", "true")
 	h.runTine("fork", "main", "--name", "taken")
 	h.runTine("fork", "main", "--name", "deleted")

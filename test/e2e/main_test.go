@@ -8,6 +8,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -16,11 +17,15 @@ import (
 
 	"github.com/nuvola-labs/tine/internal/dev/devcluster"
 	"github.com/nuvola-labs/tine/internal/dev/devcluster/devclustertest"
+	"github.com/nuvola-labs/tine/internal/dev/stall"
 )
 
 const (
 	waitTimeout  = time.Minute
 	pollInterval = 20 * time.Millisecond
+	// shortGrace is for a test that waits for the end of the grace window. With 4 s, a stall of 2 s in its set-up would
+	// make the mounts read-only.
+	shortGrace = 10 * time.Second
 	// jobUser needs no entry in /etc/passwd.
 	jobUser  = "4242"
 	jobOwner = jobUser + ":" + jobUser
@@ -127,8 +132,13 @@ type reply struct {
 	Changes                                               []change
 	ExcludedChanges                                       []change `json:"excluded_changes"`
 	Checkpoints, Workspaces                               []reply
-	Error                                                 struct{ Code, Message string }
+	Error                                                 replyError
 	exitStatus                                            int
+}
+
+type replyError struct {
+	Code, Message string
+	RequestID     string `json:"request_id"`
 }
 
 type change struct{ Path, Kind string }
@@ -162,6 +172,26 @@ func (h host) runTine(arguments ...string) reply {
 	return result
 }
 
+// tryTineUntilAnswered runs a command that must fail. The client waits for the daemon's error for only 0.5 s after
+// --timeout, so the command is repeated if it got no response and the machine stalled meanwhile.
+func (h host) tryTineUntilAnswered(arguments ...string) (result reply) {
+	h.Helper()
+	if !slices.Contains(arguments, "--timeout") {
+		return h.tryTine(arguments...)
+	}
+	stall.RepeatIfLate(h, func() bool {
+		// The late call would delay this try, so a repetition waits for its end.
+		if id := result.Error.RequestID; id != "" {
+			repeated := h.tryTine(append(slices.Clone(arguments), "--request-id", id)...)
+			require.NotZero(h, repeated.exitStatus, "tine %q has succeeded", arguments)
+		}
+		result = h.tryTine(arguments...)
+		return strings.Contains(result.Error.Message, "no response from the host daemon") &&
+			strings.Contains(result.Error.Message, "no progress for")
+	})
+	return result
+}
+
 // requireError runs a command that must fail with code, the exit status that goes with it, and a message that has text.
 func (h host) requireError(code, text string, arguments ...string) {
 	h.Helper()
@@ -177,7 +207,11 @@ func (h host) requireError(code, text string, arguments ...string) {
 	if !isListed {
 		exitStatus = 1
 	}
-	result := h.tryTine(arguments...)
+	tryCommand := h.tryTineUntilAnswered
+	if code == "outcome_unknown" {
+		tryCommand = h.tryTine
+	}
+	result := tryCommand(arguments...)
 	require.Equal(
 		h, fmt.Sprint(code, " ", exitStatus), fmt.Sprint(result.Error.Code, " ", result.exitStatus), "tine %q: %s",
 		arguments, result.Error.Message,

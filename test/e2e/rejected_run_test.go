@@ -3,7 +3,6 @@ package e2e
 import (
 	"os"
 	"testing"
-	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -12,7 +11,7 @@ import (
 
 func TestRejectedRepetitionOfARunLeavesTheFirstItsLease(t *testing.T) {
 	t.Parallel()
-	first, second := startHosts(t, devcluster.Options{ServerCount: 1, HostCount: 2, Grace: 4 * time.Second})
+	first, second := startHosts(t, devcluster.Options{ServerCount: 1, HostCount: 2, Grace: shortGrace})
 	first.importScript("main", "echo data > file")
 	markerPath := first.newDirectory() + "/running"
 	arguments := []string{

@@ -36,7 +36,7 @@ func TestRescueWithoutItsBaseEqualsTheCheckpoint(t *testing.T) {
 
 // startWithCollectedBase returns a host that has come back after its removal, with the fenced mount "job".
 func startWithCollectedBase(t *testing.T) host {
-	h, second := startHosts(t, devcluster.Options{ServerCount: 1, Grace: 4 * time.Second})
+	h, second := startHosts(t, devcluster.Options{ServerCount: 1, Grace: shortGrace})
 	h.importScript("main", "mkdir sub; echo base > sub/base; echo base > sub/edited")
 	path := h.runTine("fork", "main", "--name", "job").Path
 	h.runScript(path, "echo unsaved | tee -a sub/edited > sub/new; sync -f .")

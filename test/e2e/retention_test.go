@@ -4,7 +4,6 @@ import (
 	"fmt"
 	"strings"
 	"testing"
-	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -63,7 +62,7 @@ func TestUndeletablePackStopsNoOtherCollection(t *testing.T) {
 func TestDepartedHostsDoNotAccumulate(t *testing.T) {
 	t.Parallel()
 	idle, busy := startHosts(t, devcluster.Options{
-		ServerCount: 1, Grace: 2 * time.Second,
+		ServerCount: 1, Grace: shortGrace,
 		CustomizeNode: func(node *devcluster.Node) {
 			if node.Role == devcluster.RoleServer {
 				node.Arguments = append(node.Arguments, "--host-retention=1s")

@@ -2,6 +2,7 @@ package e2e
 
 import (
 	"net/http"
+	"os"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -44,8 +45,13 @@ func TestWaitForConfirmationEndsAtTheTimeoutOnABusyHost(t *testing.T) {
 		writer.WriteHeader(http.StatusServiceUnavailable)
 		return true
 	}))
-	output := b.first.runScript(otherPath, `
-		(timeout 45 tine checkpoint job --timeout 3s --json 2>&1 || echo $? $SECONDS) &
-		while kill -0 $! 2> /dev/null; do date +%N > file; tine checkpoint other > /dev/null; sleep 0.5; done`)
-	require.Contains(t, output, "unavailable", "the checkpoint has outlasted its timeout")
+	stopPath := b.first.newDirectory() + "/stop"
+	writer := b.first.newCommand(otherPath, "bash", "-ec",
+		`until [ -e "$0" ]; do date +%N > file; tine checkpoint other; sleep 0.5; done`, stopPath)
+	require.NoError(t, writer.Start())
+	limited := b.first
+	limited.prefix = []string{"timeout", "45"} // A checkpoint that outlasts its timeout prints nothing.
+	limited.requireError("unavailable", "", "checkpoint", "job", "--timeout", "3s")
+	require.NoError(t, os.WriteFile(stopPath, nil, 0o644))
+	require.NoError(t, writer.Wait())
 }

@@ -24,8 +24,12 @@ func TestGraceDeadlineHoldsWhileNoWorkerCanStart(t *testing.T) {
 			t.Parallel()
 			h := startHost(t, devcluster.Options{ServerCount: 1, Grace: 4 * time.Second})
 			h.importScript("main", "true")
-			log, err := os.Create(h.runTine("fork", "main", "--name", "job").Path + "/log")
-			require.NoError(t, err)
+			path := h.runTine("fork", "main", "--name", "job").Path
+			var log *os.File
+			h.waitUntil("a new file", func() bool {
+				log, _ = os.Create(path + "/log") // A stall of the machine can make the mount read-only for a while.
+				return log != nil
+			})
 			defer func() { require.NoError(t, log.Close()) }()
 
 			h.runScript(h.node.Directory, scripts.inject)
@@ -39,7 +43,7 @@ func TestGraceDeadlineHoldsWhileNoWorkerCanStart(t *testing.T) {
 			})
 			h.runScript(h.node.Directory, scripts.repair)
 			h.waitForState("job", "writable")
-			_, err = log.WriteString("line\n")
+			_, err := log.WriteString("line\n")
 			require.NoError(t, err)
 			h.runTine("checkpoint", "job")
 		})

@@ -48,7 +48,7 @@ func TestWatchdogStopsWritesWhileTheDaemonIsPausedOrDead(t *testing.T) {
 
 func TestDatabaseReaderOutlastsTheGraceWindow(t *testing.T) {
 	t.Parallel()
-	h, _ := startHosts(t, devcluster.Options{ServerCount: 1, Grace: 4 * time.Second})
+	h, _ := startHosts(t, devcluster.Options{ServerCount: 1, Grace: shortGrace})
 	h.importScript("main", `sqlite3 db "pragma journal_mode = wal; create table rows as select 7"`)
 	run, _ := h.startShell(h.runTine("fork", "main", "--name", "job").Path)
 	// No query reads a table after the commit, so the next one must store a new read mark in db-shm.

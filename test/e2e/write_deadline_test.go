@@ -52,7 +52,7 @@ func TestGraceDeadlineHoldsWhileTheDaemonIsPausedOrDead(t *testing.T) {
 }
 
 func TestRenewalsExtendTheKernelsDeadline(t *testing.T) {
-	const grace = 8 * time.Second
+	const grace = 20 * time.Second // No stall of a loaded machine may begin the switch.
 	h := startHost(t, devcluster.Options{ServerCount: 1, Grace: grace})
 	h.importScript("main", "true")
 	path := h.runTine("fork", "main").Path

@@ -9,6 +9,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/nuvola-labs/tine/internal/dev/devcluster"
+	"github.com/nuvola-labs/tine/internal/dev/stall"
 	"github.com/nuvola-labs/tine/internal/git/gittest"
 )
 
@@ -142,8 +143,15 @@ func TestAdvanceNamesBadInput(t *testing.T) {
 			expect_error failed_precondition '".git/HEAD" would' advance bare main
 		expect_error not_found missing advance job missing
 		expect_error not_found missing advance missing main
-		expect_error not_found 'no checkpoint of git commit abcdef' advance job main@git:abcdef
-		expect_error not_found 'did not appear' advance job main@git:abcdef --wait --timeout 1s
+		expect_error not_found 'no checkpoint of git commit abcdef' advance job main@git:abcdef`)
+	var failure string
+	stall.RepeatIfLate(t, func() bool {
+		failure = f.run(`{ tine --json advance job main@git:abcdef --wait --timeout 1s || true; } |
+			jq -r '.error | .code + ": " + .message'`)
+		return strings.Contains(failure, "no progress for")
+	})
+	require.Regexp(t, "^not_found: .*did not appear", failure)
+	f.runCommits(`
 		expect_error invalid_argument hexadecimal fork main --advance main@git:HEAD
 		expect_error permission_denied 'this socket' advance job main --socket job.sock
 		git -C job update-index --split-index; expect_error failed_precondition split advance job main

@@ -56,7 +56,7 @@ func TestCatalogIsRebuilt(t *testing.T) {
 			f.waitForServersToCatchUp(3)
 			f.writeFile("job/file", "unsaved")
 			f.killServers(keptCount)
-			status, _ := f.runTine("fork main --timeout 500ms")
+			status, _ := f.runTineUntilAnswered("fork main --timeout 500ms")
 			require.Equal(t, 3, status)
 
 			f.requireSuccess("cluster " + command + " --config cluster/nodes/server0/server.toml")
@@ -115,7 +115,7 @@ func TestServerIsReplaced(t *testing.T) {
 func TestRemovedHostIsRejected(t *testing.T) {
 	f := newFixture(t)
 	require.EqualValues(t, 1, f.requireSuccess("cluster remove-host host0 --dir cluster")["released_mount_count"])
-	status, result := f.runTine("fork main --timeout 2s")
+	status, result := f.runTineUntilAnswered("fork main --timeout 2s")
 	require.NotZero(t, status)
 	require.Contains(t, fmt.Sprint(result["error"]), "removed")
 }

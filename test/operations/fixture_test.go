@@ -3,6 +3,7 @@ package operations_test
 
 import (
 	"encoding/json"
+	"fmt"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -14,6 +15,7 @@ import (
 
 	"github.com/nuvola-labs/tine/internal/dev/devcluster"
 	"github.com/nuvola-labs/tine/internal/dev/devcluster/devclustertest"
+	"github.com/nuvola-labs/tine/internal/dev/stall"
 )
 
 const (
@@ -65,6 +67,17 @@ func (f fixture) runTine(line string) (int, map[string]any) {
 	var result map[string]any
 	require.NoError(f.t, json.Unmarshal(stdout, &result), "tine %s: %s", line, stdout)
 	return command.ProcessState.ExitCode(), result
+}
+
+// runTineUntilAnswered is runTine for a line with a --timeout. The client waits for the daemon's error for only 0.5 s
+// after that, so the command is repeated if it got no response and the machine stalled meanwhile.
+func (f fixture) runTineUntilAnswered(line string) (status int, result map[string]any) {
+	f.t.Helper()
+	stall.RepeatIfLate(f.t, func() bool {
+		status, result = f.runTine(line)
+		return strings.Contains(fmt.Sprint(result["error"]), "no progress for")
+	})
+	return status, result
 }
 
 func (f fixture) requireSuccess(line string) map[string]any {
