@@ -28,6 +28,8 @@ One case stayed bad until [a later fix](late-packs-fail-jobs.md): a store that r
 
 With one of 10 hosts partitioned or without the store, the simulated cold storm has a p99 of 3.3 to 3.6 s against 0.6 s, reads 1.07 times the snapshot, and fails no job on a healthy host.
 
+On 10 real daemons of one machine, with one frozen disk, one host that opens no connection and one without the store, 14 cold jobs on the other hosts read 400 files each without an error. The slowest read took 2.2 s (one run).
+
 **Cost.** A timer and a context for each miss, and a bit in the unreleased protocol. While reads are late, a host probes every 5 s and an owner pings the others each second. If many hosts lose the store at once, the first reads take about 25 s.
 The jobs of a host that has lost the store itself still wait for its own timeout before the next loader serves them.
 

@@ -15,6 +15,7 @@ The job now takes 1 s, and 2 s if the snapshot is resident and so loaded whole. 
 
 **Cost.** A goroutine and a copy of 16 KiB for each block that is appended again.
 
-**Not changed.** A host that repairs a corrupt block still waits for its own stalled disk.
+**Found later.** A host that reread a corrupt block still waited for its own stalled disk, twice: for the write of the bad copy, and for that of the good one.
+Now the first write drops its own blocks if they were invalidated meanwhile, and the reread waits at most 2 s for the second. `TestStalledWriteBlocksNoReread` hangs without that.
 
 **Tests.** `TestStalledWriteBlocksNoRead` and `TestStalledLoaderOfAWholePackIsReplacedByOneHost` fail with the new timeouts disabled. `TestStalledPeersOnlyDelayReads` and `TestColdStormWithStalledHosts` have this fault too.

@@ -3,7 +3,6 @@ package cache
 import (
 	"container/list"
 	"context"
-	"slices"
 	"sync"
 	"time"
 
@@ -145,7 +144,7 @@ func (c *Cache) Refetch(ctx context.Context, extent pack.Extent) ([]byte, error)
 			return nil, err
 		}
 		c.Invalidate(part)
-		c.disk.putBlocks(part, data)
+		c.disk.putBlocksUntilStalled(part, data)
 		for key := range listBlocks(part) {
 			result.addBlock(key, sliceBlock(data, part.Offset, key))
 		}
@@ -154,19 +153,16 @@ func (c *Cache) Refetch(ctx context.Context, extent pack.Extent) ([]byte, error)
 }
 
 // Invalidate drops the blocks of extent, and keeps the fetches in progress from caching theirs.
+// It waits for no write, so a block that is being written can be read until that write returns.
 func (c *Cache) Invalidate(extent pack.Extent) {
 	c.mutex.Lock()
-	var stale []*flight
 	for key := range listBlocks(clampExtent(extent)) {
-		if f := c.flights[key]; f != nil && f.queued == nil && !slices.Contains(stale, f) {
-			stale = append(stale, f)
+		if f := c.flights[key]; f != nil && f.queued == nil {
+			f.isStale.Store(true)
 			c.removeFlight(f)
 		}
 	}
 	c.mutex.Unlock()
-	for _, f := range stale {
-		f.invalidate()
-	}
 	c.disk.Drop(extent)
 }
 

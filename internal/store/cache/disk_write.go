@@ -90,11 +90,7 @@ func (d *Disk) getLimit() int64 {
 
 // putBlocks caches whole blocks of one stripe, unless it has all of them. data is short where the pack ends.
 func (d *Disk) putBlocks(extent pack.Extent, data []byte) {
-	d.writeMutex.lock()
-	defer d.writeMutex.unlock()
-	if !d.Has(extent) {
-		d.appendBlocks(extent, data)
-	}
+	d.putBlocksUnlessStale(extent, data, new(atomic.Bool))
 }
 
 func (d *Disk) appendBlocks(extent pack.Extent, data []byte) {

@@ -4,7 +4,6 @@ import (
 	"container/list"
 	"context"
 	"slices"
-	"sync"
 	"sync/atomic"
 	"time"
 
@@ -38,9 +37,8 @@ type flight struct {
 	err  error
 	// isFromPeer is set by the upstream, through ObserveRead.
 	isFromPeer atomic.Bool
-
-	writeMutex sync.Mutex
-	isStale    bool
+	// isStale is set by Invalidate. The flight then leaves no block on the disk.
+	isStale atomic.Bool
 }
 
 // ObserveRead implements readstat.Observer, for the flight's own fetch.
@@ -55,13 +53,6 @@ func (f *flight) getSource() readstat.Source {
 		return readstat.Peer
 	}
 	return readstat.Store
-}
-
-// invalidate returns once the flight can no longer write to the disk.
-func (f *flight) invalidate() {
-	f.writeMutex.Lock()
-	defer f.writeMutex.Unlock()
-	f.isStale = true
 }
 
 // Prefetch implements pack.Source. The latest call goes first, its extents in their order, and a full queue drops the
@@ -236,11 +227,7 @@ func (c *Cache) runFlight(f *flight) {
 		return
 	}
 
-	f.writeMutex.Lock()
-	if !f.isStale {
-		c.disk.putBlocks(f.extent, f.data)
-	}
-	f.writeMutex.Unlock()
+	c.disk.putBlocksUnlessStale(f.extent, f.data, &f.isStale)
 
 	c.mutex.Lock()
 	defer c.mutex.Unlock()

@@ -68,3 +68,25 @@ func TestStalledWriteBlocksNoRead(t *testing.T) {
 		require.EqualValues(t, 2<<20, disk.GetProtectionLimit())
 	})
 }
+
+func TestStalledWriteBlocksNoReread(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		recovered := make(chan struct{})
+		f := newFixture(t, DiskConfig{MaxBytes: 4 << 20, BeforeWrite: func() { <-recovered }})
+		recoverDisk := sync.OnceFunc(func() { close(recovered) })
+		defer recoverDisk()
+		extent := newExtent(0, 100)
+		f.store.FlipByte(packID.Key(clusterID), 0)
+		_, err := f.Read(t.Context(), extent)
+		require.NoError(t, err)
+		f.store.FlipByte(packID.Key(clusterID), 0)
+		synctest.Wait() // The write of the bad copy has stalled.
+
+		repaired, err := f.Reread(t.Context(), extent)
+		require.NoError(t, err)
+		require.Equal(t, packData[:extent.Length], repaired)
+		recoverDisk()
+		synctest.Wait()
+		f.checkRead(t, extent)
+	})
+}

@@ -3,6 +3,8 @@ package cache
 import (
 	"sync/atomic"
 	"time"
+
+	"github.com/nuvola-labs/tine/internal/format/pack"
 )
 
 const (
@@ -61,5 +63,34 @@ func (d *Disk) renewBlock(key blockKey, block []byte) {
 	select {
 	case <-done:
 	case <-time.After(renewalTimeout):
+	}
+}
+
+// putBlocksUnlessStale is putBlocks, except that it leaves no block if isStale is set before the write ends.
+func (d *Disk) putBlocksUnlessStale(extent pack.Extent, data []byte, isStale *atomic.Bool) {
+	d.writeMutex.lock()
+	defer d.writeMutex.unlock()
+	if isStale.Load() || d.Has(extent) {
+		return
+	}
+	d.appendBlocks(extent, data)
+	if isStale.Load() {
+		d.Drop(extent)
+	}
+}
+
+// putBlocksUntilStalled is putBlocks, except that it returns once the disk is stalled. The write may then end later.
+func (d *Disk) putBlocksUntilStalled(extent pack.Extent, data []byte) {
+	if d.IsStalled() {
+		return
+	}
+	done := make(chan struct{})
+	go func() {
+		defer close(done)
+		d.putBlocks(extent, data)
+	}()
+	select {
+	case <-done:
+	case <-time.After(writeStallTimeout):
 	}
 }
