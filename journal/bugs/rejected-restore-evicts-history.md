@@ -7,8 +7,8 @@ The reproduction found a second path, which needs only one fault: a restore that
 
 **Fix.** The restorer notes the head before it asks for the exemption, and a stored intent clears that note. A save that cannot reach the catalog for the withdrawal is `unavailable`, and the next one tries again.
 
-**Left.** The note is in memory until the intent is stored. So one rejected restore still counts if the worker ends after such a failure and before the next save.
-It also counts after an error of the record other than `no_space`: the disk may then have the intent, and the restore that the next worker finishes needs the exemption.
+**Left.** The note was only in memory, until [a later fix](restart-keeps-rejected-exemption.md).
+A rejected restore still counts after an error of the record other than `no_space`: the disk may then have the intent, and the restore that the next worker finishes needs the exemption.
 
 **Cost.** One more commit after such a failure. A checkpoint whose withdrawal fails is rejected, where it might have succeeded.
 

@@ -1,11 +1,15 @@
-# After a worker restart, a rejected restore evicts a retained checkpoint
+# After a worker restart, a rejected restore evicted a retained checkpoint
 
-**Open.** It is what [the fix for rejected restores](rejected-restore-evicts-history.md) left, by the account of the model that wrote it.
+**Found** by the model that wrote [the fix for rejected restores](rejected-restore-evicts-history.md), as what that left.
 
-**How it shows.** A workspace has `--keep-last 1` and 16 checkpoints that restores have overwritten. Another restore fails between its exemption and its intent, and the worker restarts. The next checkpoint trims `job@1`.
+**How it showed.** A workspace had `--keep-last 1` and 16 checkpoints that restores had overwritten. Another restore failed between its exemption and its intent, and the worker restarted. The next checkpoint trimmed `job@1`.
 
-**Cause.** Until the intent is stored, only the worker's memory has the note that the exemption must be withdrawn.
+**Cause.** Until the intent was stored, only the worker's memory had the note that the exemption must be withdrawn.
 
-**Attempt.** That note fixed the case without a restart. Storing it before the exemption is requested would cost each restore one more synced record; it was not tried.
+**Fix.** The mount's record gets that note before the exemption is requested, and the write of the intent removes it. The next worker withdraws the exemption before its first save, if the head is still the noted one.
 
-**Test.** `TestRestoreThatFailsBeforeItsIntentAndARestartEvictsNoExemption`, marked as expected to fail.
+**Rejected.** A restarted worker could withdraw the exemption of every head without a note. That needs no write, but costs each mount a commit after each restart, and removes the entry of a restore that succeeded without a new checkpoint.
+
+**Cost.** One more synced write of the record in each restore and advance. It was not timed.
+
+**Test.** `TestRestoreThatFailsBeforeItsIntentAndARestartEvictsNoExemption`, which was marked as expected to fail.

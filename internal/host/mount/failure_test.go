@@ -117,7 +117,7 @@ var operations = map[string]operation{
 			})
 			return err
 		},
-		before: "work", after: "base", head: "base", requiredSteps: "Pin#1 SaveMount#2 OpenRoot#1 PublishReply#2",
+		before: "work", after: "base", head: "base", requiredSteps: "Pin#1 SaveMount#3 OpenRoot#1 PublishReply#2",
 	},
 	"rescue": {
 		prepare: func(f *fixture, name string) {

@@ -261,7 +261,7 @@ func testRepeatedRestoreSavesOnce(t *testing.T, isFirstTryRejected bool) {
 	request := &tinev1.RestoreRequest{RequestId: rand.Text(), Mount: "job", Ref: "job@0"}
 	first := f.newCall(request.GetRequestId())
 	require.NoError(t, first.Request.RecordIntent())
-	f.faults.start("SaveMount#1") // That is the restore's intent, which follows its first checkpoint.
+	f.faults.start("SaveMount#2") // That is the restore's intent, which follows its first checkpoint.
 	_, err := f.Restore(t.Context(), first, request)
 	require.ErrorIs(t, err, errInjected)
 	f.faults.stop()

@@ -33,7 +33,7 @@ import (
 type Mount struct {
 	manager    *Manager
 	reconciler *reconciler
-	// record is constant, except for Restore and EndedRestore, which operationLock guards, and Runner, whose change
+	// record is constant, except for the fields of the restorer, which operationLock guards, and Runner, whose change
 	// needs stateMutex too.
 	record    *record.Mount
 	base      *tree.Entry

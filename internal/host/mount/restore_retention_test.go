@@ -12,7 +12,6 @@ import (
 	"github.com/nuvola-labs/tine/api/controlv1"
 	"github.com/nuvola-labs/tine/api/tinev1"
 	"github.com/nuvola-labs/tine/internal/base/errcode"
-	"github.com/nuvola-labs/tine/internal/dev/knownbug"
 	"github.com/nuvola-labs/tine/internal/protocol/limits"
 )
 
@@ -61,7 +60,7 @@ func TestRestoreThatFailsBeforeItsIntentEvictsNoExemption(t *testing.T) {
 	t.Parallel()
 	f := startWithAllExemptions(t)
 	f.faults.cause = unix.ENOSPC
-	for _, step := range []string{"RetainHeadReply#1", "SaveMount#1"} {
+	for _, step := range []string{"RetainHeadReply#1", "SaveMount#1", "SaveMount#2"} {
 		f.writeWork(f.getPath("job"), step)
 		f.faults.start(step)
 		require.ErrorIs(t, f.restoreToMain("job", rand.Text()), errInjected)
@@ -71,10 +70,6 @@ func TestRestoreThatFailsBeforeItsIntentEvictsNoExemption(t *testing.T) {
 
 func TestRestoreThatFailsBeforeItsIntentAndARestartEvictsNoExemption(t *testing.T) {
 	t.Parallel()
-	const failure = "the oldest exempt checkpoint is gone"
-	if knownbug.ExpectFailure(t, "restart-keeps-rejected-exemption", failure) {
-		return
-	}
 	f := startWithAllExemptions(t)
 	f.faults.start("RetainHeadReply#1")
 	require.ErrorIs(t, f.restoreToMain("job", "rejected"), errInjected)
@@ -85,6 +80,6 @@ func TestRestoreThatFailsBeforeItsIntentAndARestartEvictsNoExemption(t *testing.
 	})
 	f.waitUntil("a checkpoint", func() bool { return f.saveMount("job") == nil })
 	_, err := f.Catalog.Resolve(t.Context(), f.newCall("resolve"), "job@1")
-	require.NotErrorIs(t, err, errcode.NotFound, failure)
+	require.NotErrorIs(t, err, errcode.NotFound, "the oldest exempt checkpoint is gone")
 	require.Equal(t, "0", f.readHead("job@1"))
 }

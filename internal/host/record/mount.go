@@ -65,6 +65,8 @@ type Mount struct {
 	// EndedRestore is the last intent that was dropped. Its slots may still be in the layer: in a fenced mount, or
 	// on an old disk after a success.
 	EndedRestore *Restore `json:"ended_restore,omitempty"`
+	// UnusedRetention is a head for which a restore has asked an exemption from keep_last, and stored no intent.
+	UnusedRetention *Checkpoint `json:"unused_retention,omitempty"`
 }
 
 // HasBase is false for a nil record, and for that of a mount which got no further than the stage Requested.

@@ -89,7 +89,9 @@ func (r *Restorer) runCall(ctx context.Context, c *call.Call, plan planRestoreFu
 		retention.RestoreTime = timestamppb.New(startTime)
 		retention.IsUnordered = mode == restore.CurrentTimes
 	}
-	r.unusedRetention = intent.From.Checkpoint // The stored intent ends this.
+	if err := r.saveUnusedRetention(intent.From); err != nil {
+		return checkpoint.Outcome{}, err
+	}
 	if _, err := call.Control(ctx, c, r.Lease.RetainHead, retention); err != nil {
 		return checkpoint.Outcome{}, err
 	}
@@ -108,10 +110,23 @@ func (r *Restorer) runCall(ctx context.Context, c *call.Call, plan planRestoreFu
 	return r.Finish(ctx, c)
 }
 
+// saveUnusedRetention makes this worker or the next withdraw the exemption of head, unless an intent is stored first.
+func (r *Restorer) saveUnusedRetention(head record.Checkpoint) error {
+	updated := *r.Record
+	updated.UnusedRetention = &head
+	if err := r.SaveRecord(&updated); err != nil {
+		return err
+	}
+	r.Record.UnusedRetention = &head
+	r.unusedRetention = head.Checkpoint
+	return nil
+}
+
 func (r *Restorer) saveRestoreIntent(intent *record.Restore) error {
 	updated := *r.Record
 	updated.Restore = intent
 	updated.EndedRestore = nil
+	updated.UnusedRetention = nil
 	if intent == nil {
 		updated.EndedRestore = r.Record.Restore
 	}
@@ -120,6 +135,7 @@ func (r *Restorer) saveRestoreIntent(intent *record.Restore) error {
 	}
 	r.Record.Restore = intent
 	r.Record.EndedRestore = updated.EndedRestore
+	r.Record.UnusedRetention = nil
 	r.loadLatestIntent()
 	r.lastFailure.Store(nil)
 	r.Layer.SetRestoring(intent != nil)

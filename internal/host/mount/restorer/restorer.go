@@ -4,7 +4,7 @@
 // An operation has these steps, and the record holds its intent from the third to the last.
 //
 //  1. Pin the target, and save the mount. Make sure that the saved copy of each replaced file is intact.
-//  2. Exempt that checkpoint from keep_last.
+//  2. Note that checkpoint in the record, and exempt it from keep_last.
 //  3. Store the intent in the record.
 //  4. Undo whatever an earlier try has left, and apply the difference. Mark the intent as applied.
 //  5. Delete the old files, and publish the mount under the operation's request id.
@@ -95,7 +95,8 @@ type Config struct {
 	Mount Mount
 	// Lifetime ends when the mount is removed.
 	Lifetime context.Context
-	// Record is the mount's. A Restorer changes Restore, EndedRestore and OwnNameTarget, after SaveRecord.
+	// Record is the mount's. After SaveRecord, a Restorer changes Restore, EndedRestore, UnusedRetention and
+	// OwnNameTarget.
 	Record     *record.Mount
 	SaveRecord func(*record.Mount) error
 	Lease      checkpoint.Lease
@@ -130,7 +131,7 @@ func New(config Config) *Restorer {
 	return r
 }
 
-// loadLatestIntent sets the fields that follow from Record.Restore and Record.EndedRestore.
+// loadLatestIntent sets the fields that follow from Record.Restore, EndedRestore and UnusedRetention.
 func (r *Restorer) loadLatestIntent() {
 	var overwrittenHead *controlv1.Checkpoint
 	r.unusedRetention = nil
@@ -141,6 +142,9 @@ func (r *Restorer) loadLatestIntent() {
 		overwrittenHead = intent.From.Checkpoint
 	case !intent.IsApplied && isEnded:
 		r.unusedRetention = intent.From.Checkpoint
+	}
+	if head := r.Record.UnusedRetention; head != nil {
+		r.unusedRetention = head.Checkpoint
 	}
 	r.overwrittenHead.Store(overwrittenHead)
 }
