@@ -27,6 +27,6 @@ Counting the probe's byte as progress would have been simpler. But a store that 
 
 **Cost.** A healthy request adds a map entry in the limiter, and resets a timer if it is the only one. The simulated cold storm has a p99 of 677 to 680 ms before and 675 to 680 ms after, with 955 GETs each time (three runs each). A store that sends a host no byte for seconds gets [more requests](late-packs-fail-jobs.md).
 
-**Not changed.** The reads of the hung packs themselves fail late while the store serves other requests, because each key has its own retries: after 132 and 141 s in one run.
+**Not changed.** The reads of the hung packs themselves [fail late](hung-pack-read-fails-late.md).
 
 **Tests.** `TestHungPacksThatFillTheWindowFailNoOtherRead`, `TestHungLoadsFailNoReadOfAQueuedLoad`, `TestProbeReleasesTheWindowOfAHungGetAndDelaysItsTimeout` and `TestReadsFailIfTheStoreRepliesOnlyToProbes`.

@@ -10,6 +10,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/nuvola-labs/tine/internal/base/errcode"
+	"github.com/nuvola-labs/tine/internal/dev/knownbug"
 	"github.com/nuvola-labs/tine/internal/store/limit"
 	"github.com/nuvola-labs/tine/internal/store/storesim"
 )
@@ -67,5 +68,18 @@ func TestStoreThatRepliesToProbesAndIsLateWithPacksFailsNoRead(t *testing.T) {
 		f.startHosts(3)
 		f.packDelay.Store(int64(limit.ReadStallTimeout + 2*failoverTimeout))
 		readWithin(t, limit.ProbedStallTimeout, f.hosts, listBlocksOfPacks(1, 4, 1)...)
+	})
+}
+
+func TestReadOfAHungPackHasOneTimeout(t *testing.T) {
+	const failure = "each key has had its own timeout"
+	if knownbug.ExpectFailure(t, "hung-pack-read-fails-late", failure) {
+		return
+	}
+	runFleet(t, 1, 0, func(t *testing.T, f *fleet) {
+		start := time.Now()
+		_, err := f.hosts[0].source.Read(t.Context(), listBlocksOfPacks(hungWorkspace, 1, 1)[0])
+		require.ErrorIs(t, err, errcode.Unavailable)
+		require.Less(t, time.Since(start), limit.ReadStallTimeout+failoverTimeout, failure)
 	})
 }
