@@ -2328,7 +2328,7 @@ type ConfirmLeaseRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Mount *MountIdentity         `protobuf:"bytes,1,opt,name=mount,proto3" json:"mount,omitempty"`
 	// If a Publish with this id has committed, its result is returned whatever the state of the lease.
-	// Otherwise the head is the result of this id, and a head that is an autosave gets is_confirmed_autosave.
+	// Otherwise the head is the result of this id, and loses is_unconfirmed_autosave.
 	RequestId string `protobuf:"bytes,2,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
 	// The mount's workspace, for when the catalog no longer has a row for the mount.
 	WorkspaceId   uint64 `protobuf:"varint,3,opt,name=workspace_id,json=workspaceId,proto3" json:"workspace_id,omitempty"`

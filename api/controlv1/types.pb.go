@@ -169,8 +169,9 @@ type Checkpoint struct {
 	IsRepair bool `protobuf:"varint,18,opt,name=is_repair,json=isRepair,proto3" json:"is_repair,omitempty"`
 	// As in the PublishRequest. A fork does not inherit them.
 	Labels map[string]string `protobuf:"bytes,90,rep,name=labels,proto3" json:"labels,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
-	// ConfirmLease has returned this autosave as the result of a request id, so no policy thins it.
-	IsConfirmedAutosave bool `protobuf:"varint,91,opt,name=is_confirmed_autosave,json=isConfirmedAutosave,proto3" json:"is_confirmed_autosave,omitempty"`
+	// An autosave that ConfirmLease has not returned as the result of a request id. A policy thins only those.
+	// It is false for an autosave from before format version 5, of which that is unknown.
+	IsUnconfirmedAutosave bool `protobuf:"varint,93,opt,name=is_unconfirmed_autosave,json=isUnconfirmedAutosave,proto3" json:"is_unconfirmed_autosave,omitempty"`
 	// Set if the checkpoint only repeats the snapshot of another workspace, as a fork's first one does.
 	Author        *SnapshotAuthor `protobuf:"bytes,92,opt,name=author,proto3" json:"author,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -333,9 +334,9 @@ func (x *Checkpoint) GetLabels() map[string]string {
 	return nil
 }
 
-func (x *Checkpoint) GetIsConfirmedAutosave() bool {
+func (x *Checkpoint) GetIsUnconfirmedAutosave() bool {
 	if x != nil {
-		return x.IsConfirmedAutosave
+		return x.IsUnconfirmedAutosave
 	}
 	return false
 }
@@ -1252,7 +1253,7 @@ const file_tine_control_v1_types_proto_rawDesc = "" +
 	"\fCheckpointID\x12!\n" +
 	"\fworkspace_id\x18\x01 \x01(\x04R\vworkspaceId\x12\x1a\n" +
 	"\bsequence\x18\x02 \x01(\x04R\bsequence\x12\x14\n" +
-	"\x05epoch\x18\x03 \x01(\x04R\x05epoch\"\xbc\x06\n" +
+	"\x05epoch\x18\x03 \x01(\x04R\x05epoch\"\xc0\x06\n" +
 	"\n" +
 	"Checkpoint\x12!\n" +
 	"\fworkspace_id\x18\x01 \x01(\x04R\vworkspaceId\x12\x1c\n" +
@@ -1279,8 +1280,8 @@ const file_tine_control_v1_types_proto_rawDesc = "" +
 	"incomplete\x12*\n" +
 	"\x11staged_source_ids\x18\x13 \x03(\x04R\x0fstagedSourceIds\x12\x1b\n" +
 	"\tis_repair\x18\x12 \x01(\bR\bisRepair\x12?\n" +
-	"\x06labels\x18Z \x03(\v2'.tine.control.v1.Checkpoint.LabelsEntryR\x06labels\x122\n" +
-	"\x15is_confirmed_autosave\x18[ \x01(\bR\x13isConfirmedAutosave\x127\n" +
+	"\x06labels\x18Z \x03(\v2'.tine.control.v1.Checkpoint.LabelsEntryR\x06labels\x126\n" +
+	"\x17is_unconfirmed_autosave\x18] \x01(\bR\x15isUnconfirmedAutosave\x127\n" +
 	"\x06author\x18\\ \x01(\v2\x1f.tine.control.v1.SnapshotAuthorR\x06author\x1a9\n" +
 	"\vLabelsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +

@@ -48,7 +48,7 @@ func (s *server) PlanRetention(
 
 // confirmAutosave exempts head from thinning if it is an autosave, before a caller is told that head has its files.
 func (s *server) confirmAutosave(ctx context.Context, head *controlv1.Checkpoint) error {
-	if !catalog.IsUnconfirmedAutosave(head) {
+	if !head.GetIsUnconfirmedAutosave() {
 		return nil
 	}
 	_, err := s.proposeCommand(ctx, 0, &catalogv1.Command{Operation: &catalogv1.Command_ConfirmAutosave{

@@ -121,7 +121,7 @@ func (t *transaction) confirmAutosave(head *controlv1.CheckpointID) error {
 		return errcode.Unavailable.Errorf("checkpoint %d of workspace id %d is no longer the head; repeat the call",
 			head.GetSequence(), head.GetWorkspaceId())
 	}
-	checkpoint.IsConfirmedAutosave = true
+	checkpoint.IsUnconfirmedAutosave = false
 	t.put(newCheckpointKey(head), checkpoint)
 	return nil
 }

@@ -7,7 +7,6 @@ import (
 
 	"github.com/nuvola-labs/tine/api/controlv1"
 	"github.com/nuvola-labs/tine/internal/protocol/access"
-	"github.com/nuvola-labs/tine/internal/protocol/contract"
 	"github.com/nuvola-labs/tine/internal/server/catalog/catalogv1"
 )
 
@@ -24,12 +23,6 @@ func (r *Reader) GetPolicyTime(stored *catalogv1.StoredPolicy, clock ClockReadin
 	return time.Unix(0, min(clock.wallTime, stored.GetSetAt()+elapsed))
 }
 
-// IsUnconfirmedAutosave reports whether checkpoint is an autosave that no caller has got as the result of a save.
-// Thinning releases only those.
-func IsUnconfirmedAutosave(checkpoint *controlv1.Checkpoint) bool {
-	return checkpoint.GetMessage() == contract.AutosaveMessage && !checkpoint.GetIsConfirmedAutosave()
-}
-
 // isOutdated reports whether policy releases checkpoint at now. next is the retained checkpoint after it.
 func isOutdated(policy *controlv1.RetentionPolicy, checkpoint, next *controlv1.Checkpoint, now time.Time) bool {
 	createdAt := checkpoint.GetCreatedAt().AsTime()
@@ -38,7 +31,7 @@ func isOutdated(policy *controlv1.RetentionPolicy, checkpoint, next *controlv1.C
 	if keepFor := policy.GetKeepFor().AsDuration(); keepFor > 0 && age >= keepFor {
 		return true
 	}
-	if !IsUnconfirmedAutosave(checkpoint) || checkpoint.GetEpoch() != next.GetEpoch() {
+	if !checkpoint.GetIsUnconfirmedAutosave() || checkpoint.GetEpoch() != next.GetEpoch() {
 		return false
 	}
 	var applied *controlv1.ThinningRule

@@ -323,3 +323,23 @@ func TestPolicyKeepsTheSourceOfARestoreOfPaths(t *testing.T) {
 	_, err := f.resolve("other@2")
 	require.NoError(t, err, "the source has been released")
 }
+
+// The servers of release 0.3.0 did not record which autosaves a caller had got.
+func TestAutosaveOfVersion4OutlastsThinningButNotKeepFor(t *testing.T) {
+	f := newFixture(t)
+	f.isVersion4 = true
+	mount := f.newHost("a").createWorkspace("job")
+	mount.publishAutosaves(2)
+	f.isVersion4 = false
+	require.True(t, requireResponse[bool](f, "", &catalogv1.IndexWorkspaces{}))
+	mount.publishAutosaves(2)
+	f.setPolicy(&controlv1.RetentionPolicy{
+		KeepFor:       durationpb.New(time.Hour),
+		ThinningRules: []*controlv1.ThinningRule{newThinningRule(0, 36500*24*time.Hour)},
+	})
+	f.applyPolicy()
+	f.requireHistory("job", 1, 2, 3, 5)
+	f.now = f.now.Add(time.Hour)
+	f.applyPolicy()
+	f.requireHistory("job", 1, 5)
+}

@@ -211,6 +211,7 @@ func (t *transaction) newPackRow(added *controlv1.Pack) *catalogv1.Pack {
 func (t *transaction) putHead(workspace *catalogv1.Workspace, checkpoint *controlv1.Checkpoint) {
 	checkpoint.Epoch = workspace.GetEpoch()
 	checkpoint.CreatedAt = encodeTime(t.command.GetTime())
+	checkpoint.IsUnconfirmedAutosave = t.has(autosaveMarks) && checkpoint.GetMessage() == contract.AutosaveMessage
 	for _, gap := range workspace.GetGaps() {
 		if gap.GetNext() == workspace.GetHeadSequence() {
 			checkpoint.PreviousSequence = new(gap.GetPrevious())

@@ -78,6 +78,8 @@ const (
 	stagedHostIDs behavior = 5
 	// reversibleRollBacks makes a roll-back keep the checkpoints that it passes over, and record them for rollForward.
 	reversibleRollBacks behavior = 5
+	// autosaveMarks marks a new autosave as unconfirmed, which lets a policy thin it.
+	autosaveMarks behavior = 5
 )
 
 // has reports whether the release that logged the command had b.

@@ -1486,7 +1486,7 @@ func (x *ApplyRetention) GetWorkspaces() []*controlv1.ReleasedCheckpoints {
 	return nil
 }
 
-// ConfirmAutosave sets Checkpoint.is_confirmed_autosave. It is rejected as unavailable unless head is still the head.
+// ConfirmAutosave clears Checkpoint.is_unconfirmed_autosave. It is rejected as unavailable unless head is the head.
 type ConfirmAutosave struct {
 	state         protoimpl.MessageState  `protogen:"open.v1"`
 	Head          *controlv1.CheckpointID `protobuf:"bytes,1,opt,name=head,proto3" json:"head,omitempty"`
