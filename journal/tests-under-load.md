@@ -45,7 +45,7 @@ the first fork leaves out of the kernel's caches. The test now requires no reque
 ## Stalls
 
 Load alone had stopped finding failures, and CI's machine had long stalls. So each test binary ran as the child of a script in a PID namespace of its own. The script stopped every process there for a seeded 0.2 to 2 s,
-with mean gaps of 1.2 to 5 s. The runs had 12 processors of a machine with a load average of 200 to 500.
+with mean gaps of 1.2 to 8 s. The runs had 12 processors of a machine with a load average of 150 to 500.
 
 | Run | Failures that were not the script's |
 |---|---|
@@ -53,12 +53,14 @@ with mean gaps of 1.2 to 5 s. The runs had 12 processors of a machine with a loa
 | `test/e2e`, once | 4 |
 | 100 packages of `internal` and `client`, once; `layer` reached its timeout of 20 minutes near its end | 1 |
 | Nine packages with real timers, three times; the benchmarks' tests and `test/sdk`, once | 2, in one test |
+| With the race detector: the servers', mounts', restores' and protocols' packages, once | 1 |
 
 | Test | Cause | Change |
 |---|---|---|
 | `TestMountWithoutStagingBuildsOnNoStagedCheckpoint` (2 of 3 runs), `TestTotalStoreOutageRejectsOnlyWhatNeedsTheStore` | They require the daemon's `unavailable` at the end of a `--timeout`. The client waits only 0.5 s longer, and then rightly says `outcome_unknown`. For a call with progress, the daemon's time before its wait counts against those 0.5 s too. Raising the timeout from 3 to 8 s had therefore changed nothing. About 20 calls had this margin | `stall.RepeatIfLate` repeats a command that got no response, three times at most, and only if a thread on some processor waited for 0.25 s meanwhile. A late reply without a stall fails as before. The first version repeated it unconditionally, which would have passed a daemon that is only sometimes late. A stall of the disk alone is not detected |
 | `TestProgressExtendsTimeoutUntilItStops` (3 of 4) | A stall outlasted its timeout of 1 s | The timeout is 7 s, and the progress lasts twice that |
 | Eleven tests with a grace window of 2 or 4 s, and a guest's with 8 s | None failed. From the code, a stall of half of such a window makes a mount read-only during the set-up | The windows are 10 and 20 s. One test keeps 4 s, and repeats its first write |
+| `TestAuditAgreesWithReadingEveryCheckpoint` (1 run, with the race detector) | A fork waits 1 s for the new audit of a corrupt checkpoint, and then the old result holds. The test required success at once. A store that is slow for 1.2 s gives the same failure | The wait is a field of the server's configuration, with the same default. The test sets it to a minute and switches the periodic audit off, and then passes with that store |
 | `TestGraceDeadlineHoldsWhileAReadyWorkerHangs` (1 run) | A write succeeded up to 0.35 s after the deadline. The supervisor has 1.3 s for its switch, and a stall of up to 2 s probably covered them. That stall was not logged | None: without BPF a stopped supervisor cannot keep the promise |
 | `TestCallerOutsideThePIDNamespaceOfTheDaemonIsRejected` (1 of 73) | Unknown. A call was `unavailable` after the daemon had served another | It prints the message and the daemon's log |
 

@@ -25,8 +25,7 @@ const (
 	auditPageSize = 256
 	// maxConcurrentAudits applies to the background audit and to the requested ones, separately.
 	maxConcurrentAudits = 32
-	// maxAuditWait is how long a call holds its admission slot for an audit. It is then told to retry.
-	maxAuditWait = time.Second
+	defaultMaxAuditWait = time.Second
 	// The pause before the corrupt checkpoints are audited again is auditPauseFactor times the last pass's duration.
 	auditPauseFactor     = 20
 	defaultMinAuditPause = 5 * time.Second
@@ -104,7 +103,7 @@ func waitForAudits[Request any](
 	if err != nil {
 		return err
 	}
-	ctx, cancel := context.WithTimeout(ctx, maxAuditWait)
+	ctx, cancel := context.WithTimeout(ctx, s.config.MaxAuditWait)
 	defer cancel()
 	for _, checkpoint := range needed {
 		audit := s.audits.requestAudit(checkpoint)

@@ -82,6 +82,9 @@ type Config struct {
 	ScrubInterval time.Duration
 	// MinAuditPause is the least pause before the corrupt checkpoints are audited again, unless a call needs one.
 	MinAuditPause time.Duration
+	// MaxAuditWait is how long a call holds its admission slot for an audit. It is then told to retry, or gets the
+	// earlier result if the checkpoint was corrupt.
+	MaxAuditWait time.Duration
 	// ScrubRate limits the bytes that the scrub reads per second.
 	ScrubRate int64
 	// StagingBytes is the size of the staging file. With one on a majority of the servers, small checkpoints do not
@@ -119,6 +122,7 @@ func (c *Config) complete() error {
 	c.CollectionRate = cmp.Or(c.CollectionRate, DefaultCollectionRate)
 	c.ScrubInterval = cmp.Or(c.ScrubInterval, DefaultScrubInterval)
 	c.MinAuditPause = cmp.Or(c.MinAuditPause, defaultMinAuditPause)
+	c.MaxAuditWait = cmp.Or(c.MaxAuditWait, defaultMaxAuditWait)
 	c.ScrubRate = cmp.Or(c.ScrubRate, DefaultScrubRate)
 	c.BackupInterval = cmp.Or(c.BackupInterval, DefaultBackupInterval)
 	c.BackupLogInterval = cmp.Or(c.BackupLogInterval, defaultBackupLogInterval)

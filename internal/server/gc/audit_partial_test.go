@@ -5,23 +5,18 @@ import (
 	"slices"
 	"sync/atomic"
 	"testing"
-	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/nuvola-labs/tine/api/controlv1"
 	"github.com/nuvola-labs/tine/internal/base/errcode"
 	"github.com/nuvola-labs/tine/internal/protocol/naming"
-	"github.com/nuvola-labs/tine/internal/server"
 	"github.com/nuvola-labs/tine/internal/server/servertest"
 	"github.com/nuvola-labs/tine/internal/store"
 )
 
 func TestAuditRejectsAPackThatIsPutBackInPart(t *testing.T) {
-	// A periodic audit would overlap the requested ones, and could find each pack whole at another time.
-	f, objects := newMemoryFixture(t, servertest.Options{
-		Configure: func(_ int, config *server.Config) { config.MinAuditPause = time.Hour },
-	})
+	f, objects := newMemoryFixture(t, servertest.Options{Configure: auditOnlyForCalls})
 	trunk := f.importContents("main", generateContents(1, 20, 500))
 	keys, _ := f.listPacks()
 	rootKey := f.getRootPack(trunk).Key(f.cluster.ClusterID)

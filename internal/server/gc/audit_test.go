@@ -39,8 +39,15 @@ func (f *fixture) waitForAudit() *controlv1.GetClusterStatusResponse {
 }
 
 // Each pack is deleted in turn. The audit must name exactly the checkpoints that can then not be read.
+// auditOnlyForCalls makes each call that needs a corrupt checkpoint wait for its audit, and runs no periodic one.
+// That would overlap the requested ones, and could find each pack whole at another time.
+func auditOnlyForCalls(_ int, config *server.Config) {
+	config.MinAuditPause = time.Hour
+	config.MaxAuditWait = waitTimeout
+}
+
 func TestAuditAgreesWithReadingEveryCheckpoint(t *testing.T) {
-	f, objects := newMemoryFixture(t, servertest.Options{})
+	f, objects := newMemoryFixture(t, servertest.Options{Configure: auditOnlyForCalls})
 	trunk := f.importContents("main", generateContents(1, 20, 500))
 	trunk.save(generateContents(2, 3, 500))
 	job := trunk.fork("job")
