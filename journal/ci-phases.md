@@ -110,3 +110,29 @@ Shorter sleeps in the test binaries of most other packages failed none of 1,432 
 | `TestTotalStoreOutageRejectsOnlyWhatNeedsTheStore`: the first import was `unavailable` | Sleeps and load | Probably two slow renewals made the host back off before the new cluster had marked its store, and a write waits only 5 s for the store id | Product: a host that lacks the id does not back off |
 
 The bytes that `TestWipedStorm` reads were suspected, but are far from their limit of 1.10: in 16 runs the worst case had a mean of 1.078, with a standard deviation of 0.002.
+
+## The fifth round
+
+A commit passed three whole runs of 929 to 963 s, and then failed one of 1,462 s on the same virtual machine. The host had taken processor time away: the machine's counter of stolen time stood at 11,700 s.
+Three tests of the fault suite failed in the race pass, all within the same two minutes. Two never finished their imports, so they had no fault.
+
+Seven race clusters on seven processors, beside other load, repeated that:
+
+| Run of the race suite, at a load average of 300 to 600 | Processors for each cluster | Failed tests |
+|---|---|---|
+| As it was | 1 | 12 of 21 |
+| As it was | 2.2 | None |
+| With the fixes below, but for the clone's | 1 | 6 of 21, all because the imports took over two minutes |
+
+| Cause | Change |
+|---|---|
+| [The servers resigned in turn](bugs/leaders-resign-in-turn.md), and left gaps of 5 s with no leader | Product |
+| [A clone took the session](bugs/clone-takes-session-during-worker-restart.md) of a host whose worker was being replaced | Product |
+| The wait for the imports failed at its first `unavailable`, or after a minute with no progress | It repeats its call within the same two minutes, as the traffic does |
+| Two processors for each cluster were about one on that machine. Reserving processors does not reserve the kernel's mount and journal locks | The suite runs alone, with five processors for each cluster |
+| The other groups ran one test for each of their processors | They get all processors, and run one test for each two |
+
+I had taken three green runs for evidence, but all three ran at one speed, and so said nothing of the margin. The table measures the margin: the suite passes with under half of what it now gets.
+Admission by measured CPU pressure would adapt to any machine. It was not built, because a cluster's load begins seconds after its admission.
+
+**Random delays.** In a scratch copy, every failpoint slept for up to 400 ms at one call in six. The whole fault suite ran against that beside other load.
