@@ -122,12 +122,13 @@ Seven race clusters on seven processors, beside other load, repeated that:
 |---|---|---|
 | As it was | 1 | 12 of 21 |
 | As it was | 2.2 | None |
-| With the fixes below, but for the clone's | 1 | 6 of 21, all because the imports took over two minutes |
+| With the fixes below, but for the two of the clone | 1 | 6 of 21, all because the imports took over two minutes |
 
 | Cause | Change |
 |---|---|
 | [The servers resigned in turn](bugs/leaders-resign-in-turn.md), and left gaps of 5 s with no leader | Product |
 | [A clone took the session](bugs/clone-takes-session-during-worker-restart.md) of a host whose worker was being replaced | Product |
+| Each clone [zeroed 8 GB of memory](bugs/clone-starves-in-fault-test.md) | It gets a small headroom |
 | The wait for the imports failed at its first `unavailable`, or after a minute with no progress | It repeats its call within the same two minutes, as the traffic does |
 | Two processors for each cluster were about one on that machine. Reserving processors does not reserve the kernel's mount and journal locks | The suite runs alone, with five processors for each cluster |
 | The other groups ran one test for each of their processors | They get all processors, and run one test for each two |

@@ -8,7 +8,7 @@
 |---|---|
 | 44.9 to 47.9 | The servers have no leader |
 | 46.3 | The supervisor replaces the original's worker, which has not confirmed its deadline |
-| 52.1 | The clone serves, 35 s after its start. The logs do not say why that took so long |
+| 52.1 | The clone serves, 35 s after its start. It was [allocating its headroom](clone-starves-in-fault-test.md) |
 | 52.8 | The clone reconciles with no claims |
 | 54.1 | The original's new worker serves |
 

@@ -65,7 +65,9 @@ func (i *injection) runClone() error {
 		return err
 	}
 	socket := filepath.Join(directory, "sock")
+	// directory is in a tmpfs, where the default headroom would be an eighth of that filesystem in zeroed memory.
 	command := exec.Command(i.config.Options.Binary, "host", "--config", i.node.ConfigPath,
+		"--max-layer-headroom", "128MiB",
 		"--data-dir", directory, "--runtime-dir", directory+"/run", "--mount-dir", directory+"/mount-points",
 		"--socket", socket, "--listen", "127.0.0.1:0", "--metrics-listen=")
 	log, err := os.OpenFile(filepath.Join(i.node.Directory, "clone-log"), os.O_WRONLY|os.O_CREATE|os.O_APPEND, 0o600)
