@@ -20,6 +20,31 @@ type inspection struct {
 	isBinary bool
 	// text is the content, unless that is binary.
 	text []byte
+
+	newlineCount uint64
+	hasCRLF      bool
+	lastByte     byte
+}
+
+// scanLineEnds takes the next part of the blob.
+func (i *inspection) scanLineEnds(data []byte) {
+	if len(data) == 0 {
+		return
+	}
+	i.newlineCount += uint64(bytes.Count(data, []byte("\n")))
+	i.hasCRLF = i.hasCRLF || (i.lastByte == '\r' && data[0] == '\n') || bytes.Contains(data, []byte("\r\n"))
+	i.lastByte = data[len(data)-1]
+}
+
+func (i *inspection) lacksFinalNewline() bool { return i.size > 0 && i.lastByte != '\n' }
+
+// formatRange returns the range of all lines, for the header of a hunk.
+func (i *inspection) formatRange() string {
+	lineCount := i.newlineCount
+	if i.lacksFinalNewline() {
+		lineCount++
+	}
+	return fmt.Sprintf("%d,%d", min(lineCount, 1), lineCount)
 }
 
 func (w *writer) inspectBlob(side blob) (inspection, error) {
@@ -42,6 +67,7 @@ func (w *writer) inspectBlob(side blob) (inspection, error) {
 	fmt.Fprintf(hash, "blob %d\x00", result.size)
 	err := w.readBlob(side, func(data []byte) error {
 		hash.Write(data)
+		result.scanLineEnds(data)
 		result.isBinary = result.isBinary || bytes.IndexByte(data, 0) >= 0
 		if !result.isBinary {
 			result.text = append(result.text, data...)
@@ -50,6 +76,27 @@ func (w *writer) inspectBlob(side blob) (inspection, error) {
 	})
 	hash.Sum(result.objectID[:0])
 	return result, err
+}
+
+// writeLines writes each line of file after prefix.
+func (w *writer) writeLines(prefix byte, file inspection) error {
+	isAtLineStart := true
+	err := w.readBlob(file.blob, func(data []byte) error {
+		for line := range bytes.Lines(data) {
+			if isAtLineStart {
+				_ = w.output.WriteByte(prefix) // A bufio.Writer keeps its first error.
+			}
+			if _, err := w.output.Write(line); err != nil {
+				return err
+			}
+			isAtLineStart = line[len(line)-1] == '\n'
+		}
+		return w.ctx.Err()
+	})
+	if err == nil && file.lacksFinalNewline() {
+		_, err = w.output.WriteString("\n\\ No newline at end of file\n")
+	}
+	return err
 }
 
 // writeBinaryHunks writes the new content whole, and then the old, for `git apply --reverse`.

@@ -44,7 +44,7 @@ func (w *writer) findConversions(path string, before, after *blob) error {
 }
 
 func (b blob) isConverted() bool {
-	return b.conversion.Encoding != "" || b.conversion.Ident == gitattr.Set || b.normalizesLineEnds
+	return b.conversion.Encoding != "" || b.conversion.Ident == gitattr.Set
 }
 
 // readBlob calls visit with consecutive parts of the blob of side.
@@ -77,9 +77,6 @@ func (w *writer) readBlob(side blob, visit func(data []byte) error) error {
 			return errcode.Unsupported.Errorf("it is not valid in its encoding %.100q, or has a character that git "+
 				"may not write back; "+alternatives, side.conversion.Encoding)
 		}
-		if side.normalizesLineEnds {
-			data = bytes.ReplaceAll(data, []byte("\r\n"), []byte("\n"))
-		}
 		if side.conversion.Ident == gitattr.Set {
 			data = compileExpandedIdent().ReplaceAllLiteral(data, []byte("$Id$"))
 		}
@@ -104,22 +101,21 @@ func splitAfterLastLine(data []byte, isAtEnd bool) (length int, token []byte, _ 
 	return length, data[:length], nil
 }
 
-// normalizeLineEnds prepares file for a binary patch. git keeps the CRLFs that a text patch has, and no others.
-func (w *writer) normalizeLineEnds(file *inspection) (err error) {
-	side := file.blob
-	switch cmp.Or(side.conversion.Text, side.conversion.CRLF) {
+// isNormalizedByGit reports whether `git apply` removes CRs from file before it compares it with a binary patch.
+func (w *writer) isNormalizedByGit(file inspection) (bool, error) {
+	if !file.hasCRLF {
+		return false, nil
+	}
+	switch cmp.Or(file.conversion.Text, file.conversion.CRLF) {
 	case gitattr.Unset:
+		return false, nil
 	case gitattr.Set, "input":
-		side.normalizesLineEnds = true
+		return true, nil
 	case "auto":
-		side.normalizesLineEnds, err = w.detectText(side)
+		return w.detectText(file.blob)
 	default:
-		side.normalizesLineEnds = side.conversion.EOL == "lf" || side.conversion.EOL == "crlf"
+		return file.conversion.EOL == "lf" || file.conversion.EOL == "crlf", nil
 	}
-	if err == nil && side.normalizesLineEnds {
-		*file, err = w.inspectBlob(side)
-	}
-	return err
 }
 
 var errBinary = errors.New("the file is binary")

@@ -1,6 +1,8 @@
 package patch_test
 
 import (
+	"bytes"
+	"crypto/sha256"
 	"io"
 	"os"
 	"path/filepath"
@@ -58,4 +60,41 @@ func TestPatchNamesAFileThatGitWouldCorrupt(t *testing.T) {
 		require.ErrorContains(t, err, `"file"`)
 		require.ErrorContains(t, err, message)
 	}
+}
+
+func TestPatchKeepsTheLineEndsOfAFileThatCountsAsBinary(t *testing.T) {
+	t.Parallel()
+	rows := strings.Repeat(strings.Repeat("x", 1000)+"\r\n", patch.MaxTextSize/1000)
+	attributes := newFile("* text=auto\n*.lf text eol=lf\n")
+	before := files{
+		".gitattributes": attributes, "appended": newFile(rows), "converted": newFile(rows),
+		"removed.lf": newFile("\x00\r\n"), "emptied.lf": newFile("\x00\r\nend"), "gains-nul": newFile("a\r\n"),
+	}
+	after := files{
+		".gitattributes": attributes, "appended": newFile(rows + "end"), "gains-nul": newFile("a\x00\r\n"),
+		"converted": newFile(strings.ReplaceAll(rows, "\r", "")), "emptied.lf": newFile(""),
+		"added.lf": newFile("\x00\r\n\n"),
+	}
+	reader, roots := buildSnapshots(t, before, after)
+	var output bytes.Buffer
+	require.NoError(t, patch.Write(t.Context(), &output, reader, roots[0], roots[1]))
+	gittest.RunWithEachGit(t, func(t *testing.T, shell gittest.Shell) {
+		directory := t.TempDir()
+		require.NoError(t, os.WriteFile(directory+"/patch", output.Bytes(), 0o644))
+		shell.Run(t, directory, "git init -q --bare repository; mkdir worktree")
+		for name, file := range before {
+			require.NoError(t, os.WriteFile(filepath.Join(directory, "worktree", name), []byte(file.Data), 0o644))
+		}
+		checkApply := func(option string, expected files) {
+			shell.Run(t, directory+"/worktree",
+				"git --git-dir ../repository --work-tree . apply --whitespace=nowarn ../patch "+option)
+			actual := readDirectory(t, directory+"/worktree")
+			require.Len(t, actual, len(expected))
+			for name, file := range expected {
+				require.Equal(t, sha256.Sum256([]byte(file.Data)), sha256.Sum256([]byte(actual[name].Data)), name)
+			}
+		}
+		checkApply("", after)
+		checkApply("--reverse", before)
+	})
 }

@@ -9,7 +9,7 @@ import (
 )
 
 // MaxLineCount bounds the lines of all files that this process compares at a time, at about 170 bytes of memory each.
-// A file that has more in its two versions together gets a binary patch.
+// A file that has more in its two versions together is streamed whole.
 const MaxLineCount = 1 << 20
 
 var lineBudget = semaphore.NewWeighted(MaxLineCount)

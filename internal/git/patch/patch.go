@@ -17,7 +17,7 @@ import (
 )
 
 // MaxTextSize is the size of the largest file that is compared by lines, which takes both versions in memory.
-// A larger one is streamed as a binary patch.
+// A larger one is streamed whole.
 const MaxTextSize = 4 << 20
 
 const outputBufferBytes = 64 << 10
@@ -102,9 +102,8 @@ type writer struct {
 type blob struct {
 	mode    string
 	content tree.Ref
-	// conversion and normalizesLineEnds say how git's blob differs from content.
-	conversion         gitattr.Conversion
-	normalizesLineEnds bool
+	// conversion says how git's blob differs from content.
+	conversion gitattr.Conversion
 }
 
 const symlinkMode = "120000"
@@ -183,12 +182,6 @@ func (w *writer) writeContentChange(path string, before, after blob) error {
 	if err != nil {
 		return err
 	}
-	isBinary := isBinaryChange(oldFile, newFile)
-	if isBinary {
-		if err := errors.Join(w.normalizeLineEnds(&oldFile), w.normalizeLineEnds(&newFile)); err != nil {
-			return err
-		}
-	}
 	if oldFile.objectID != newFile.objectID || before.mode != after.mode {
 		w.writeHeader(path, before, after)
 	}
@@ -200,17 +193,39 @@ func (w *writer) writeContentChange(path string, before, after blob) error {
 		unchangedMode = " " + before.mode
 	}
 	fmt.Fprintf(w.output, "index %x..%x%s\n", oldFile.objectID, newFile.objectID, unchangedMode)
-	if isBinary {
-		return w.writeBinaryHunks(oldFile, newFile)
+	if isBinaryChange(oldFile, newFile) {
+		return w.writeWholeFiles(path, oldFile, newFile)
 	}
 	unified, err := compareLines(w.ctx, oldFile.text, newFile.text)
 	if unified != nil {
 		_, hunks, _ := bytes.Cut(unified, []byte("\n@@"))
-		fmt.Fprintf(
-			w.output, "--- %s\n+++ %s\n@@%s", formatLabel("a/"+path, before), formatLabel("b/"+path, after), hunks,
-		)
+		w.writeLabels(path, before, after)
+		fmt.Fprintf(w.output, "@@%s", hunks)
 	}
 	return err
+}
+
+// writeWholeFiles streams both versions: as a binary patch, unless git would remove the CRs of either. git keeps the
+// CRLFs that a text patch has, and no others.
+func (w *writer) writeWholeFiles(path string, oldFile, newFile inspection) error {
+	isOldNormalized, oldErr := w.isNormalizedByGit(oldFile)
+	isNewNormalized, newErr := w.isNormalizedByGit(newFile)
+	if err := errors.Join(oldErr, newErr); err != nil {
+		return err
+	}
+	if !isOldNormalized && !isNewNormalized {
+		return w.writeBinaryHunks(oldFile, newFile)
+	}
+	w.writeLabels(path, oldFile.blob, newFile.blob)
+	fmt.Fprintf(w.output, "@@ -%s +%s @@\n", oldFile.formatRange(), newFile.formatRange())
+	if err := w.writeLines('-', oldFile); err != nil {
+		return err
+	}
+	return w.writeLines('+', newFile)
+}
+
+func (w *writer) writeLabels(path string, before, after blob) {
+	fmt.Fprintf(w.output, "--- %s\n+++ %s\n", formatLabel("a/"+path, before), formatLabel("b/"+path, after))
 }
 
 func formatLabel(name string, side blob) string {
