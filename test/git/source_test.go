@@ -30,3 +30,40 @@ func TestFollowerRemovesTheDraftOfPackedRefs(t *testing.T) {
 		git -C origin.git update-ref -d refs/pull/1/head; touch mirror/packed-refs.new
 		head=$(push :); follow; expect $head $(get_commit followed)`)
 }
+
+func TestFollowerRecreatesARemovedMirror(t *testing.T) {
+	t.Parallel()
+	newImportedFixture(t).runCommits(`
+		tine follow origin.git followed --interval 20ms --mirror mirror >log 2>&1 & follower=$!
+		trap 'kill $follower' EXIT
+		is_at() { [ "$(get_commit followed)" = $1 ]; }
+		wait_until "is_at $(push :)"
+		mv mirror removed; wait_until "is_at $(push :)"
+		expect_error busy 'another follower' follow --once origin.git followed --mirror mirror`)
+}
+
+func TestFollowerDeepensWithItsRemote(t *testing.T) {
+	t.Parallel()
+	runWithCluster(t, func(f fixture) {
+		f.runCommits(`
+			expect_depth() {
+				tine follow --once --mirror mirror remote followed; tine fork followed job$1
+				expect $(git -C remote rev-parse main) $(get_commit followed)
+				expect $1 $(git -C job$1 rev-list --count HEAD); git -C job$1 fsck --no-dangling; }
+			fetch() { push :; git -C remote fetch -q "$@" origin +main:main; }
+			push :; push :; push :; git clone -q --bare --depth 1 "file://$PWD/origin.git" remote; expect_depth 1
+			fetch; expect_depth 2
+			fetch --depth 4; expect_depth 4
+			fetch --depth 3; expect_depth 3
+			fetch --unshallow; expect_depth $(git -C author rev-list --count HEAD)`)
+	})
+}
+
+func TestFollowerIgnoresAGlobalOrigin(t *testing.T) {
+	t.Parallel()
+	newImportedFixture(t).runCommits(`
+		git clone -q --bare origin.git other.git; head=$(push :)
+		git config --file global remote.origin.url "$PWD/other.git"
+		GIT_CONFIG_GLOBAL=$PWD/global tine follow --once --mirror mirror origin.git followed
+		expect $head $(get_commit followed)`)
+}

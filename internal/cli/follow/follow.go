@@ -191,12 +191,17 @@ func (f *Follower) Poll(ctx context.Context) error {
 
 // pollBranch fetches all refs, and brings the workspace up to date.
 func (f *Follower) pollBranch(ctx context.Context) ([]tip, error) {
+	wasRemoved, err := f.mirror.restoreLock()
+	f.isInitialized = f.isInitialized && !wasRemoved
+	if err != nil {
+		return nil, err
+	}
 	if !f.isInitialized {
 		if err := f.mirror.initialize(ctx, f.URL, f.getBranchRef(), f.IdleTimeout); err != nil {
 			return nil, err
 		}
 	}
-	tips, err := f.mirror.fetchTips(ctx, append([]string{f.getBranchRef()}, f.Patterns...), f.IdleTimeout)
+	tips, err := f.mirror.fetchTips(ctx, f.URL, append([]string{f.getBranchRef()}, f.Patterns...), f.IdleTimeout)
 	f.isInitialized = err == nil
 	if err != nil {
 		return nil, err

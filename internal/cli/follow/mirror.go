@@ -64,6 +64,11 @@ func openMirror(directory string) (*mirror, error) {
 		return nil, errcode.FailedPrecondition.Errorf(
 			"mirror directory %q has files that no follower wrote; give an empty or new directory", directory)
 	}
+	lock, err := lockDirectory(directory)
+	return &mirror{directory: directory, lock: lock}, err
+}
+
+func lockDirectory(directory string) (*os.File, error) {
 	lock, err := os.OpenFile(filepath.Join(directory, lockFileName), os.O_RDWR|os.O_CREATE, 0o600)
 	if err != nil {
 		return nil, err
@@ -72,7 +77,28 @@ func openMirror(directory string) (*mirror, error) {
 		return nil, errors.Join(
 			errcode.Busy.Errorf("another follower uses mirror directory %q: %w", directory, err), lock.Close())
 	}
-	return &mirror{directory: directory, lock: lock}, nil
+	return lock, nil
+}
+
+// restoreLock creates and locks the directory again if something, such as a cleaner of caches, has removed the lock
+// file. It accepts other files, since a git that ran during the removal may have written some.
+func (m *mirror) restoreLock() (wasRemoved bool, _ error) {
+	held, err := m.lock.Stat()
+	if err != nil {
+		return false, err
+	}
+	if current, err := os.Stat(filepath.Join(m.directory, lockFileName)); err == nil && os.SameFile(held, current) {
+		return false, nil
+	}
+	if err := os.MkdirAll(m.directory, 0o700); err != nil {
+		return true, err
+	}
+	lock, err := lockDirectory(m.directory)
+	if err != nil {
+		return true, err
+	}
+	m.lock, lock = lock, m.lock
+	return true, lock.Close()
 }
 
 // removeGitLocks deletes what a killed git has left, which would fail every later fetch. No git may be running.
@@ -114,13 +140,18 @@ func (m *mirror) initialize(ctx context.Context, url, branchRef string, idleTime
 	return err
 }
 
-// fetchTips makes the refs that match patterns equal to the remote's, and returns those that name commits.
+// fetchTips makes the refs that match patterns equal to those at url, and returns those that name commits.
 // Only the first pattern must match a ref.
-func (m *mirror) fetchTips(ctx context.Context, patterns []string, idleTimeout time.Duration) ([]tip, error) {
+func (m *mirror) fetchTips(
+	ctx context.Context, url string, patterns []string, idleTimeout time.Duration,
+) ([]tip, error) {
 	// Without --update-shallow, git leaves the refs of a shallow remote as they were, and still exits with 0.
-	arguments := []string{
-		"fetch", "--progress", "--prune", "--no-tags", "--no-auto-gc", "--update-shallow", "--", "origin",
+	arguments := []string{"fetch", "--progress", "--prune", "--no-tags", "--no-auto-gc", "--update-shallow"}
+	if _, err := os.Stat(filepath.Join(m.directory, "shallow")); err == nil {
+		arguments = append(arguments, "--unshallow") // It takes as much history as the remote has by now.
 	}
+	// "origin" would mean the first remote.origin.url, which the user's global configuration may have.
+	arguments = append(arguments, "--", url)
 	for index, pattern := range patterns {
 		// git fails the whole fetch if the remote lacks a ref that is named without an asterisk.
 		if index > 0 && !strings.Contains(pattern, "*") {
