@@ -123,10 +123,12 @@ func (s *source) chooseBranch(previous string) string {
 }
 
 func getBranchName(ref string) string {
-	for _, prefix := range []string{"refs/heads/", "refs/remotes/origin/"} {
-		if name, found := strings.CutPrefix(ref, prefix); found && name != "HEAD" {
-			return name
-		}
+	name, isBranch := strings.CutPrefix(ref, "refs/heads/")
+	if remoteBranch, isRemote := strings.CutPrefix(ref, "refs/remotes/"); isRemote {
+		_, name, isBranch = strings.Cut(remoteBranch, "/")
 	}
-	return ""
+	if !isBranch || name == "HEAD" {
+		return ""
+	}
+	return name
 }

@@ -77,6 +77,9 @@ func TestBranchFollowsTheRevision(t *testing.T) {
 	require.Equal(t, `origin/team/"x";#`, trunk.shell.Run(t, trunk.verifyHead(), getUpstream))
 	trunk.importRevision(trunk.commit(""), false)
 	require.Equal(t, `origin/team/"x";#`, trunk.shell.Run(t, trunk.verifyHead(), getUpstream))
+	trunk.run("git update-ref refs/remotes/upstream/team/w " + trunk.commit(""))
+	trunk.importRevision("upstream/team/w", false)
+	require.Equal(t, "origin/team/w", trunk.shell.Run(t, trunk.verifyHead(), getUpstream))
 }
 
 func TestGitRunsWithTheCallersRights(t *testing.T) {
