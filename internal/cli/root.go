@@ -95,6 +95,7 @@ workspace, 5 outcome unknown (repeat with --request-id), 6 unsaved changes or mo
 		job.DelayFirstCollection()
 	}
 	rejectEmptyFlags(root)
+	useDecimalFlags(root)
 	return root
 }
 

@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"io"
+	"path"
 	"slices"
 
 	"connectrpc.com/connect"
@@ -86,6 +87,9 @@ func (s *Service) Diff(
 		if token != nil && token.Digests != next.Digests {
 			return errcode.InvalidArgument.Errorf("page_token belongs to a comparison of other snapshots: start again")
 		}
+		if err := s.checkAbsolutePaths(ctx, compared, request.Msg); err != nil {
+			return err
+		}
 		changes, hasMore, err := s.Data.Reader.SummarizePage(ctx, compared.oldRoot, compared.newRoot, page)
 		if err != nil {
 			return err
@@ -119,6 +123,9 @@ func (s *Service) StreamPatch(
 	options := patch.Options{Selection: selection, MaxBytes: request.Msg.GetMaxBytes()}
 	send := func(data []byte) error { return stream.Send(&tinev1.StreamPatchResponse{Data: data}) }
 	writePatch := func(compared comparison) error {
+		if err := s.checkAbsolutePaths(ctx, compared, request.Msg); err != nil {
+			return err
+		}
 		return writeStream(send, func(output io.Writer) error {
 			return options.Write(ctx, output, s.Data.Reader, compared.oldRoot, compared.newRoot)
 		})
@@ -138,12 +145,35 @@ type selectingRequest interface {
 	GetFilePathsBytes() [][]byte
 }
 
-func parseSelection(request selectingRequest) (snapshot.Selection, error) {
+func listSelectedPaths(request selectingRequest) []string {
 	paths := slices.Clone(request.GetFilePaths())
-	for _, path := range request.GetFilePathsBytes() {
-		paths = append(paths, string(path))
+	for _, exact := range request.GetFilePathsBytes() {
+		paths = append(paths, string(exact))
 	}
-	return snapshot.NewSelection(paths)
+	return paths
+}
+
+func parseSelection(request selectingRequest) (snapshot.Selection, error) {
+	return snapshot.NewSelection(listSelectedPaths(request))
+}
+
+// checkAbsolutePaths rejects a path with a leading slash that neither snapshot has below its root. It is probably one
+// of the caller's machine, and an empty result would pass for "unchanged".
+func (s *Service) checkAbsolutePaths(ctx context.Context, compared comparison, request selectingRequest) error {
+	for _, given := range listSelectedPaths(request) {
+		if !path.IsAbs(given) || path.Clean(given) == "/" {
+			continue
+		}
+		found, err := s.Data.Reader.ComparePath(ctx, compared.oldRoot, compared.newRoot, path.Clean(given)[1:])
+		if err != nil {
+			return err
+		}
+		if found.Old == nil && found.New == nil {
+			return errcode.InvalidArgument.Errorf(
+				"neither snapshot has a path %.300q: give one that is relative to the snapshot's root", given)
+		}
+	}
+	return nil
 }
 
 func convertChangesWithStats(changes []snapshot.PathChange, stats map[string]patch.Stat) []*tinev1.Change {
