@@ -217,4 +217,5 @@ linters:
             - github.com/nuvola-labs/tine/internal/base/errcode
             - github.com/nuvola-labs/tine/internal/git/gitconfig
             - github.com/nuvola-labs/tine/internal/protocol/archive
+            - github.com/nuvola-labs/tine/internal/snapshot/exclude
           deny: *project-packages

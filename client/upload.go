@@ -21,6 +21,7 @@ import (
 	"github.com/nuvola-labs/tine/internal/base/errcode"
 	"github.com/nuvola-labs/tine/internal/git/gitconfig"
 	"github.com/nuvola-labs/tine/internal/protocol/archive"
+	"github.com/nuvola-labs/tine/internal/snapshot/exclude"
 )
 
 const uploadMessageBytes = 256 << 10
@@ -100,10 +101,15 @@ func (c *Client) importThroughGateway(
 			upload.ResolvedSourcePath = resolved
 		}
 	}
+	excluded, err := exclude.Compile(request.GetWorkspaceOptions().GetExclude())
+	if err != nil {
+		return nil, &Error{Code: InvalidArgument, Message: err.Error()}
+	}
 	var skipped []string
 	response, err := c.Upload(ctx, upload, func(output io.Writer) error {
 		skipped = nil
-		return archive.Write(output, request.GetPath(), func(name string) { skipped = append(skipped, name) })
+		return archive.Write(output, request.GetPath(), excluded.IsOmitted,
+			func(name string) { skipped = append(skipped, name) })
 	})
 	if err == nil && len(skipped) > 0 {
 		response.Warnings = append(response.Warnings,

@@ -74,6 +74,14 @@ func (i *Importer) Import(
 	ctx context.Context, c *call.Call, message *tinev1.ImportRequest, options *controlv1.WorkspaceOptions,
 	callerPaths ...string,
 ) (checkpoint.Outcome, error) {
+	return i.importSource(ctx, c, message, options, callerPaths, false)
+}
+
+// importSource is Import. With isPruned, the source may lack what the patterns of message exclude.
+func (i *Importer) importSource(
+	ctx context.Context, c *call.Call, message *tinev1.ImportRequest, options *controlv1.WorkspaceOptions,
+	callerPaths []string, isPruned bool,
+) (checkpoint.Outcome, error) {
 	switch {
 	case !filepath.IsAbs(message.GetPath()):
 		return checkpoint.Outcome{}, errcode.InvalidArgument.Errorf("source path %q is not absolute", message.GetPath())
@@ -85,6 +93,9 @@ func (i *Importer) Import(
 	}
 	runImport := func(acquire checkpoint.AcquireFunc) (checkpoint.Outcome, error) {
 		held, err := acquire(&controlv1.AcquireRequest{Options: options})
+		if err == nil && isPruned {
+			err = checkPruning(message, held.GetState().Options.GetExcludePatterns())
+		}
 		if err != nil {
 			return checkpoint.Outcome{}, err
 		}

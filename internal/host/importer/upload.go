@@ -8,6 +8,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 	"sync/atomic"
 
 	"golang.org/x/sys/unix"
@@ -20,6 +21,7 @@ import (
 	"github.com/nuvola-labs/tine/internal/host/checkpoint"
 	"github.com/nuvola-labs/tine/internal/protocol/archive"
 	"github.com/nuvola-labs/tine/internal/protocol/limits"
+	"github.com/nuvola-labs/tine/internal/snapshot/exclude"
 )
 
 // Upload is an import whose source the caller sends.
@@ -80,7 +82,20 @@ func (i *Importer) ImportUpload(ctx context.Context, c *call.Call, upload Upload
 	callerPaths := slices.DeleteFunc([]string{upload.ResolvedSourcePath, upload.SourcePath}, func(path string) bool {
 		return !filepath.IsAbs(path) || path != filepath.Clean(path)
 	})
-	return i.Import(ctx, c, upload.Request, upload.Options, slices.Compact(callerPaths)...)
+	return i.importSource(ctx, c, upload.Request, upload.Options, slices.Compact(callerPaths), !upload.Request.GetGit())
+}
+
+// checkPruning fails if the patterns of request, by which the caller has pruned its archive, may exclude a file that
+// the workspace's patterns save. Without a negation they cannot, since importWithLease accepts only a subset.
+func checkPruning(request *tinev1.ImportRequest, workspacePatterns []string) error {
+	given := exclude.TrimLineEnds(request.GetWorkspaceOptions().GetExclude())
+	stored := exclude.TrimLineEnds(workspacePatterns)
+	hasNegation := slices.ContainsFunc(stored, func(pattern string) bool { return strings.HasPrefix(pattern, "!") })
+	if len(given) == 0 || !hasNegation || slices.Equal(given, stored) {
+		return nil
+	}
+	return errcode.FailedPrecondition.Errorf("workspace %q has a negated exclude pattern, so an upload must give "+
+		"none of its patterns, or all in their order: %.1000q", request.GetName(), stored)
 }
 
 func extractUpload(upload Upload, space *uploadSpace) error {

@@ -86,7 +86,8 @@ func TestWriteRejectsAFileThatIsRewrittenInPlace(t *testing.T) {
 	path := filepath.Join(directory, "database")
 	require.NoError(t, os.WriteFile(path, make([]byte, 1<<20), 0o600))
 	require.NoError(t, os.Chtimes(path, time.Unix(1, 0), time.Unix(1, 0)))
-	require.NoError(t, Write(io.Discard, directory, nil))
+	isExcluded := func(string, bool) bool { return false }
+	require.NoError(t, Write(io.Discard, directory, isExcluded, nil))
 
 	file, err := os.OpenFile(path, os.O_WRONLY, 0)
 	require.NoError(t, err)
@@ -95,7 +96,7 @@ func TestWriteRejectsAFileThatIsRewrittenInPlace(t *testing.T) {
 			_, err := file.WriteAt([]byte("new"), 0)
 			require.NoError(t, err)
 		}
-	}}, directory, nil)
+	}}, directory, isExcluded, nil)
 	require.ErrorIs(t, err, errcode.FailedPrecondition)
 	require.NoError(t, file.Close())
 }

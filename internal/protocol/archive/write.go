@@ -15,8 +15,11 @@ import (
 
 type fileID struct{ device, inode uint64 }
 
-// Write writes the tree at directory to output. It passes each socket, FIFO and device to skip instead.
-func Write(output io.Writer, directory string, skip func(name string)) error {
+// Write writes the tree at directory to output. It passes each socket, FIFO and device to skip instead, and does not
+// open what isExcluded selects.
+func Write(
+	output io.Writer, directory string, isExcluded func(name string, isDirectory bool) bool, skip func(name string),
+) error {
 	directory, err := filepath.EvalSymlinks(directory)
 	if err != nil {
 		return err
@@ -30,6 +33,12 @@ func Write(output io.Writer, directory string, skip func(name string)) error {
 		name, _ := filepath.Rel(directory, path) // path is below directory.
 		if name == "." && !entry.IsDir() {
 			return errcode.InvalidArgument.Errorf("%q is not a directory", directory)
+		}
+		if name != "." && isExcluded(name, entry.IsDir()) {
+			if entry.IsDir() {
+				return fs.SkipDir
+			}
+			return nil
 		}
 		if entry.Type()&^(fs.ModeDir|fs.ModeSymlink) != 0 {
 			skip(name)
