@@ -150,9 +150,20 @@ func (g *Gateway) getMovableStatus(
 	if err := access.Check(c.grant, access.Write, workspace); err != nil {
 		return nil, err
 	}
-	if state := status.GetMount().GetState(); state != "writable" {
-		return nil, errcode.FailedPrecondition.Errorf("the mount of %q on host %q is %s, and only a writable one can "+
-			"move", workspace, route.GetHostName(), state)
+	return status, checkMovable(status, route.GetHostName())
+}
+
+// checkMovable relies on a host to describe the options of a read_only mount only if its writes will resume.
+func checkMovable(status *tinev1.GetStatusResponse, hostName string) error {
+	workspace := status.GetMount().GetCheckpoint().GetWorkspace()
+	switch state := status.GetMount().GetState(); {
+	case state == "writable":
+		return nil
+	case state == "read_only" && status.GetMountOptions() != nil:
+		return errcode.Unavailable.Errorf("the mount of %q on host %q cannot move until it is writable again: %s",
+			workspace, hostName, status.GetReason())
+	default:
+		return errcode.FailedPrecondition.Errorf("the mount of %q on host %q is %s, and only a writable one can move",
+			workspace, hostName, state)
 	}
-	return status, nil
 }

@@ -45,4 +45,6 @@ func TestMoveIsBoundToItsFirstMount(t *testing.T) {
 	moved := remote.runTine("move", "job", "--host", "host1")
 	remote.requireError("not_found", "needs a new request id", inPlace...)
 	require.Equal(t, moved.MountID, remote.runTine("status", "job").MountID)
+	remote.requireError("failed_precondition", "only a writable", "move",
+		remote.runTine("mount", "main", "--read-only").MountID)
 }

@@ -97,3 +97,39 @@ func TestUploadRecordsThePathThatItsFilesMention(t *testing.T) {
 		require.Equal(t, path, recorded, name)
 	}
 }
+
+func TestWriteIsUnavailableUntilARestartedHostHasItsLease(t *testing.T) {
+	t.Parallel()
+	first := startHost(t, devcluster.Options{ServerCount: 1})
+	first.importScript("main", "echo old > file")
+	job := first.runTine("fork", "main", first.newDirectory(), "--name", "job")
+	pinned := first.runTine("mount", "main", first.newDirectory(), "--read-only")
+	first.stopDaemon()
+	require.NoError(t, first.cluster.Kill(t.Context(), "server0"))
+	require.NoError(t, first.startDaemon())
+	first.waitForState("job", "read_only")
+	// Unlike the command line, curl does not retry.
+	const appendLine = `curl -s --unix-socket "$TINE_SOCKET" http://tine/tine.v1.HostService/WriteFile --json \
+		'{"request_id": "append", "mount": "job", "file_path": "file", "append": true, "data": "bmV3Cg=="}' |
+		jq -j .code`
+	require.Equal(t, "unavailable", first.runScript("", appendLine))
+	first.requireError("failed_precondition", "read-only", "write", pinned.Path, "file")
+
+	require.NoError(t, first.cluster.Start(t.Context(), "server0"))
+	first.waitForState("job", "writable")
+	first.runScript("", appendLine)
+	require.Equal(t, "old\nnew\n", first.runScript(job.Path, "cat file"))
+}
+
+func TestUploadDoesNotReadExcludedPaths(t *testing.T) {
+	t.Parallel()
+	first := startHost(t, devcluster.Options{MinGatewayCount: 1, ServerCount: 1})
+	remote := first.throughGateway(0, first.createToken("--write", "*").Token)
+	work := first.newDirectory()
+	first.runScript(work, `umask 022; mkdir -p source/volume; cd source; echo text > a.env; ln a.env kept.env
+		touch secret.env; chmod 0 secret.env volume`)
+	remote.asUser("4242").runScript(work,
+		`tine import source main --exclude volume/ --exclude '*.env' --exclude '!kept.env'`)
+	remote.requireError("failed_precondition", "negated", "import", work+"/source", "main", "--exclude", "*.env")
+	require.Equal(t, "kept.env\ntext\n", first.runScript("", "tine ls main; tine cat main kept.env"))
+}

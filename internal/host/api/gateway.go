@@ -13,6 +13,7 @@ import (
 	"github.com/nuvola-labs/tine/api/tinev1"
 	"github.com/nuvola-labs/tine/internal/base/errcode"
 	"github.com/nuvola-labs/tine/internal/host/mount"
+	"github.com/nuvola-labs/tine/internal/host/mount/lifecycle"
 	"github.com/nuvola-labs/tine/internal/linux/caller"
 	"github.com/nuvola-labs/tine/internal/protocol/access"
 	"github.com/nuvola-labs/tine/internal/protocol/wire"
@@ -82,8 +83,10 @@ func (*Service) MoveWorkspace(
 }
 
 // describeMountOptions returns nil except to a gateway.
-func describeMountOptions(ctx context.Context, origin *mount.Origin) *tinev1.MountOptions {
-	if !isFromGateway(ctx) || origin == nil {
+func describeMountOptions(ctx context.Context, info mount.Info) *tinev1.MountOptions {
+	origin := info.Origin
+	// By their absence a gateway tells a mount that stays read-only from a suspended one.
+	if !isFromGateway(ctx) || origin == nil || (info.State == lifecycle.StateReadOnly && !info.IsSuspended) {
 		return nil
 	}
 	return &tinev1.MountOptions{

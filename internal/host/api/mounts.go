@@ -135,7 +135,7 @@ func (s *Service) GetStatus(
 		ChangesTruncated:         status.IsIncomplete || status.HasMoreChanges,
 		NextPageToken:            formatStatusToken(page, status),
 		Reads:                    mount.ConvertReads(status.Reads),
-		MountOptions:             describeMountOptions(ctx, status.Origin),
+		MountOptions:             describeMountOptions(ctx, status.Info),
 		CopyUpCount:              uint64(status.CopyUps.FileCount),
 		CopyUpBytes:              uint64(status.CopyUps.ByteCount),
 		Warnings:                 getCall(ctx).GetWarnings(),

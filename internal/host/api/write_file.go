@@ -1,6 +1,7 @@
 package api
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -14,6 +15,7 @@ import (
 	"github.com/nuvola-labs/tine/api/tinev1"
 	"github.com/nuvola-labs/tine/internal/base/errcode"
 	"github.com/nuvola-labs/tine/internal/host/call"
+	"github.com/nuvola-labs/tine/internal/host/mount"
 )
 
 // WriteFile implements the API.
@@ -43,16 +45,28 @@ func (s *Service) WriteFile(
 		response.Size, err = writeFile(c, root, message)
 		return err
 	})
+	if errors.Is(err, unix.EROFS) || errors.Is(err, unix.EPERM) {
+		info, _ := s.Mounts.Describe(c, response.GetMountId()) // A mount that is gone is not suspended.
+		err = cmp.Or(checkNotSuspended(info), err)
+	}
 	if err != nil && errcode.Classify(err) == errcode.Internal {
 		err = errcode.FailedPrecondition.Errorf("%w", err) // Such as a read-only mount, or a directory at the path.
 	}
 	return connect.NewResponse(response), err
 }
 
+func checkNotSuspended(info mount.Info) error {
+	if !info.IsSuspended {
+		return nil
+	}
+	return errcode.Unavailable.Errorf("the mount of %q is read-only until the control service confirms its lease: "+
+		"retry, or see `tine status`", info.Name)
+}
+
 // openMountRoot returns the root directory of a mount, which keeps the mount busy.
 func (s *Service) openMountRoot(c *call.Call, selector string) (*os.Root, error) {
 	info, err := s.Mounts.Describe(c, selector)
-	if err != nil {
+	if err := cmp.Or(err, checkNotSuspended(info)); err != nil {
 		return nil, err
 	}
 	root, err := os.OpenRoot(info.Path)

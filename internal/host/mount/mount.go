@@ -309,7 +309,9 @@ type Info struct {
 	// JobPath is where the job sees Path.
 	JobPath string
 	State   string
-	Head    *controlv1.Checkpoint
+	// IsSuspended is true for a read_only mount that only waits for its lease's confirmation, or for a switch.
+	IsSuspended bool
+	Head        *controlv1.Checkpoint
 	// Epoch is the lease's, which may be later than that of Head.
 	Epoch   uint64
 	Options *controlv1.WorkspaceOptions
@@ -352,6 +354,8 @@ func (m *Mount) describe() Info {
 	if m.layer.HasUnflaggedFiles() { // The other states promise that no change succeeds.
 		info.State = stateWritable
 	}
+	info.IsSuspended = info.State == stateReadOnly && !m.record.IsReadOnly && m.layer.CheckVolume() == nil &&
+		m.getProblem() == ""
 	info.ID = m.record.ID
 	info.Origin = newOrigin(m.record)
 	if m.getLifecycle().Phase != lifecycle.Kept {
