@@ -7,6 +7,7 @@ import (
 	"sync"
 	"time"
 
+	"golang.org/x/sync/semaphore"
 	"google.golang.org/protobuf/proto"
 
 	"github.com/nuvola-labs/tine/api/controlv1"
@@ -49,6 +50,9 @@ type bundler struct {
 	nextIndex uint64
 	loads     map[string]writerLoad
 	writes    map[*bundleWrite]struct{}
+	window    writeWindow
+	// probeSlot is held by the probe of a server whose last probe has timed out.
+	probeSlot *semaphore.Weighted
 	// writtenAt is when the last successful write ended.
 	writtenAt time.Time
 	tasks     sync.WaitGroup
@@ -70,6 +74,7 @@ func newBundler(m *Manager) *bundler {
 	return &bundler{
 		Manager: m, queue: newBundleQueue(), lanes: laneSizer{laneCount: initialLaneCount, windowStart: time.Now()},
 		loads: map[string]writerLoad{}, writes: map[*bundleWrite]struct{}{}, results: make(chan func()),
+		window: writeWindow{limitBytes: maxWindowBytes}, probeSlot: semaphore.NewWeighted(1),
 	}
 }
 
@@ -156,7 +161,7 @@ func (b *bundler) startWrites(ctx context.Context) {
 		if !slices.Contains(names, b.config.ServerName) {
 			names = append(names, b.config.ServerName) // It can fetch the packs without a staging file.
 		}
-		for len(queued.packs) > 0 && queued.isDue(time.Now()) {
+		for len(queued.packs) > 0 && queued.isDue(time.Now()) && b.window.hasRoom(b.loads) {
 			writer := chooseWriter(names, b.loads, getAge(queued.packs[0]) > bundledOverdueAge)
 			if writer == "" {
 				break
@@ -272,6 +277,7 @@ func (b *bundler) finishWrite(ctx context.Context, write *bundleWrite, remaining
 	delete(b.writes, write)
 	if len(remaining) == 0 {
 		b.writtenAt = time.Now()
+		b.window.recordSuccess(write.byteCount, time.Since(write.startedAt))
 	}
 	for _, staged := range remaining {
 		b.queue.addPack(write.id, staged, time.Now()).retryAt = write.startedAt.Add(bundleRetryDelay)
@@ -281,6 +287,7 @@ func (b *bundler) finishWrite(ctx context.Context, write *bundleWrite, remaining
 	load.byteCount -= write.byteCount
 	if write.writerErr != nil && !load.hasFailed {
 		load.hasFailed = true
+		b.window.recordFailure(time.Since(write.startedAt), write.writer == b.config.ServerName)
 		b.startProbes(ctx, write.writer, write.byteCount)
 	}
 	b.loads[write.writer] = load
@@ -290,10 +297,13 @@ func (b *bundler) finishWrite(ctx context.Context, write *bundleWrite, remaining
 func (b *bundler) startProbes(ctx context.Context, name string, size uint64) {
 	b.startTask(ctx, func() func() {
 		request := &controlv1.WriteBundleRequest{ProbeBytes: uint32(size)}
+		hasTimedOut := false
 		for delay := pollInterval; slices.Contains(b.ListMemberNames(), name); delay = min(2*delay, maxRetryDelay) {
-			if _, err := b.askWriter(ctx, name, request); err == nil || ctx.Err() != nil {
+			duration, err := b.runProbe(ctx, name, request, hasTimedOut)
+			if err == nil || ctx.Err() != nil {
 				break
 			}
+			hasTimedOut = duration >= requestTimeout
 			tick.Sleep(ctx, delay)
 		}
 		return func() {
@@ -302,4 +312,19 @@ func (b *bundler) startProbes(ctx context.Context, name string, size uint64) {
 			b.loads[name] = load
 		}
 	})
+}
+
+// runProbe runs beside no other probe that isSerial, since concurrent ones can keep each other from a slow store.
+func (b *bundler) runProbe(
+	ctx context.Context, name string, request *controlv1.WriteBundleRequest, isSerial bool,
+) (duration time.Duration, err error) {
+	if isSerial {
+		if err := b.probeSlot.Acquire(ctx, 1); err != nil {
+			return 0, err
+		}
+		defer b.probeSlot.Release(1)
+	}
+	startedAt := time.Now()
+	_, err = b.askWriter(ctx, name, request)
+	return time.Since(startedAt), err
 }

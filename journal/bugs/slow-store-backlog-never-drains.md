@@ -1,0 +1,22 @@
+# A slow store never gets the staged backlog
+
+**Found** by a model tester.
+
+**How it showed.** 104 MB were staged in an outage. The store returned at 1.5 MB/s, serving one request at a time. With no client running, 440 of 520 packs were still staged after 261 s,
+and the store had taken 280 MB of objects that were never recorded.
+
+**Cause.** Each server had a fixed window of 8 writes or 24 MiB, outside the adaptive limit on store requests. Once the writes in flight exceeded 20 s of the store's throughput, each PUT or its read-back timed out.
+A probe on the then empty queue succeeded, and the whole window was sent again.
+
+**Fix.** The leader keeps one congestion window for the cluster. It is unlimited at first, and falls to one write when a write fails after 5 s or more, or when the leader's own write fails, which marks an outage.
+A write that takes under 5 s adds its bytes, so the window doubles in each round. A slower one adds a sixteenth. Probes that have timed out run one at a time.
+
+The tester's backlog now drains in 91 s, and no object is written in vain.
+
+**Rejected.** Shrinking after every slow write would throttle a store that has a high latency and works today. Without any growth after slow writes, such a store would stay at one write.
+Shrinking after every failure would slow a fast store whenever a follower dies. A longer timeout only moves the threshold, and keeps readers behind the queue.
+
+**Cost.** Nothing until a write times out or every server fails. After that a fast store needs four rounds of writes to get 16 at once. On a slow store the slow growth ends in another timeout every few minutes.
+A store that cannot take one object in 20 s, and queues it without reading the body slowly, still gets none.
+
+**Tests.** `TestBacklogDrainsIntoAStoreThatTimesOutUnderAFullWindow`, `TestWindowReopensQuicklyOnlyForAFastStore`. The serial probes have no test.
