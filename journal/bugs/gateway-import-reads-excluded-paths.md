@@ -9,6 +9,6 @@ A model tester found it. `tine import DIR main --exclude logs` failed with "chan
 **A trap.** The host applies the workspace's patterns, of which a request may give a subset. With `*.env` and `!kept.env` stored, a request with only the first would have lost `kept.env` silently.
 No call gives a client one workspace's patterns, so the host rejects such an upload: if the workspace has a negation, the request has no pattern or exactly the stored ones.
 
-**Not changed.** A pattern that only the workspace has is applied on the host.
+**Not changed.** A pattern that only the workspace has is applied on the host. [The SDKs](sdk-upload-sends-excluded-paths.md) still send everything.
 
 **Test.** `TestUploadDoesNotReadExcludedPaths`, which fails without the fix.
