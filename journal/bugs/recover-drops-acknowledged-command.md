@@ -19,4 +19,8 @@ the other three overwrite the entry, and the caller is told `fenced`. The recove
 
 The same follower may also lack the command altogether, since a commit needs only three. So the runbook recovers where the data is newest: a majority's disks always include the command, and the leader's includes its commit.
 
+**A leader of 0.3.0.** A model tester showed the same effect among three servers. Release 0.3.0 writes no commit hint, and the commit index in its log lags by one batch. After a SIGKILL of that leader, a recovery by 0.4.0 on its disk
+kept an acknowledged checkpoint beside the head, in 4 of 4 runs. That did not happen in one run after SIGTERM, or in two with 0.4.0 throughout. The disk is the same whether or not a follower had logged the batch, and the release cannot be changed.
+So the upgrade's steps say to stop the servers with SIGTERM, and to prefer a follower for a recovery.
+
 **Test.** `TestRecoveryOfAFollowerAmongFiveAppliesAnAcknowledgedCommand`, marked as expected to fail. It copies the follower's disk just before the reply that the commit needs.

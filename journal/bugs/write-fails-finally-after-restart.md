@@ -10,3 +10,4 @@ A model tester found it: 14 writes in 5 restarts of a daemon failed with `failed
 **Cost.** In a long control outage, `tine write` fails after its timeout instead of at once.
 
 **Tests.** `TestWriteIsUnavailableUntilARestartedHostHasItsLease` fails without the fix. `TestMoveOfASuspendedMountIsUnavailable` covers the gateway's decision, and `TestMoveIsBoundToItsFirstMount` a mount with `--read-only`.
+Afterwards the tester's load had 417 writes and 417 moves in 23 kills, with no final error.
