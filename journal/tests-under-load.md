@@ -61,6 +61,7 @@ with mean gaps of 1.2 to 8 s. The runs had 12 processors of a machine with a loa
 | `TestProgressExtendsTimeoutUntilItStops` (3 of 4) | A stall outlasted its timeout of 1 s | The timeout is 7 s, and the progress lasts twice that |
 | Eleven tests with a grace window of 2 or 4 s, and a guest's with 8 s | None failed. From the code, a stall of half of such a window makes a mount read-only during the set-up | The windows are 10 and 20 s. One test keeps 4 s, and repeats its first write |
 | `TestAuditAgreesWithReadingEveryCheckpoint` (1 run, with the race detector) | A fork waits 1 s for the new audit of a corrupt checkpoint, and then the old result holds. The test required success at once. A store that is slow for 1.2 s gives the same failure | The wait is a field of the server's configuration, with the same default. The test sets it to a minute and switches the periodic audit off, and then passes with that store |
+| `TestDisposableForkKeepsItsCheckpointButIsNeverSavedAfterAPowerLoss` (every run) | No stall was needed. Since `run`'s helper stays as the parent of a job without isolation, its working directory kept the fork, and so the host's disk, busy. I first suspected the watchdog, because `/proc` shows a detached mount's root as `/` | Product: the helper leaves the fork once the command has started |
 | `TestGraceDeadlineHoldsWhileAReadyWorkerHangs` (1 run) | A write succeeded up to 0.35 s after the deadline. The supervisor has 1.3 s for its switch, and a stall of up to 2 s probably covered them. That stall was not logged | None: without BPF a stopped supervisor cannot keep the promise |
 | `TestCallerOutsideThePIDNamespaceOfTheDaemonIsRejected` (1 of 73) | Unknown. A call was `unavailable` after the daemon had served another | It prints the message and the daemon's log |
 

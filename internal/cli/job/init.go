@@ -67,6 +67,8 @@ func (p *helperPlan) startChild(path string, arguments []string) (pid int, err e
 		return 0, err
 	}
 	if p.Isolation == nil {
+		// The helper must not keep the fork busy once the command has left it. After a failure it only does that.
+		_ = os.Chdir("/")
 		_ = fd.SendMessage(p.Socket, helperReport{CommandPID: pid}) // waitForCommand sees that the runner has exited.
 		return pid, nil
 	}
