@@ -114,6 +114,7 @@ func Run(ctx context.Context, config Config) (err error) {
 		ClusterID: config.Credentials.Identity().ClusterID, Catalog: collectedCatalog{s}, Store: s.store.Verifier,
 		ReadPack: s.staging.ReadPack, StorePacks: s.storeBundledPacks, IsWritingBundle: s.staging.IsWritingBundle,
 		ReadRecentPack: s.staging.ReadRecentPack, PrepareDeletions: s.protectNewestBackup,
+		GetLargestBundleBytes: s.staging.GetLargestBundleBytes, PauseFlushes: s.staging.PauseFlushes,
 		IsOverloaded: s.admission.commands.isSaturated,
 		Rate:         config.CollectionRate, Logger: config.Logger, Registerer: config.Registerer,
 	})

@@ -93,6 +93,9 @@ func (c *cycle) collectBundles(ctx context.Context) error {
 	if err != nil || !c.collectsBundles {
 		return err
 	}
+	if c.flushPause != nil && time.Now().After(c.flushPause.expiresAt) {
+		c.endFlushPause(ctx)
+	}
 	for cursor := []byte{}; cursor != nil; {
 		var ids []pack.BundleID
 		err := c.target.readView(ctx, func(v view) (err error) {
@@ -107,6 +110,13 @@ func (c *cycle) collectBundles(ctx context.Context) error {
 		if err != nil {
 			return err
 		}
+	}
+	if c.awaitsSpace {
+		return nil
+	}
+	c.endFlushPause(ctx) // No object may be due any more.
+	if c.interval > 0 {
+		c.fillReserve(ctx, 0)
 	}
 	return nil
 }
@@ -124,7 +134,8 @@ func (c *cycle) collectBundlePage(ctx context.Context, ids []pack.BundleID) erro
 		return nil
 	}
 	for _, runStep := range []func(context.Context, *bundlePage) error{
-		c.closeAbandonedNumbers, c.deleteDeadObjects, c.compactObjects, c.deleteDeadObjects, c.deleteEmptyRows,
+		c.closeAbandonedNumbers, c.deleteDeadObjects, c.compactObjects, c.deleteDeadObjects, c.compactInFullStore,
+		c.deleteEmptyRows,
 	} {
 		page, err := c.readBundlePage(ctx, ids)
 		if err == nil {
@@ -255,12 +266,27 @@ func (c *cycle) isCompactionDue(page *bundlePage, object listedObject) bool {
 	return entry.GetFirstDeadAt()+int64(delay) <= c.getCompactionHorizon(page.now)
 }
 
+func (c *cycle) listDueObjects(page *bundlePage) []listedObject {
+	return slices.DeleteFunc(page.objects, func(object listedObject) bool { return !c.isCompactionDue(page, object) })
+}
+
+func (c *cycle) compactDueObject(ctx context.Context, object listedObject, retryPause time.Duration) error {
+	if err := c.compactObject(ctx, object.objectID, retryPause); err != nil {
+		return fmt.Errorf("compact %q: %w", object.getKey(c.config.ClusterID), err)
+	}
+	return nil
+}
+
 // compactObjects ends the cycle's compactions at the first one that fails, since each failed write uses up a number.
+// In a full store it leaves the others to compactInFullStore.
 func (c *cycle) compactObjects(ctx context.Context, page *bundlePage) error {
 	if c.hasFailedCompaction {
 		return nil
 	}
-	due := slices.DeleteFunc(page.objects, func(object listedObject) bool { return !c.isCompactionDue(page, object) })
+	if c.isStoreFull = c.flushPause != nil; c.isStoreFull {
+		return nil
+	}
+	due := c.listDueObjects(page)
 	compactionSlots := newElasticSlots(baseCompactionCount, extraCompactionCount, extraCompactionInterval)
 	memory := semaphore.NewWeighted(maxCompactedBytes)
 	err := runWithSlots(ctx, compactionSlots, len(due), func(ctx context.Context, index int) error {
@@ -269,16 +295,26 @@ func (c *cycle) compactObjects(ctx context.Context, page *bundlePage) error {
 			return err
 		}
 		defer memory.Release(size)
-		if err := c.compactObject(ctx, due[index].objectID, maxDeferredCycleCount*c.interval); err != nil {
-			return fmt.Errorf("compact %q: %w", due[index].getKey(c.config.ClusterID), err)
-		}
-		return nil
+		return c.compactDueObject(ctx, due[index], maxDeferredCycleCount*c.interval)
 	})
+	c.reportCompactions()
+	c.isStoreFull = isNoSpace(err)
+	if err == nil || c.isStoreFull {
+		return nil
+	}
+	return c.recordFailedCompaction(ctx, err)
+}
+
+func (c *cycle) reportCompactions() {
 	if count := c.moveCount.Swap(0); count > 0 {
 		c.config.Logger.Info(CompactionMessage, "count", count)
 		failpoint.Reach("gc-after-compaction")
 	}
-	if err == nil || ctx.Err() != nil {
+}
+
+// recordFailedCompaction returns nil if the cycle can continue after err.
+func (c *cycle) recordFailedCompaction(ctx context.Context, err error) error {
+	if ctx.Err() != nil {
 		return err
 	}
 	c.hasFailedCompaction = true

@@ -69,6 +69,10 @@ type Config struct {
 	StorePacks func(ctx context.Context, id pack.BundleID, packs []bundle.Pack) error
 	// IsWritingBundle reports whether this server may still record a number of the bundle id that is open now.
 	IsWritingBundle func(id pack.BundleID) bool
+	// GetLargestBundleBytes returns the size of the largest object of a bundle that this process has recorded.
+	GetLargestBundleBytes func() uint64
+	// PauseFlushes keeps staged packs from the store until resume is called.
+	PauseFlushes func(ctx context.Context) (resume func(), err error)
 	// PrepareDeletions runs before each cycle's first deletion. An error ends the cycle. simulation is nil except in a
 	// dry run, which must send its commands there and write nothing.
 	PrepareDeletions func(ctx context.Context, simulation Executor) (keepsOrphans bool, err error)
@@ -97,6 +101,8 @@ type Collector struct {
 	collectedBackupIndex uint64
 	moveStates           *lru.Cache[objectID, *moveState]
 	moveCount            atomic.Uint64
+	// flushPause is nil unless a full store has made a cycle pause the flushes. cycleSlot guards it.
+	flushPause *flushPause
 
 	mutex sync.Mutex
 	// cancelCycle and cycleDone belong to the last cycle that was no dry run. They are nil before the first.

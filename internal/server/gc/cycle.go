@@ -42,6 +42,10 @@ type cycle struct {
 	commandSlots          slotPool
 	// keepsOrphans is the result of Config.PrepareDeletions.
 	keepsOrphans, collectsBundles, hasFailedCompaction bool
+	// isStoreFull is set from compactObjects to compactInFullStore.
+	isStoreFull bool
+	// awaitsSpace leaves Collector.flushPause to the next cycle.
+	awaitsSpace bool
 
 	// stateMutex guards the fields below while a phase has several goroutines. Collector.mutex may be taken under it.
 	stateMutex             sync.Mutex

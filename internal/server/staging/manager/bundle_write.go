@@ -47,6 +47,7 @@ func (m *Manager) commitBundle(
 		return cmp.Or(err, ErrNoBundleNumber)
 	}
 	content, writeErr := write(number)
+	m.bundleWrites.recordSize(content.GetSize())
 	failpoint.Reach("bundle-before-record")
 	record := &catalogv1.RecordBundle{Bundle: contract.EncodeBundleID(id), Number: number, Content: content}
 	_, err = m.config.Execute(ctx, &catalogv1.Command{Operation: &catalogv1.Command_RecordBundle{RecordBundle: record}})
@@ -57,6 +58,21 @@ func (m *Manager) commitBundle(
 type writeCounts struct {
 	mutex  sync.Mutex
 	counts map[pack.BundleID]int
+	// largestBytes is the size of the largest object that a call has written.
+	largestBytes uint64
+}
+
+func (w *writeCounts) recordSize(byteCount uint64) {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	w.largestBytes = max(w.largestBytes, byteCount)
+}
+
+// GetLargestBundleBytes implements gc.Config.GetLargestBundleBytes.
+func (m *Manager) GetLargestBundleBytes() uint64 {
+	m.bundleWrites.mutex.Lock()
+	defer m.bundleWrites.mutex.Unlock()
+	return m.bundleWrites.largestBytes
 }
 
 func (w *writeCounts) add(id pack.BundleID, delta int) {

@@ -187,6 +187,10 @@ func (b *bundler) startWrite(ctx context.Context, write *bundleWrite) {
 
 // writeObject returns the packs of write that must be queued again.
 func (b *bundler) writeObject(ctx context.Context, write *bundleWrite) (remaining []*catalogv1.StagedPack) {
+	if b.flushSlots.Acquire(ctx, 1) != nil {
+		return write.packs
+	}
+	defer b.flushSlots.Release(1)
 	packs := b.selectUnstored(write.id, write.packs)
 	if len(packs) == 0 {
 		return nil
@@ -324,6 +328,10 @@ func (b *bundler) runProbe(
 		}
 		defer b.probeSlot.Release(1)
 	}
+	if err := b.flushSlots.Acquire(ctx, 1); err != nil {
+		return 0, err
+	}
+	defer b.flushSlots.Release(1)
 	startedAt := time.Now()
 	_, err = b.askWriter(ctx, name, request)
 	return time.Since(startedAt), err

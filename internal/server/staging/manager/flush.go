@@ -125,10 +125,10 @@ func (f *flusher) flushBatch(ctx context.Context, batch []*flush, maxIdleTime ti
 		loaded, err := f.readBatch(ctx, slices.Clone(claimed[:count]))
 		packErr = cmp.Or(packErr, err)
 		if len(loaded) > 0 {
-			if err := f.probeStore(ctx, loaded); err != nil {
-				return err, packErr
+			if probeErr, err = f.probeAndWrite(ctx, loaded); probeErr != nil {
+				return probeErr, packErr
 			}
-			packErr = cmp.Or(packErr, f.writeBatch(ctx, loaded))
+			packErr = cmp.Or(packErr, err)
 		}
 		for _, item := range loaded {
 			item.data = nil
@@ -136,6 +136,17 @@ func (f *flusher) flushBatch(ctx context.Context, batch []*flush, maxIdleTime ti
 		claimed = claimed[count:]
 	}
 	return nil, packErr
+}
+
+func (f *flusher) probeAndWrite(ctx context.Context, batch []*flush) (probeErr, packErr error) {
+	if err := f.flushSlots.Acquire(ctx, 1); err != nil {
+		return err, nil
+	}
+	defer f.flushSlots.Release(1)
+	if err := f.probeStore(ctx, batch); err != nil {
+		return err, nil
+	}
+	return nil, f.writeBatch(ctx, batch)
 }
 
 // countFitting returns how many packs from the start of batch fit in maxLoadedBytes.

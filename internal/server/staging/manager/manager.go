@@ -14,6 +14,8 @@ import (
 	"sync/atomic"
 	"time"
 
+	"golang.org/x/sync/semaphore"
+
 	"github.com/nuvola-labs/tine/api/controlv1"
 	"github.com/nuvola-labs/tine/internal/base/errcode"
 	"github.com/nuvola-labs/tine/internal/base/tick"
@@ -86,6 +88,8 @@ type Manager struct {
 	waiters  *waiters
 	missing  missingPacks
 	voters   *voterHistory
+	// flushSlots has flushSlotCount slots.
+	flushSlots *semaphore.Weighted
 	// inUse is closed by markInUse, once this server has a staging file or knows of another's.
 	inUse     chan struct{}
 	markInUse func()
@@ -122,7 +126,7 @@ func Open(config Config) (*Manager, error) {
 	m := &Manager{
 		config: config, peers: staging.NewClient(staging.ClientConfig{TLS: config.TLS, Dial: config.Dial}),
 		packs: config.Store.NewPackReader(), failures: make(chan error, 1), waiters: newWaiters(),
-		inUse: make(chan struct{}), voters: newVoterHistory(),
+		inUse: make(chan struct{}), voters: newVoterHistory(), flushSlots: semaphore.NewWeighted(flushSlotCount),
 	}
 	m.markInUse = sync.OnceFunc(func() { close(m.inUse) })
 	m.state.Store(&catalogState{})
