@@ -81,19 +81,15 @@ func listBundleNumbers(bases []uint64) (numbers []uint64) {
 }
 
 // listUnknownNumbers asks the store for the objects of a restored catalog whose base this node has not learned.
-func (s *bundleSearch) listUnknownNumbers(ctx context.Context, bases []uint64) (numbers []uint64) {
-	triedNumbers := listBundleNumbers(bases)
-	for object, err := range s.objects.List(ctx, s.bundleID.GetKeyPrefix(s.clusterID), "") {
-		// A host need not have the permission to list.
-		if err != nil && errcode.Classify(err) != errcode.PermissionDenied {
-			s.recordDoubt(err)
-		}
-		_, number, err := pack.ParseBundleKey(s.clusterID, object.Key)
-		if err == nil && !slices.Contains(triedNumbers, number) {
-			numbers = append(numbers, number)
-		}
+func (s *bundleSearch) listUnknownNumbers(ctx context.Context, bases []uint64) []uint64 {
+	numbers, err := s.listUntriedNumbers(ctx, s.bundleID.GetKeyPrefix(s.clusterID), listBundleNumbers(bases),
+		func(key string) (uint64, error) {
+			_, number, err := pack.ParseBundleKey(s.clusterID, key)
+			return number, err
+		})
+	if err != nil {
+		s.recordDoubt(err)
 	}
-	slices.Sort(numbers)
 	return numbers
 }
 

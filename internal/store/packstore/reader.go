@@ -139,10 +139,41 @@ func (r *packRead) searchKeys(ctx context.Context, id pack.ID, offset, length in
 		}
 		failure = cmp.Or(failure, err)
 	}
+	if failure == nil {
+		// A restored catalog flushes from a base that this node learns only with its next session.
+		triedNumbers := append(slices.Concat(rounds...), knownNumber)
+		numbers, listErr := r.listUntriedNumbers(ctx, id.Key(r.clusterID), triedNumbers,
+			func(key string) (uint64, error) {
+				_, number, err := pack.ParseNumberedKey(r.clusterID, key)
+				return number, err
+			})
+		data, isFound, err := r.probeKeys(ctx, id, numbers, offset, length)
+		if isFound {
+			return data, nil
+		}
+		failure = cmp.Or(listErr, err)
+	}
 	if failure == nil && r.checkMiss != nil {
 		failure = r.checkMiss(ctx)
 	}
 	return nil, cmp.Or(failure, firstErr)
+}
+
+// listUntriedNumbers returns the numbers of the keys with prefix that are not among triedNumbers, in ascending order.
+func (r *Reader) listUntriedNumbers(
+	ctx context.Context, prefix string, triedNumbers []uint64, parseNumber func(key string) (uint64, error),
+) (numbers []uint64, failure error) {
+	for object, err := range r.objects.List(ctx, prefix, "") {
+		// A host need not have the permission to list.
+		if err != nil && errcode.Classify(err) != errcode.PermissionDenied {
+			failure = cmp.Or(failure, err)
+		}
+		if number, err := parseNumber(object.Key); err == nil && !slices.Contains(triedNumbers, number) {
+			numbers = append(numbers, number)
+		}
+	}
+	slices.Sort(numbers)
+	return numbers, failure
 }
 
 func isMissing(err error) bool { return errcode.Classify(err) == errcode.NotFound }

@@ -46,6 +46,29 @@ func TestPackIsFoundUnderEveryNumberAndThenCostsOneRequest(t *testing.T) {
 	}
 }
 
+func TestPackIsFoundUnderABaseThatTheReaderHasNotLearned(t *testing.T) {
+	for _, id := range []pack.ID{pack.NewID(1, 1, 1), pack.NewBundledID(1, 1, 1, pack.BundleID{})} {
+		objects, _ := newCountingStore()
+		require.NoError(t, objects.Put(t.Context(), id.GetNumberedKey(clusterID, 1001), []byte("content")))
+		data, err := NewReader(objects, clusterID, nil).Get(t.Context(), id, 3, 2)
+		require.NoError(t, err)
+		require.Equal(t, "te", string(data))
+
+		for listErr, expected := range map[error]error{
+			errcode.Unavailable: errcode.Unavailable, errcode.PermissionDenied: errcode.NotFound,
+		} {
+			objects.SetInterceptor(func(_ context.Context, kind store.Operation, _ string, proceed func() error) error {
+				if kind == store.OperationList {
+					return listErr
+				}
+				return proceed()
+			})
+			_, err = NewReader(objects, clusterID, nil).Get(t.Context(), id, 3, 2)
+			require.ErrorIs(t, err, expected)
+		}
+	}
+}
+
 func TestKeyThatDisappearsIsReplacedByAnother(t *testing.T) {
 	objects, _ := newCountingStore()
 	reader := NewReader(objects, clusterID, nil)

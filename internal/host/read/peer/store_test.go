@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"iter"
 	"path"
 	"strings"
 	"sync/atomic"
@@ -79,6 +80,11 @@ func (s *generatedStore) getBytes(id pack.ID, offset, length int64) []byte {
 		length = max(min(length, int64(size)-offset), 0)
 	}
 	return getPackBytes(pack.Extent{Pack: id, Offset: uint32(offset), Length: uint32(length)})
+}
+
+// List yields nothing, because no pack has a numbered key.
+func (s *generatedStore) List(context.Context, string, string) iter.Seq2[store.Object, error] {
+	return func(func(store.Object, error) bool) {}
 }
 
 func (s *generatedStore) Put(context.Context, string, []byte) error { return nil }

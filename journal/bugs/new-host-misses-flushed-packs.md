@@ -1,0 +1,17 @@
+# After a catalog restore, a new host reported intact checkpoints as corrupt
+
+With random delays at the failpoints, `TestCatalogRestoreUnderLoad` failed in about one run of ten: `verify --all` on a wiped host said that the store lacked two to six packs.
+
+**Wrong guesses.** All of those packs had been staged at the backup, so I suspected the audit, and then the collector. A copy of the catalog showed that each had been flushed, and recorded under the restored catalog's first key number.
+
+**Cause.** A restored catalog flushes from a new base of key numbers, and a host learns the bases when it reconciles. `verify` needs no session, and began within the 100 ms before that.
+The reader tried every number that it knew, and took the misses for proof. By reading, a running host has the same window between a restore and its next renewal.
+The search of a bundle already listed the store for unknown numbers, but that of a pack's own keys did not.
+
+**Fix.** Both list the store before they report a pack as missing.
+
+**Cost.** One LIST for a pack that is missing, after at least 33 GETs.
+
+**Limit.** A host whose credentials may not list still has the window.
+
+**Test.** `TestPackIsFoundUnderABaseThatTheReaderHasNotLearned`.
