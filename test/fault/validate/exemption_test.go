@@ -60,6 +60,15 @@ func (s script) reportUncleanStop(ids ...string) {
 	}
 }
 
+// fenceSaveDuringRestore rejects a checkpoint that a log has shown, and the mount's later edits.
+func (s script) fenceSaveDuringRestore(message string) {
+	s.restoreCatalog("save", "log")
+	s.fail("save", client.Fenced)
+	s["save"].Result.Message = message
+	s.fail("synced", history.FileError)
+	s.fail("unsynced", history.FileError)
+}
+
 func TestExemptionsCoverOnlyTheirCases(t *testing.T) {
 	runScripts(t, map[string]scriptTest{
 		"corrupt head of an older backup":   {func(s script) { s.corruptHeadOfBackup(false) }, nil},
@@ -71,6 +80,17 @@ func TestExemptionsCoverOnlyTheirCases(t *testing.T) {
 		"mount from after the backup is not fenced": {func(s script) {
 			s.restoreCatalog("fork", "scan")
 		}, []Rule{RestoredCatalog}},
+		"fenced checkpoint is lost in a restore": {func(s script) {
+			s.fenceSaveDuringRestore("no record of this mount")
+			s.loseLastCheckpoint()
+		}, nil},
+		"fenced checkpoint outlasts a restore": {
+			func(s script) { s.fenceSaveDuringRestore("no record of this mount") }, []Rule{RejectedCall},
+		},
+		"checkpoint that a takeover has fenced is lost in a restore": {func(s script) {
+			s.fenceSaveDuringRestore("another host took the workspace")
+			s.loseLastCheckpoint()
+		}, []Rule{RejectedCall}},
 		"workspace from after a restore": {script.startAfterCatalogRestore, nil},
 		"stale head after a restore": {func(s script) {
 			s.readStaleHead()

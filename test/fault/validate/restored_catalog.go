@@ -2,7 +2,9 @@ package validate
 
 import (
 	"slices"
+	"strings"
 
+	"github.com/nuvola-labs/tine/client"
 	"github.com/nuvola-labs/tine/test/fault/history"
 )
 
@@ -79,6 +81,23 @@ func (c *checker) checkFencedByCatalogRestore() {
 			c.fail(RestoredCatalog, "%v succeeded in a mount from before the restore of the catalog", o)
 		}
 	}
+}
+
+// isUndoneByCatalogRestore reports whether o lost its reply with the catalog that had published its checkpoint, and was
+// then fenced by a restored catalog that is never seen to have that checkpoint.
+func (c *checker) isUndoneByCatalogRestore(o *history.Operation, checkpoint history.Checkpoint) bool {
+	isFencedByRestore := o.Result.Code == client.Fenced &&
+		(strings.Contains(o.Result.Message, "no record of this mount") ||
+			strings.Contains(o.Result.Message, "the catalog was restored"))
+	if !isFencedByRestore || c.isBeforeBackup(o) || c.isAfterCatalogRestore(o) {
+		return false
+	}
+	return !slices.ContainsFunc(c.operations, func(later *history.Operation) bool {
+		return later.Result != nil && (later.Kind == history.FinalLog || c.isAfterCatalogRestore(later)) &&
+			slices.ContainsFunc(later.Result.Checkpoints, func(seen history.Checkpoint) bool {
+				return seen.GetRef() == checkpoint.GetRef()
+			})
+	})
 }
 
 // hasRestoredLease reports whether a restored catalog granted the lease of opening, which is a fork or a mount.

@@ -87,7 +87,7 @@ func (c *checker) checkPublisher(
 		c.fail(SingleHistory, "%v published both %s and %s", o, first.GetRef(), checkpoint.GetRef())
 	}
 	// `unmount --checkpoint` saves first, and may then reject the unmount.
-	if c.isRejected(o) && o.Kind != history.Unmount {
+	if c.isRejected(o) && o.Kind != history.Unmount && !c.isUndoneByCatalogRestore(o, checkpoint) {
 		c.fail(
 			RejectedCall, "%v was rejected with %s (%s), but published %s",
 			o, o.Result.Code, o.Result.Message, checkpoint.GetRef(),
