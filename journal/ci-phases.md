@@ -129,11 +129,12 @@ Seven race clusters on seven processors, beside other load, repeated that:
 | [The servers resigned in turn](bugs/leaders-resign-in-turn.md), and left gaps of 5 s with no leader | Product |
 | [A clone took the session](bugs/clone-takes-session-during-worker-restart.md) of a host whose worker was being replaced | Product |
 | Each clone [zeroed 8 GB of memory](bugs/clone-starves-in-fault-test.md) | It gets a small headroom |
-| The wait for the imports failed at its first `unavailable`, or after a minute with no progress | It repeats its call within the same two minutes, as the traffic does |
+| The wait for the imports failed at its first `unavailable`, or after a minute with no progress | None. It repeated its call for the third row above, but a second reviewer, a model, judged that less strict, since it would have hidden the first cause |
 | Two processors for each cluster were about one on that machine. Reserving processors does not reserve the kernel's mount and journal locks | The suite runs alone, with five processors for each cluster |
 | The other groups ran one test for each of their processors | They get all processors, and run one test for each two |
 
 I had taken three green runs for evidence, but all three ran at one speed, and so said nothing of the margin. The table measures the margin: the suite passes with under half of what it now gets.
 Admission by measured CPU pressure would adapt to any machine. It was not built, because a cluster's load begins seconds after its admission.
 
-**Random delays.** In a scratch copy, every failpoint slept for up to 400 ms at one call in six. The whole fault suite ran against that beside other load.
+**Random delays.** In a scratch copy, every failpoint slept for up to 400 ms at one call in six. The whole fault suite ran against that three times, beside other load, and one test failed once.
+Repeating that test showed two faults: [a new host took flushed packs for lost](bugs/new-host-misses-flushed-packs.md), and [the checker reported a call that a restore had undone](bugs/checker-reports-undone-call.md).

@@ -33,10 +33,9 @@ const (
 	scrubInterval = "2s"
 	scrubRate     = "64MiB"
 	// cacheBytes makes hosts evict.
-	cacheBytes       = 64 << 20
-	stagingSize      = "64MiB"
-	importTimeout    = 2 * time.Minute
-	importRetryDelay = 100 * time.Millisecond
+	cacheBytes    = 64 << 20
+	stagingSize   = "64MiB"
+	importTimeout = 2 * time.Minute
 )
 
 // Config describes one run. Only Schedule is required.
@@ -143,23 +142,14 @@ func runCluster(ctx context.Context, config *Config, directory string) (report *
 	return report, errors.Join(err, validationErr)
 }
 
-// waitForImports repeats its call as the traffic does, until the result is final or importTimeout has passed.
 func waitForImports(ctx context.Context, host *client.Client, seed uint64) error {
 	ctx, cancel := context.WithTimeout(ctx, importTimeout)
 	defer cancel()
-	request := &tinev1.ForkRequest{
-		RequestId: client.NewRequestID(), Ref: traffic.GetBulkName(seed), NoMount: true, Wait: true,
+	_, err := host.Fork(ctx, &tinev1.ForkRequest{Ref: traffic.GetBulkName(seed), NoMount: true, Wait: true})
+	if err != nil {
+		return fmt.Errorf("wait for the imports, before any fault: %w", err)
 	}
-	for {
-		_, err := host.Fork(ctx, request)
-		if err == nil {
-			return nil
-		}
-		if ctx.Err() != nil || (!errors.Is(err, client.Unavailable) && !errors.Is(err, client.OutcomeUnknown)) {
-			return fmt.Errorf("wait up to %s for the imports, before any fault: %w", importTimeout, err)
-		}
-		time.Sleep(importRetryDelay)
-	}
+	return nil
 }
 
 func readBackAndCheck(
