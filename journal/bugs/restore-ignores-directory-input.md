@@ -9,7 +9,7 @@ A model tester found it with make, and with cargo's `rerun-if-changed`.
 **Fix.** With `ordered`, both searches take directories as they take files (`mayBeInput`), in a replay too. I had expected this to need a new kind of step in the journal, but the edit of a file's mtime and its rollback work on a directory as they are.
 Symlinks stay out: build tools follow them, and creating one sets its directory's mtime. `make -L` is the exception.
 
-**Cost.** Each newer directory is copied up, at 4 KiB, and counts toward the limits on copies. Most are above a newer file, and were copied anyway. A tree whose directories are all newer than its files pays for every one.
+**Cost.** Each newer directory is copied up, at 4 KiB, up to [a limit](restore-copies-every-directory.md). Most are above a newer file, and were copied anyway.
 An excluded or outside output that depends on such a directory is rebuilt once. Outputs in the target keep their order, so none of them is rebuilt.
 
 **Tests.** `TestOutputOfANewerDirectoryOrGitRefStaysStale`, `TestOutputOfANewerDirectoryWithARestoredFileStaysStale` and `TestReplayGivesNewTimesToRestoredRefsAndNewerDirectories`.

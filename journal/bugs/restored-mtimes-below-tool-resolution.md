@@ -6,7 +6,7 @@ A model tester found it with Maven, `tsc -b` and `javac`. [Tools that compare se
 
 **Cause.** `placeWindow` put all live mtimes within 10 ms, so they were 1 ms apart only if there were at most nine.
 
-**Fix.** With `ordered`, each millisecond that has a stored mtime gets a live millisecond of its own. Its mtimes lie 2 ns apart in the first half of it, because Java truncates and Node rounds. The restore waits until the last has passed, while it stages its files.
+**Fix.** With `ordered`, each millisecond that has a stored mtime gets a live millisecond of its own. Its mtimes lie 2 ns apart in the first half of it, because Java truncates and Node rounds. The restore waits until the last has passed.
 A view therefore stores an offset for each mtime, in format version 2. Version 1 is still read.
 
 | Option | Verdict |
@@ -26,8 +26,8 @@ A view therefore stores an offset for each mtime, in format version 2. Version 1
 | A directory of the base with 1,000 files, each a second apart | 0.4 to 0.9 s | 2.0 to 3.3 s |
 | Directories with 11,000 such files | 1.2 to 1.4 s | 12.9 to 14.7 s |
 
-An edit that a job makes during the wait can be older than a restored output; that interval was 10 ms plus the planning. `now`, `stored`, an advance and a restore of paths keep their window of 10 ms.
-A restore that is rolled back keeps its window, so the next one also waits for the rest of that. My first version took such a late window for another host's clock, and did not wait. The mount has no checkpoint during a wait.
+An edit during the wait could be older than a restored output, which [a later fix](restore-wait-hides-edit.md) ended. `now`, `stored`, an advance and a restore of paths keep their window of 10 ms.
+My first version took a window that starts late, after an earlier one, for another host's clock, and did not wait. The mount has no checkpoint during a wait.
 A replay's window is as long, so it can reach later writes, which [then keep their order too](replay-postdates-later-edit.md).
 
 **Tests.** `TestLiveTimesKeepTheirOrderInWholeMilliseconds`, and the others in `window_test.go`.

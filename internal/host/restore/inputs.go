@@ -23,6 +23,18 @@ func isRefPath(entryPath string) bool {
 	return slices.ContainsFunc(refNames, func(name string) bool { return slices.Contains(names, name) })
 }
 
+// isRefName reports whether entryPath, which has roleGit, is a ref below "refs", or its log. Unlike isRefPath, it is
+// false for the files of a linked worktree or a submodule that is named "refs" or "logs".
+func isRefName(entryPath string) bool {
+	names := listGitNames(entryPath)
+	if len(names) > 2 && (names[0] == "modules" || names[0] == "worktrees") {
+		// A submodule's name may have several components, so only git's own namespaces tell.
+		return strings.Contains(entryPath, "/refs/heads/") || strings.Contains(entryPath, "/refs/tags/") ||
+			strings.Contains(entryPath, "/refs/remotes/")
+	}
+	return slices.Contains(names, "refs")
+}
+
 // mayHaveRefs reports whether entry, which has roleGit, holds refs or may be above those of a repository, a submodule
 // or a linked worktree.
 func mayHaveRefs(entryPath string, entry *tree.Entry) bool {
@@ -36,7 +48,7 @@ func mayHaveRefs(entryPath string, entry *tree.Entry) bool {
 
 // isSearched reports whether the search for newer entries covers entry.
 func (p *plan) isSearched(entryPath string, entry *tree.Entry) bool {
-	return getRole(entryPath) != roleGit || p.config.TimeMode == OrderedTimes && mayHaveRefs(entryPath, entry)
+	return getRole(entryPath) != roleGit || p.config.TimeMode != AdvanceTimes && mayHaveRefs(entryPath, entry)
 }
 
 // mayBeInput reports whether an unchanged entry, which isSearched, must stay newer than the restored ones.
@@ -45,7 +57,7 @@ func (p *plan) mayBeInput(entryPath string, entry *tree.Entry) bool {
 	if getRole(entryPath) == roleGit && !isRefPath(entryPath) {
 		return false
 	}
-	return entry.Type == tree.File || isDirectory(entry) && p.config.TimeMode == OrderedTimes
+	return entry.Type == tree.File || isDirectory(entry) && p.config.TimeMode != AdvanceTimes
 }
 
 // addEditedDirectories adds the directories that the restore changes only below their own mtime.

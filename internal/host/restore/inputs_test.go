@@ -3,6 +3,7 @@ package restore
 import (
 	"fmt"
 	"maps"
+	"slices"
 	"testing"
 	"time"
 
@@ -91,4 +92,65 @@ func TestReplayGivesNewTimesToRestoredRefsAndNewerDirectories(t *testing.T) {
 	require.Greater(t, next.readLive()[refPath].ModTime.Seconds, int64(9))
 	next.requireOlder("output", "assets")
 	next.requireContents(next.config.To)
+}
+
+func TestRefThatIsNamedLikeAnIndexGetsANewTime(t *testing.T) {
+	t.Parallel()
+	refPaths := []string{
+		".git/refs/heads/search-index", ".git/logs/refs/heads/fix/index", ".git/modules/a/b/refs/tags/reindex",
+	}
+	indexPaths := []string{".git/index", ".git/worktrees/logs/index", ".git/modules/refs/index"}
+	unchanged := files{}
+	for _, entryPath := range slices.Concat(refPaths, indexPaths) {
+		unchanged[entryPath] = newFileAt(2, "")
+	}
+	f := restoreStaleOutput(t, unchanged)
+	for _, refPath := range refPaths {
+		f.requireOlder("output", refPath)
+	}
+	for _, indexPath := range indexPaths {
+		require.Equal(t, unchanged[indexPath].ModTime, f.readLive()[indexPath].ModTime, indexPath)
+	}
+}
+
+func TestNewerDirectoriesBeyondTheLimitsGiveAWarning(t *testing.T) {
+	t.Parallel()
+	for name, test := range map[string]struct {
+		otherCount, expectedCount int
+		freeBytes                 int64
+	}{
+		"small": {0, maxDirectoryCopyCount, 1 << 30}, "large": {maxSearchCount, maxDirectoryCopyCount, 1 << 30},
+		"full layer": {0, 0, 0},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			const directoryCount = maxDirectoryCopyCount + 10
+			from := files{}
+			for index := range int64(directoryCount) {
+				from[fmt.Sprint("directory", index)] = newDirectoryAt(2 + index/10)
+			}
+			for index := range test.otherCount {
+				from[fmt.Sprint("other", index)] = newFileAt(0, "")
+			}
+			to := maps.Clone(from)
+			from["output"] = newFileAt(900, "abandoned")
+			to["output"] = newFileAt(1, "stale")
+			f := newFixture(t, from, to)
+			f.config.TimeMode = OrderedTimes
+			f.config.Layer = emptyLayer{f, test.freeBytes}
+			result, err := Apply(t.Context(), f.config, func() error { return nil })
+			require.NoError(t, err)
+			require.Len(t, result.Warnings, 1)
+			require.Contains(t, result.Warnings[0], "directories such as")
+			live := f.readLive()
+			newerCount := 0
+			for index := range directoryCount {
+				if view.CompareTimes(live[fmt.Sprint("directory", index)].ModTime, live["output"].ModTime) > 0 {
+					newerCount++
+				}
+			}
+			require.Equal(t, test.expectedCount, newerCount)
+			f.requireContents(f.config.To)
+		})
+	}
 }

@@ -128,6 +128,8 @@ func (p *plan) keepOrder(ctx context.Context, roles map[tree.Timestamp]role) err
 		}
 		if candidate.live != nil {
 			touched = append(touched, candidate)
+		} else if candidate.isImmutableDirectory {
+			selected.addSkippedDirectory(candidate)
 		}
 	}
 	for _, current := range touched {
@@ -169,10 +171,14 @@ func (p *plan) readLiveFile(candidate *node) error {
 			return err
 		}
 		err = check.checkFlags(location{parent, name, oldPath}, candidate.Path)
-		if errors.Is(err, errcode.FailedPrecondition) {
-			p.immutablePath = candidate.Path
-		} else if err == nil {
+		switch {
+		case err == nil:
 			candidate.live = newLiveEntry(status)
+		case !errors.Is(err, errcode.FailedPrecondition):
+		case isDirectory(candidate.New):
+			candidate.isImmutableDirectory = true
+		default:
+			p.immutablePath = candidate.Path
 		}
 		return err
 	}))

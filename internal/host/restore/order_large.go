@@ -25,7 +25,9 @@ type newerSearch struct {
 	thresholds []tree.Timestamp
 	isExact    bool
 
+	// directories are apart from found, because they never make the search give up a threshold.
 	found         map[string]*tree.Entry
+	directories   map[string]*tree.Entry
 	excludedPaths []string
 	// copies has those of found that are not edited. Every threshold needs at least newestBytes of their space.
 	copies        *copyCounter
@@ -37,7 +39,8 @@ type newerSearch struct {
 func (s *orderSearch) addNewerFiles(ctx context.Context, roles map[tree.Timestamp]role) error {
 	newer := &newerSearch{
 		plan: s.plan, editedPaths: s.editedPaths, isExact: true, found: map[string]*tree.Entry{},
-		copies: newCopyCounter(), getSpareSpace: sync.OnceValues(s.plan.getSpareSpace),
+		directories: map[string]*tree.Entry{},
+		copies:      newCopyCounter(), getSpareSpace: sync.OnceValues(s.plan.getSpareSpace),
 	}
 	// A lost pack of an unchanged directory must not prevent a restore.
 	if err := newer.run(ctx, roles); errors.Is(err, errTooManyNewerFiles) || errcode.Classify(err) == errcode.Corrupt {
@@ -53,6 +56,7 @@ func (s *orderSearch) addNewerFiles(ctx context.Context, roles map[tree.Timestam
 	}
 	s.excludedPaths = newer.excludedPaths
 	maps.Copy(s.candidates, newer.found)
+	maps.Copy(s.candidates, newer.directories)
 	// An edited file can need a copy after all, if its directory was renamed. selectNewest finds that out.
 	s.copies = newer.copies
 	return nil
@@ -169,6 +173,10 @@ func (s *newerSearch) mayHaveNewerFile(ctx context.Context, entryPath string, en
 
 func (s *newerSearch) addFile(entryPath string, entry *tree.Entry) error {
 	if s.found[entryPath] != nil || s.plan.deferLaterEntry(entryPath, entry) {
+		return nil
+	}
+	if isDirectory(entry) {
+		s.directories[entryPath] = entry
 		return nil
 	}
 	s.found[entryPath] = entry

@@ -20,7 +20,9 @@ const (
 	// maxTouchCount and maxTouchBytes apply otherwise.
 	maxTouchCount = 256
 	maxTouchBytes = 16 << 20
-	blockBytes    = 4096
+	// maxDirectoryCopyCount bounds the directories that are copied only for their own mtime.
+	maxDirectoryCopyCount = 256
+	blockBytes            = 4096
 )
 
 // selection is the candidates within the limits, oldest first.
@@ -31,6 +33,14 @@ type selection struct {
 	cutoff, skipped tree.Timestamp
 	// orderedFrom is the mtime from which on a restored file stays older than every newer one.
 	orderedFrom tree.Timestamp
+	// skippedDirectory is the newest directory that keeps its mtime although it is a candidate, or nil.
+	skippedDirectory *node
+}
+
+func (s *selection) addSkippedDirectory(directory *node) {
+	if s.skippedDirectory == nil || view.CompareTimes(directory.New.ModTime, s.skippedDirectory.New.ModTime) > 0 {
+		s.skippedDirectory = directory
+	}
 }
 
 // selectNewest chooses among the candidates that are at least as new as one of the sorted restoredTimes.
@@ -51,10 +61,38 @@ func (s *orderSearch) selectNewest(restoredTimes []tree.Timestamp) (selection, e
 	if err == nil && len(needsCopy) > 0 {
 		spare, err = s.plan.getSpareSpace()
 	}
-	if s.isComplete && s.reserveCopies(spare, slices.Collect(maps.Keys(needsCopy))...) {
-		clear(needsCopy)
+	isDirectoryNode := func(candidate *node) bool { return isDirectory(candidate.New) }
+	files := slices.DeleteFunc(slices.Clone(all), isDirectoryNode)
+	copiedFiles := slices.DeleteFunc(slices.Collect(maps.Keys(needsCopy)), isDirectoryNode)
+	if s.isComplete && s.reserveCopies(spare, copiedFiles...) {
+		maps.DeleteFunc(needsCopy, func(candidate *node, _ bool) bool { return !isDirectoryNode(candidate) })
 	}
-	return s.limitCopies(all, needsCopy, spare), err
+	selected := s.limitCopies(files, needsCopy, spare)
+	s.selectDirectories(&selected, all, needsCopy, spare)
+	return selected, err
+}
+
+// selectDirectories adds the directories among candidates, which are sorted by mtime, that are newer than
+// selected.cutoff. Few builds depend on a directory, so at most maxDirectoryCopyCount get a copy of their own, and only
+// in the space that the files leave.
+func (s *orderSearch) selectDirectories(
+	selected *selection, candidates []*node, needsCopy map[*node]bool, spare space,
+) {
+	copyCount := 0
+	for _, candidate := range slices.Backward(candidates) {
+		if !isDirectory(candidate.New) || view.CompareTimes(candidate.New.ModTime, selected.cutoff) <= 0 {
+			continue
+		}
+		if needsCopy[candidate] && !s.copies.hasFile(candidate.Path) {
+			if copyCount == maxDirectoryCopyCount || !s.reserveCopies(spare, candidate) {
+				selected.addSkippedDirectory(candidate)
+				continue
+			}
+			copyCount++
+		}
+		selected.nodes = append(selected.nodes, candidate)
+	}
+	slices.SortFunc(selected.nodes, func(a, b *node) int { return view.CompareTimes(a.New.ModTime, b.New.ModTime) })
 }
 
 // reserveCopies adds candidates to s.copies if the total then fits in spare, and reports whether it did.
@@ -110,9 +148,7 @@ func (s *orderSearch) limitCopies(candidates []*node, needsCopy map[*node]bool, 
 		isIntermediate := view.MatchName(intermediatePatterns, entry.Name)
 		isLarge := entry.Ref.Size > min(remainingBytes, uint64(max(spare.byteCount-s.copies.byteCount, 0)))
 		if counts[isIntermediate] < maxTouchCount && !isLarge && s.reserveCopies(spare, candidate) {
-			if !isDirectory(entry) {
-				counts[isIntermediate]++
-			}
+			counts[isIntermediate]++
 			remainingBytes -= entry.Ref.Size
 			selected.nodes = append(selected.nodes, candidate)
 			continue

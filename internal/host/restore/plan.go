@@ -46,6 +46,8 @@ type node struct {
 	children []*node
 	// isReordered marks an edited directory that gets a live mtime although its stored one does not change.
 	isReordered bool
+	// isImmutableDirectory marks an unchanged directory with a flag that forbids a live mtime.
+	isImmutableDirectory bool
 	// live is nil if the mount has nothing at the path.
 	live *liveEntry
 	// freed is what replacing the live entry frees in the layer.
@@ -95,6 +97,8 @@ type plan struct {
 	// repositoryLock is held from the start of the commit, unless it is nil.
 	repositoryLock *gitlock.Lock
 	view           *view.View
+	// shortView is view with a window within timeWindow. It is nil unless selectWindow has to choose between them.
+	shortView *view.View
 	// linkSources has, by its ID in the target, each file that stays and gets further names.
 	linkSources map[tree.FileID]*node
 	// possibleOutputs are the files with a new mtime that may be a build's output, and oldestOutput is the oldest.

@@ -130,6 +130,9 @@ func Apply(ctx context.Context, config Config, recordCommit func() error) (Resul
 	if err == nil {
 		_, err = config.listDiscarded(ctx)
 	}
+	if err == nil {
+		err = p.selectWindow(ctx)
+	}
 	if err != nil {
 		return Result{}, err
 	}

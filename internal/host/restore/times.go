@@ -54,8 +54,7 @@ func (p *plan) assignTimes(ctx context.Context) error {
 	case StoredTimes:
 		return p.keepStoredTimes(ctx)
 	case CurrentTimes:
-		p.placeWindow(slices.SortedFunc(maps.Keys(roles), view.CompareTimes))
-		return nil
+		return p.assignCurrentTimes(ctx, roles)
 	case OrderedTimes:
 		if err := p.findReferents(ctx, symlinks); err != nil {
 			return err
@@ -65,6 +64,31 @@ func (p *plan) assignTimes(ctx context.Context) error {
 	if err := p.keepOrder(ctx, roles); err != nil {
 		return err
 	}
+	return p.assignLiveTimes(roles)
+}
+
+// assignCurrentTimes carries out CurrentTimes. The window of an earlier replay can push that of a replay past the
+// writes that followed its restore, and those files then stay newer than the restored ones.
+func (p *plan) assignCurrentTimes(ctx context.Context, roles map[tree.Timestamp]role) error {
+	err := p.assignLiveTimes(roles)
+	replay := p.config.Replay
+	if err != nil || replay == nil || p.view.Start.Sub(replay.StartTime) < timeResolution {
+		return err
+	}
+	search := &newerSearch{plan: p, thresholds: []tree.Timestamp{tree.NewTimestamp(replay.StartTime)}}
+	if err := search.addEntry(ctx, p.root, "", p.root.New); err != nil {
+		return err
+	}
+	for _, entry := range p.laterEntries {
+		if entry.ModTime.Time().Before(p.view.GetEnd().Add(timeResolution)) {
+			return p.assignLiveTimes(roles)
+		}
+	}
+	return nil
+}
+
+// assignLiveTimes places the window for the mtimes in roles and p.laterEntries.
+func (p *plan) assignLiveTimes(roles map[tree.Timestamp]role) error {
 	for _, entry := range p.laterEntries {
 		roles[entry.ModTime] |= roleAny
 	}
@@ -91,7 +115,8 @@ func (n *node) hasNewTime() bool {
 // keepsStoredTime is true for a git index. git trusts the stat data of an entry only if the index is newer than the
 // file, so a new mtime would hide an edit that was made in the second in which the index was written.
 func keepsStoredTime(entryPath string, entry *tree.Entry) bool {
-	return getRole(entryPath) == roleGit && entry.Link == nil && strings.HasSuffix(path.Base(entryPath), "index")
+	return getRole(entryPath) == roleGit && entry.Link == nil && strings.HasSuffix(path.Base(entryPath), "index") &&
+		!isRefName(entryPath)
 }
 
 // withLiveTime returns the entry for entryPath as the mount is to show it.

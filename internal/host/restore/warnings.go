@@ -37,6 +37,12 @@ func (s *orderSearch) addWarnings(ctx context.Context, selected selection) error
 			"look newer than unchanged ones, as after `git checkout`, and object files are rebuilt; the oldest is %q",
 			p.oldestOutput.Path)
 	}
+	if skipped := selected.skippedDirectory; skipped != nil &&
+		view.CompareTimes(skipped.New.ModTime, p.oldestOutput.New.ModTime) > 0 {
+		p.addWarning("restored files such as %q now look newer than directories such as %q, which are too many or "+
+			"immutable: if a build depends on the mtime of one, delete its output, or restore with --mtimes=stored",
+			p.oldestOutput.Path, skipped.Path)
+	}
 	if p.config.DiscardsExcluded {
 		return nil
 	}

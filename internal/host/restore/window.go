@@ -5,10 +5,12 @@ import (
 	"context"
 	"math/rand/v2"
 	"slices"
+	"strings"
 	"time"
 
 	"golang.org/x/sys/unix"
 
+	"github.com/nuvola-labs/tine/internal/base/tick"
 	"github.com/nuvola-labs/tine/internal/format/tree"
 	"github.com/nuvola-labs/tine/internal/host/restore/view"
 )
@@ -17,7 +19,8 @@ import (
 // the job's next write, so the restore waits until it has passed.
 //
 // With OrderedTimes, stored mtimes in different milliseconds get live ones in different milliseconds, whether a tool
-// truncates or rounds them. The other modes fit all live mtimes into timeWindow.
+// truncates or rounds them. The other modes fit all live mtimes into timeWindow. So does OrderedTimes if a job writes
+// before the longer window has passed, because that write must be newer than every restored file.
 const (
 	// timeResolution is that of Java's and Node's tools.
 	timeResolution = time.Millisecond
@@ -30,6 +33,8 @@ const (
 	maxStartJitter = 100 * time.Microsecond
 	// maxClockWait bounds the wait for the wall clock, which may be stepped back.
 	maxClockWait = 2 * time.Second
+	// progressInterval separates the reports of progress during the wait for a window.
+	progressInterval = 100 * time.Millisecond
 )
 
 // secondKeyedPatterns match sources whose bytecode is cached under their size and their mtime in whole seconds.
@@ -53,15 +58,53 @@ func (p *plan) placeWindow(storedTimes []tree.Timestamp) {
 	}
 	// Jobs set mtimes of whole seconds or milliseconds, and copy those of other mounts. None may pass for a live one.
 	jitter := rand.N(maxStartJitter) | 1
-	if p.config.TimeMode == OrderedTimes {
-		p.placeOrderedWindow(storedTimes, pastCount, start, jitter)
-		return
-	}
 	step := max(min(timeResolution, timeWindow/time.Duration(pastCount+1)), time.Nanosecond)
 	p.view.StoredTimes = storedTimes[:pastCount]
 	p.view.Offsets = view.NewUniformOffsets(pastCount, step)
-	start = start.Truncate(minTimeStep).Add(jitter)
-	p.view.Start = p.config.Views.FindFreeStart(start, time.Duration(pastCount)*step)
+	p.view.Start = p.config.Views.FindFreeStart(start.Truncate(minTimeStep).Add(jitter), time.Duration(pastCount)*step)
+	if p.config.TimeMode != OrderedTimes && len(p.laterEntries) == 0 {
+		return
+	}
+	shortView := *p.view
+	p.placeOrderedWindow(storedTimes, pastCount, start, jitter)
+	// No job writes during a replay.
+	if p.config.Replay == nil && p.view.GetEnd().Sub(p.view.Start) > timeWindow {
+		p.shortView = &shortView
+	}
+}
+
+// selectWindow waits for a window that exceeds timeWindow, and replaces it by p.shortView if a job has written
+// meanwhile. It must precede every use of a live mtime.
+func (p *plan) selectWindow(ctx context.Context) error {
+	if p.shortView == nil {
+		return nil
+	}
+	p.waitForWindow(ctx)
+	// A comparison can fail because of a job's write, and the short window is right in any case.
+	if isWritten, err := p.hasJobWrite(ctx); isWritten || err != nil {
+		p.view = p.shortView
+		p.addWarning("a job may have written to the mount during the restore, so the new mtimes are less than a " +
+			"millisecond apart, and a tool that compares milliseconds can take a stale output as fresh: delete such " +
+			"outputs, or restore with --mtimes=stored")
+	}
+	return ctx.Err()
+}
+
+// hasJobWrite reports whether a possible input differs from Config.From, or is excluded and newer than the plan.
+func (p *plan) hasJobWrite(ctx context.Context) (bool, error) {
+	changedPaths, err := p.config.ListChanges(ctx, []string{""})
+	isInput := func(entryPath string) bool { return getRole(entryPath) != roleGit || isRefPath(entryPath) }
+	if err != nil || slices.ContainsFunc(changedPaths, isInput) {
+		return true, err
+	}
+	excludedPaths, err := p.config.ListExcluded(ctx, false)
+	for _, excludedPath := range excludedPaths {
+		status, err := readPathStatus(p.config.Root, strings.TrimSuffix(excludedPath, "/"))
+		if err != nil || status != nil && isInput(excludedPath) && getModTime(status).Time().After(p.view.Start) {
+			return true, err
+		}
+	}
+	return false, err
 }
 
 // placeOrderedWindow also gives live mtimes to those storedTimes after pastCount that the window would overtake.
@@ -147,11 +190,13 @@ func (p *plan) waitForWindow(ctx context.Context) {
 		return // The clock of the host that restored may be ahead by any amount.
 	}
 	end := p.view.GetEnd().Add(timeResolution)
-	select {
-	case <-time.After(time.Until(end)):
-		waitForCoarseClock(end)
-	case <-ctx.Done():
+	// The deadline is monotonic, so a step of the wall clock does not extend the wait.
+	for deadline := time.Now().Add(time.Until(end)); time.Until(deadline) > 0; p.config.ReportProgress(0, 1) {
+		if !tick.Sleep(ctx, min(time.Until(deadline), progressInterval)) {
+			return
+		}
 	}
+	waitForCoarseClock(end)
 }
 
 // waitForCoarseClock returns once the clock that gives files their mtimes has passed end, or cannot pass it within

@@ -87,10 +87,11 @@ func TestWindowAfterAnotherStartsEarlyInAMillisecond(t *testing.T) {
 	require.LessOrEqual(t, start.Sub(start.Truncate(time.Millisecond)), maxStartJitter)
 }
 
-// A window starts that late if it follows the one of a restore that was rolled back.
+// A window starts that late if it follows the one of an earlier replay.
 func TestWaitForALateWindowOutlastsMaxClockWait(t *testing.T) {
 	t.Parallel()
-	p := &plan{config: &Config{}, view: &view.View{Start: time.Now().Add(maxClockWait + time.Second)}}
+	config := &Config{ReportProgress: func(int64, int64) {}}
+	p := &plan{config: config, view: &view.View{Start: time.Now().Add(maxClockWait + time.Second)}}
 	p.waitForWindow(t.Context())
 	require.Greater(t, time.Now(), p.view.GetEnd())
 
