@@ -70,6 +70,14 @@ function checkFieldNames(schema: DescMessage, request: object): void {
       throw new TypeError(`${name} is a ${JSON.stringify(typeName)}, expected a ${field.message.name}`);
     }
     checkFieldNames(field.message, value);
+    if (field.message.typeName === "google.protobuf.Duration") checkDuration(name, value);
+  }
+}
+
+// A duration of 0 is no limit, so it must be explicit. `create` sets both fields, and its result passes.
+function checkDuration(name: string, duration: { seconds?: unknown; nanos?: unknown }): void {
+  if ((duration.seconds ?? duration.nanos ?? null) === null) {
+    throw new TypeError(`${name} has neither seconds nor nanos`);
   }
 }
 

@@ -106,12 +106,17 @@ async function checkErrors(client: tine.Client, large: Buffer) {
     ...[new Date(), { $ms: 1 }, { $typeName: "google.protobuf.Timestamp", seconds: 1n }].map(
       (olderThan) => () => client.delete({ selector: "task=old", olderThan: olderThan as never }),
     ),
+    ...[{}, { seconds: undefined }, { seconds: null, nanos: undefined }].flatMap((duration) => [
+      () => client.delete({ selector: "task=old", olderThan: duration as never }),
+      () => client.fork({ ref: "source", workspaceOptions: { ttl: duration as never } }),
+    ]),
     () => client.fork({ ref: "source", workspaceOptions: { labels: new Map([["keep", "yes"]]) as never } }),
     () => client.listWorkspaces(Promise.resolve({ selector: "task=old" }) as never),
     () => client.upload({ name: "bad name" }, () => Array<Buffer>(20).fill(large)),
   ]) {
     await assert.rejects(call, tine.InvalidArgumentError);
   }
+  for (const olderThan of [{ seconds: 0n }, { nanos: 0 }]) await client.listWorkspaces({ olderThan });
   function* readFailingSource() {
     yield Buffer.alloc(1024); // That is a complete, empty archive.
     throw new RangeError("the source has failed");
