@@ -24,9 +24,11 @@ func TestWriteBackDoesNotRestoreWhatTheHostHasRemoved(t *testing.T) {
 			wait_until test -e changed
 			(cd $root; rm -r appended opened link directory; mv rotated rotated.1)
 			touch continue; wait $!
-			kept=($root/appended.tine-* $root/directory.tine-*/new)
-			[ $path != tmp/deep ] || kept=($root.tine-*/{appended,directory/new})
-			grep -q job ${kept[0]}; grep -q job ${kept[1]}
+			kept=$(echo $root/{appended,rotated,opened,link,directory}.tine-*)
+			[ $path != tmp/deep ] || kept=$(echo $root.tine-*/{appended,rotated,opened,link,directory})
+			read -r appended rotated opened link directory <<<$kept
+			for file in $appended $rotated $directory/new; do test $(cat $file) = job; done
+			test -f $opened; test $(readlink $link) = kept
 			jq -r '.conflict_paths[]' result | sed "s|$TMPDIR/||; s/[.]tine-.*//" | xargs
 			ls $root | grep -v '[.]tine-' | xargs
 		done`)
