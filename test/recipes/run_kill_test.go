@@ -27,3 +27,26 @@ func TestRunEndsTheProcessesOfAKilledHelper(t *testing.T) {
 		expect_status 137 wait $!; test ! -e /proc/$(cat child)/cwd
 		test $(tine run job --rm -- cat file) = saved`)
 }
+
+// The pipeline keeps the process group from being orphaned, which would continue it.
+func TestSignalToRunEndsASuspendedCommand(t *testing.T) {
+	t.Parallel()
+	for name, action := range map[string]string{
+		"SIGKILL after Ctrl-Z":  "TSTP KILL",
+		"SIGTERM after Ctrl-Z":  "TSTP TERM",
+		"SIGKILL after SIGSTOP": "STOP KILL",
+		"SIGTERM after SIGSTOP": "STOP TERM",
+	} {
+		runVariants(t, `read -r STOP_SIGNAL END_SIGNAL <<<'`+action+`'; export STOP_SIGNAL END_SIGNAL
+			echo 'echo $$ >runner; exec TINE run main --rm --no-namespace -- sh $SCRATCH/job' >start
+			echo 'echo $$ >$SCRATCH/child; exec sleep 600' >job
+			run_in_terminal 'set -m
+				(wait_until test -s child; kill -$STOP_SIGNAL -- -$(cat runner)) &
+				sh start | sleep 600 || :
+				runner=$(cat runner); trap "kill -KILL -- -$runner" EXIT
+				wait_until grep -q stopped /proc/$(cat child)/status
+				kill -$END_SIGNAL $runner; kill -CONT $runner || :
+				wait_until test ! -e /proc/$(cat child)/exe; wait_until test ! -e /proc/$runner/exe'`,
+			"", map[string]string{name: "tine run"})
+	}
+}

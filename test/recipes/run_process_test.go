@@ -79,3 +79,14 @@ func TestRepeatedRunStartsItsCommandOnce(t *testing.T) {
 			"mount_options": {"inherit_job_path": true, "hold_job_path": true}}' >&2
 		tine run main --name resumed --request-id id -- sh -c 'cd /; tine unmount resumed --json | jq -r .error.code'`))
 }
+
+func TestCommandLookupSkipsWhatTheOwnerCannotExecute(t *testing.T) {
+	t.Parallel()
+	newSmallFixture(t).runScript(`mkdir -m 700 private; mkdir -m 750 group; mkdir public
+		for directory in private group public; do cp /bin/false $directory/id; done; chmod 700 public/id
+		cp /bin/true private/private-command; export PATH=$PWD/private:$PWD/group:$PWD/public:$PATH
+		for options in --no-namespace '--at checkout --no-isolation' '--at checkout'; do
+			run="setpriv --groups 0 tine run main --rm --owner 1234:1234 $options --"
+			test $($run id -u) = 1234; expect_status 127 $run private-command
+		done`)
+}

@@ -181,3 +181,9 @@ func TestTypedIsolatedJobIsSuspendedAndInterruptedFromTheKeyboard(t *testing.T) 
 			echo $? >suspended; fg; echo $? >interrupted' started $'\x1a' suspended $'typed\n' answer $'\x03'
 		cat suspended answer interrupted`, "148\ntyped\n130", map[string]string{"isolated": "tine run --at workspace"})
 }
+
+func TestMissingCommandIsReportedOnATerminalThatStopsBackgroundOutput(t *testing.T) {
+	t.Parallel()
+	runWithAndWithoutIsolation(t, `run_in_terminal 'set -m; stty tostop
+		expect_status 127 TINE run main --rm -- missing-command </dev/null'`, "")
+}

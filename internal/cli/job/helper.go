@@ -7,8 +7,10 @@ import (
 	"io"
 	"os"
 	"os/exec"
+	"os/signal"
 	"runtime"
 	"slices"
+	"sync"
 	"syscall"
 
 	"golang.org/x/sys/unix"
@@ -41,12 +43,37 @@ func ExecIfHelper() {
 	if plan.IsDryRun {
 		os.Exit(0)
 	}
-	path, err := exec.LookPath(os.Args[3])
+	path, err := plan.findCommand(os.Args[3])
 	if err == nil {
 		os.Exit(plan.runInit(path, os.Args[3:], listeners))
 	}
+	ignoreStopSignals()
 	os.Exit(reportStartError(os.Stderr, err))
 }
+
+// findCommand is exec.LookPath with the permissions of the user that runs the command.
+func (p *helperPlan) findCommand(name string) (path string, err error) {
+	if p.Credential == nil {
+		return exec.LookPath(name)
+	}
+	uid, gid := int(p.Credential.Uid), int(p.Credential.Gid)
+	var lookup sync.WaitGroup
+	lookup.Go(func() {
+		runtime.LockOSThread() // These calls change only this thread, which ends with the goroutine.
+		err = errors.Join(unix.Setgroups(nil), unix.Setfsgid(gid), unix.Setfsuid(uid))
+		if err != nil {
+			err = fmt.Errorf("change to the owner %d:%d: %w", uid, gid, err)
+			return
+		}
+		path, err = exec.LookPath(name)
+	})
+	lookup.Wait()
+	return path, err
+}
+
+// ignoreStopSignals keeps the terminal from stopping the helper, for which no shell waits. A command that starts
+// afterwards would ignore them too.
+func ignoreStopSignals() { signal.Ignore(syscall.SIGTSTP, syscall.SIGTTIN, syscall.SIGTTOU) }
 
 // prepareProcess sets up the command's namespaces and working directory. It returns the listeners to publish.
 func (p *helperPlan) prepareProcess() (listeners []int, err error) {

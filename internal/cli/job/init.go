@@ -25,6 +25,7 @@ func (p *helperPlan) runInit(path string, arguments []string, listeners []int) i
 	signal.Notify(childEvents, syscall.SIGCHLD)
 	publisher := network.StartPublisher(listeners)
 	commandPID, err := p.startChild(path, arguments)
+	ignoreStopSignals()
 	if err != nil {
 		return reportStartError(os.Stderr, &fs.PathError{Op: "exec", Path: path, Err: err})
 	}
@@ -176,6 +177,8 @@ func superviseInit(
 			_ = syscall.Kill(initPID, syscall.SIGKILL) // Only this goroutine reaps it.
 		case received := <-signals:
 			_ = fd.SendMessage(started.socket, helperInput{Signal: received.(syscall.Signal)}) // It may have ended.
+			// It may have got SIGSTOP with the caller's group.
+			_ = syscall.Kill(initPID, syscall.SIGCONT)
 		}
 	}
 }

@@ -91,6 +91,7 @@ func (j Job) startCommand(command *exec.Cmd, isDryRun bool) (started *startedCom
 	}
 	started = &startedCommand{socket: -1, fork: -1, killGroup: func() {}}
 	command.SysProcAttr.Credential = nil
+	command.SysProcAttr.Pdeathsig = syscall.SIGCONT // A stopped helper would not see that the socket has closed.
 	if !plan.HasNamespace {
 		return started, j.runHelper(command, plan, started)
 	}
