@@ -137,4 +137,4 @@ I had taken three green runs for evidence, but all three ran at one speed, and s
 Admission by measured CPU pressure would adapt to any machine. It was not built, because a cluster's load begins seconds after its admission.
 
 **Random delays.** In a scratch copy, every failpoint slept for up to 400 ms at one call in six. The whole fault suite ran against that three times, beside other load, and one test failed once.
-Repeating that test showed two faults: [a new host took flushed packs for lost](bugs/new-host-misses-flushed-packs.md), and [the checker reported a call that a restore had undone](bugs/checker-reports-undone-call.md).
+Repeating that test showed faults of the product and of the suite: [a new host took flushed packs for lost](bugs/new-host-misses-flushed-packs.md), and [the checker reported a call that a restore had undone](bugs/checker-reports-undone-call.md).

@@ -1,6 +1,6 @@
 # The fault suite reported a fenced checkpoint that a catalog restore had undone
 
-`TestCatalogRestoreUnderLoad` failed once in about 80 runs with random delays at the failpoints: a checkpoint "was rejected with fenced, but published".
+`TestCatalogRestoreUnderLoad` failed in 4 of 84 runs with random delays at the failpoints: a checkpoint "was rejected with fenced, but published".
 
 **Cause.** The checker's. The call committed, another agent's `log` showed the checkpoint, and the servers were killed before the reply. The restored catalog predated the mount, so the host rightly said `fenced`.
 In the history that survives, the call changed nothing. The checker already let a restore lose an acknowledged call, but not one whose reply was lost.
@@ -8,3 +8,11 @@ In the history that survives, the call changed nothing. The checker already let 
 **Fix.** The rule exempts only a call that overlaps the restore and is `fenced` because of it, and only if no operation after the restore sees its checkpoint.
 
 **Test.** Three cases of `TestExemptionsCoverOnlyTheirCases`. If the checkpoint outlasts the restore, or a takeover has fenced the call, the rejection is still a violation.
+
+## A fork whose base went with the servers
+
+In one of those runs an agent also never finished. Its fork of a staged checkpoint had committed just before the kill, so the copy of the staged packs failed, and the restored catalog had neither that checkpoint nor the mount.
+The fork returned a mount in the state `fenced`, whose reads gave `EIO`, and the agent repeated its first scan for ever.
+
+A restore may lose recent checkpoints, and no byte was wrong. An error would be a better reply than a fenced mount, but the host cannot tell a forgotten checkpoint from a trimmed one at that step, and may learn of the fencing only after it.
+The agent now discards a mount only if its base was staged, no scan of it has ever succeeded, and a restore has fenced it. `TestAgentStopsScanningOnlyAMountWhoseBaseARestoreHasLost` has the cases.

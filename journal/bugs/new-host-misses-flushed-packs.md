@@ -1,6 +1,6 @@
 # After a catalog restore, a new host reported intact checkpoints as corrupt
 
-With random delays at the failpoints, `TestCatalogRestoreUnderLoad` failed in about one run of ten: `verify --all` on a wiped host said that the store lacked two to six packs.
+With random delays at the failpoints, `TestCatalogRestoreUnderLoad` failed in 5 of 84 runs: `verify --all` on a wiped host said that the store lacked two to six packs.
 
 **Wrong guesses.** All of those packs had been staged at the backup, so I suspected the audit, and then the collector. A copy of the catalog showed that each had been flushed, and recorded under the restored catalog's first key number.
 
@@ -14,4 +14,4 @@ The search of a bundle already listed the store for unknown numbers, but that of
 
 **Limit.** A host whose credentials may not list still has the window.
 
-**Test.** `TestPackIsFoundUnderABaseThatTheReaderHasNotLearned`.
+**Test.** `TestPackIsFoundUnderABaseThatTheReaderHasNotLearned`. The fault test then passed 84 of 84 runs with the same delays, and with [its checker repaired](checker-reports-undone-call.md).

@@ -1,9 +1,16 @@
 package history
 
 import (
+	"strings"
+
 	"github.com/nuvola-labs/tine/api/tinev1"
 	"github.com/nuvola-labs/tine/internal/base/errcode"
 )
+
+// IsRestoreReason reports whether message has a reason for which a restored catalog fences a mount.
+func IsRestoreReason(message string) bool {
+	return strings.Contains(message, "no record of this mount") || strings.Contains(message, "the catalog was restored")
+}
 
 // NewResult converts a daemon's reply. It skips nil checkpoints.
 func NewResult(err error, checkpoints ...*tinev1.Checkpoint) *Result {

@@ -172,6 +172,8 @@ type Result struct {
 	Checkpoints []Checkpoint `json:"checkpoints,omitempty"`
 	Files       Files        `json:"files,omitempty"`
 	State       string       `json:"state,omitempty"`
+	// IsForgotten is true if State is "fenced" for a reason that satisfies IsRestoreReason.
+	IsForgotten bool `json:"is_forgotten,omitempty"`
 	// WrongPaths are the files of a cold read whose bytes differed or that were reported absent,
 	// or the errors of a verify.
 	WrongPaths []string `json:"wrong_paths,omitempty"`

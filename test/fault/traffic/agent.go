@@ -36,6 +36,9 @@ type agentMount struct {
 	needsStatus bool
 	isFenced    bool
 	isRescued   bool
+	isForgotten bool
+	// mayLackBase is true for a mount of a staged checkpoint until a scan succeeds, and hasFailedScan once one has failed.
+	mayLackBase, hasFailedScan bool
 	// isWriteRejected is true from a failed edit until one that writes succeeds.
 	isWriteRejected bool
 	// hasUnsavedEdit is true from a write to a file of the trunk until the next edit, checkpoint or restore.
@@ -100,6 +103,7 @@ func (a *agent) observe(o *history.Operation) {
 			workspace:     o.Workspace,
 			firstSequence: checkpoint.Sequence,
 			needsScan:     true,
+			mayLackBase:   o.Result.IsStaged,
 		}
 	}
 	m := a.mount
@@ -110,10 +114,13 @@ func (a *agent) observe(o *history.Operation) {
 		m.sequence = checkpoint.Sequence
 	}
 	m.isFenced = m.isFenced || o.HasFailedWith(client.Fenced) || o.Result.State == "fenced"
+	m.isForgotten = m.isForgotten || o.Result.IsForgotten
 	m.needsStatus = !o.IsAcknowledged() && o.Kind != history.Status
 	switch o.Kind {
 	case history.Scan:
 		m.needsScan = !o.IsAcknowledged()
+		m.mayLackBase = m.mayLackBase && m.needsScan
+		m.hasFailedScan = m.hasFailedScan || m.needsScan
 	case history.Edit:
 		m.needsScan = !o.IsAcknowledged()
 		m.isWriteRejected = !o.IsAcknowledged() || m.isWriteRejected && !o.Files.HasContent()

@@ -101,7 +101,9 @@ func (r *recorder) sendCall(ctx context.Context, host *client.Client, o *history
 		return history.NewResult(err, response.GetCheckpoints()...)
 	case history.Status:
 		response, err := host.GetStatus(ctx, &tinev1.GetStatusRequest{Mount: path})
-		return newMountResult(err, response.GetMount())
+		result := newMountResult(err, response.GetMount())
+		result.IsForgotten = result.State == "fenced" && history.IsRestoreReason(response.GetReason())
+		return result
 	case history.Scan:
 		return scanMount(path)
 	default:

@@ -2,7 +2,6 @@ package validate
 
 import (
 	"slices"
-	"strings"
 
 	"github.com/nuvola-labs/tine/client"
 	"github.com/nuvola-labs/tine/test/fault/history"
@@ -86,9 +85,7 @@ func (c *checker) checkFencedByCatalogRestore() {
 // isUndoneByCatalogRestore reports whether o lost its reply with the catalog that had published its checkpoint, and was
 // then fenced by a restored catalog that is never seen to have that checkpoint.
 func (c *checker) isUndoneByCatalogRestore(o *history.Operation, checkpoint history.Checkpoint) bool {
-	isFencedByRestore := o.Result.Code == client.Fenced &&
-		(strings.Contains(o.Result.Message, "no record of this mount") ||
-			strings.Contains(o.Result.Message, "the catalog was restored"))
+	isFencedByRestore := o.Result.Code == client.Fenced && history.IsRestoreReason(o.Result.Message)
 	if !isFencedByRestore || c.isBeforeBackup(o) || c.isAfterCatalogRestore(o) {
 		return false
 	}
