@@ -13,3 +13,4 @@ SIGSTOP of the group cannot be ignored, so the helper also gets SIGCONT with eac
 **Cost.** One more system call for each forwarded signal.
 
 **Tests.** `TestSignalToRunEndsASuspendedCommand` and `TestMissingCommandIsReportedOnATerminalThatStopsBackgroundOutput`.
+One case of the first passed without the fix: bash breaks out of its loops when a job that SIGTSTP has stopped changes, so the wait ended at once. With the waits in subshells, all four fail without it.

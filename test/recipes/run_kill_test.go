@@ -28,7 +28,8 @@ func TestRunEndsTheProcessesOfAKilledHelper(t *testing.T) {
 		test $(tine run job --rm -- cat file) = saved`)
 }
 
-// The pipeline keeps the process group from being orphaned, which would continue it.
+// The pipeline keeps the process group from being orphaned, which would continue it. The waits are in subshells,
+// since bash breaks out of its loops whenever a process of a job that SIGTSTP has stopped changes its state.
 func TestSignalToRunEndsASuspendedCommand(t *testing.T) {
 	t.Parallel()
 	for name, action := range map[string]string{
@@ -44,9 +45,9 @@ func TestSignalToRunEndsASuspendedCommand(t *testing.T) {
 				(wait_until test -s child; kill -$STOP_SIGNAL -- -$(cat runner)) &
 				sh start | sleep 600 || :
 				runner=$(cat runner); trap "kill -KILL -- -$runner" EXIT
-				wait_until grep -q stopped /proc/$(cat child)/status
+				(wait_until grep -q stopped /proc/$(cat child)/status)
 				kill -$END_SIGNAL $runner; kill -CONT $runner || :
-				wait_until test ! -e /proc/$(cat child)/exe; wait_until test ! -e /proc/$runner/exe'`,
+				(wait_until test ! -e /proc/$(cat child)/exe; wait_until test ! -e /proc/$runner/exe)'`,
 			"", map[string]string{name: "tine run"})
 	}
 }
