@@ -13,6 +13,14 @@ Nothing is deleted or hidden: each checkpoint then fails with the file's name, a
 | The immutable flag | [Rejected before](../mount-state-machine.md): reads still give `ENOENT`, and the flag outlasts the daemon, so the user could not remove the directory after a lost data directory. NFS has no such flag, and each fork would have to flush it |
 | A placeholder beneath every mount | It covers one `umount` and no reboot, and doubles the mount table |
 
+**Attempt: leave a directory that rejects writes.** A script tried three states of a mount point on a tmpfs. None was adopted.
+
+| State | Result after the unmount |
+|---|---|
+| Mode 0 | Another user's write failed, and root's succeeded. It would protect most jobs that are not root, but the daemon would have to record and restore the mode of each directory that a user supplies. That was not built |
+| Immutable | Both writes failed, and so did root's `rmdir` and `rm -rf` |
+| Removed from another namespace while mounted | The kernel detached the mount at once |
+
 Order jobs after the daemon's service.
 
 **Test.** `TestPathOfAMountTakesNoWriteAfterAReboot` is expected to fail.

@@ -14,4 +14,8 @@ The host is then in the same state as if the job had not run, and in that state 
 | Read only the caller's table | It also misses every checkpoint by an orchestrator, an autosave or a drain |
 | Forbid the mount | The kernel has no such flag for a mount point. Containers and `tine run` itself cover a workspace's path on purpose |
 
+**Attempt: notice the mount as it happens.** An event would outlast the job's namespace, so the daemon could fail the next checkpoint. A script watched an overlay's root, upper directory and parent with every inotify event,
+polled its own mount table, and compared the root's change time. The job's mount and write caused no event and no change, whether the overlay was private, shared or unbindable, and none of the three kept the job from mounting.
+A write to the overlay itself was reported. The product was not changed.
+
 **Test.** `TestCheckpointFailsAfterAWriteToAPrivateMountOverThePath` is expected to fail.
