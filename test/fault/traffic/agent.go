@@ -37,7 +37,7 @@ type agentMount struct {
 	isFenced    bool
 	isRescued   bool
 	isForgotten bool
-	// mayLackBase is true for a mount of a staged checkpoint until a scan succeeds, and hasFailedScan once one has failed.
+	// mayLackBase is true for a mount of a staged checkpoint until a scan succeeds.
 	mayLackBase, hasFailedScan bool
 	// isWriteRejected is true from a failed edit until one that writes succeeds.
 	isWriteRejected bool
