@@ -133,6 +133,8 @@ Seven race clusters on seven processors, beside other load, repeated that:
 | Two processors for each cluster were about one on that machine. Reserving processors does not reserve the kernel's mount and journal locks | The suite runs alone, with five processors for each cluster |
 | The other groups ran one test for each of their processors | They get all processors, and run one test for each two |
 
+Running the suite alone is a change of its load after a failure. No limit, seed, workload or rule changed with it, but it loses the incidental starvation that showed the first two causes.
+
 I had taken three green runs for evidence, but all three ran at one speed, and so said nothing of the margin. The table measures the margin: the suite passes with under half of what it now gets.
 Admission by measured CPU pressure would adapt to any machine. It was not built, because a cluster's load begins seconds after its admission.
 

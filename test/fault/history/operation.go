@@ -174,6 +174,8 @@ type Result struct {
 	State       string       `json:"state,omitempty"`
 	// IsForgotten is true if State is "fenced" for a reason that satisfies IsRestoreReason.
 	IsForgotten bool `json:"is_forgotten,omitempty"`
+	// KillTime is the Instant.SinceBoot at which a restore of the catalog began to kill the servers.
+	KillTime time.Duration `json:"kill_time,omitempty"`
 	// WrongPaths are the files of a cold read whose bytes differed or that were reported absent,
 	// or the errors of a verify.
 	WrongPaths []string `json:"wrong_paths,omitempty"`

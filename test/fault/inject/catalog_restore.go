@@ -103,6 +103,7 @@ func (i *injection) restoreCatalog(isNewestBackup bool) error {
 // replaceCatalog empties all servers, and runs `cluster restore` with arguments on one.
 func (i *injection) replaceCatalog(arguments ...string) error {
 	arguments = append([]string{"cluster", "restore", "--config", i.node.ConfigPath}, arguments...)
+	i.killTime = history.GetTimeSinceBoot()
 	err := i.killNodes(i.Servers...)
 	for _, server := range i.Servers {
 		err = errors.Join(err, os.RemoveAll(server.DataDirectory))

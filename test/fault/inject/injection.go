@@ -32,6 +32,8 @@ type injection struct {
 	name   string
 	node   *Node
 	random *rand.Rand
+	// killTime is history.Result.KillTime.
+	killTime time.Duration
 }
 
 // Inject runs fault on node. It cannot be cancelled, because it must heal what it broke.
@@ -90,7 +92,9 @@ func (i *injection) recordDetails(details history.FaultDetails, nodes []*Node, d
 		return err
 	}
 	err := during()
-	return errors.Join(err, i.writer.End(operation, history.NewFileResult(err)))
+	result := history.NewFileResult(err)
+	result.KillTime = i.killTime
+	return errors.Join(err, i.writer.End(operation, result))
 }
 
 // record records a fault under which hosts must still serve reads.

@@ -38,7 +38,9 @@ type agentMount struct {
 	isRescued   bool
 	isForgotten bool
 	// mayLackBase is true for a mount of a staged checkpoint until a scan succeeds.
-	mayLackBase, hasFailedScan bool
+	mayLackBase bool
+	// hasFailedScan is true if the last scan failed while isForgotten was set.
+	hasFailedScan bool
 	// isWriteRejected is true from a failed edit until one that writes succeeds.
 	isWriteRejected bool
 	// hasUnsavedEdit is true from a write to a file of the trunk until the next edit, checkpoint or restore.
@@ -120,7 +122,7 @@ func (a *agent) observe(o *history.Operation) {
 	case history.Scan:
 		m.needsScan = !o.IsAcknowledged()
 		m.mayLackBase = m.mayLackBase && m.needsScan
-		m.hasFailedScan = m.hasFailedScan || m.needsScan
+		m.hasFailedScan = m.needsScan && m.isForgotten
 	case history.Edit:
 		m.needsScan = !o.IsAcknowledged()
 		m.isWriteRejected = !o.IsAcknowledged() || m.isWriteRejected && !o.Files.HasContent()

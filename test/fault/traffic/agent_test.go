@@ -16,7 +16,7 @@ func TestAgentStopsScanningOnlyAMountWhoseBaseARestoreHasLost(t *testing.T) {
 		expected              history.Kind
 	}{
 		"lost base":            {true, true, []history.Result{{Code: history.FileError}}, history.Discard},
-		"no scan yet":          {true, true, nil, history.Scan},
+		"no later scan":        {true, true, nil, history.Scan},
 		"stored base":          {false, true, []history.Result{{Code: history.FileError}}, history.Scan},
 		"takeover":             {true, false, []history.Result{{Code: history.FileError}}, history.Scan},
 		"base was read before": {true, true, []history.Result{{}, {Code: history.FileError}}, history.Scan},
@@ -26,10 +26,13 @@ func TestAgentStopsScanningOnlyAMountWhoseBaseARestoreHasLost(t *testing.T) {
 			a.observe(&history.Operation{Kind: kind, MountID: "mount", Result: &result})
 		}
 		observe(history.Fork, history.Result{IsStaged: test.isStaged})
+		observe(history.Scan, history.Result{Code: history.FileError}) // One before the fencing does not count.
+		status := history.Result{State: "fenced", IsForgotten: test.isForgotten}
+		observe(history.Status, status)
 		for _, result := range test.scanResults {
 			observe(history.Scan, result)
+			observe(history.Status, status)
 		}
-		observe(history.Status, history.Result{State: "fenced", IsForgotten: test.isForgotten})
 		operation, _ := a.chooseOperation(t.Context(), false)
 		require.Equal(t, test.expected, operation.Kind, name)
 	}

@@ -33,7 +33,7 @@ func (a *agent) chooseOperation(ctx context.Context, isDraining bool) (*history.
 	switch draw := a.random.IntN(100); {
 	case m.needsStatus:
 		o.Kind = history.Status
-	case m.isForgotten && m.mayLackBase && m.hasFailedScan:
+	case m.mayLackBase && m.hasFailedScan:
 		o.Kind = history.Discard // A restore has lost the base before its copy, and the mount has no edit.
 	case m.needsScan:
 		o.Kind = history.Scan

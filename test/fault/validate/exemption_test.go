@@ -63,6 +63,7 @@ func (s script) reportUncleanStop(ids ...string) {
 // fenceSaveDuringRestore rejects a checkpoint that a log has shown, and the mount's later edits.
 func (s script) fenceSaveDuringRestore(message string) {
 	s.restoreCatalog("save", "log")
+	s["isolation"].Result.KillTime = s["save"].Time.SinceBoot + 1
 	s.fail("save", client.Fenced)
 	s["save"].Result.Message = message
 	s.fail("synced", history.FileError)
@@ -84,6 +85,11 @@ func TestExemptionsCoverOnlyTheirCases(t *testing.T) {
 			s.fenceSaveDuringRestore("no record of this mount")
 			s.loseLastCheckpoint()
 		}, nil},
+		"checkpoint is fenced before the servers are killed": {func(s script) {
+			s.fenceSaveDuringRestore("no record of this mount")
+			s["isolation"].Result.KillTime = s["log"].Time.SinceBoot
+			s.loseLastCheckpoint()
+		}, []Rule{RejectedCall}},
 		"fenced checkpoint outlasts a restore": {
 			func(s script) { s.fenceSaveDuringRestore("no record of this mount") }, []Rule{RejectedCall},
 		},

@@ -86,7 +86,9 @@ func (c *checker) checkFencedByCatalogRestore() {
 // then fenced by a restored catalog that is never seen to have that checkpoint.
 func (c *checker) isUndoneByCatalogRestore(o *history.Operation, checkpoint history.Checkpoint) bool {
 	isFencedByRestore := o.Result.Code == client.Fenced && history.IsRestoreReason(o.Result.Message)
-	if !isFencedByRestore || c.isBeforeBackup(o) || c.isAfterCatalogRestore(o) {
+	restore := c.catalogRestore
+	if !isFencedByRestore || restore == nil || restore.Result == nil ||
+		o.Result.Time.SinceBoot < restore.Result.KillTime || c.isAfterCatalogRestore(o) {
 		return false
 	}
 	return !slices.ContainsFunc(c.operations, func(later *history.Operation) bool {
