@@ -15,3 +15,6 @@ The search of a bundle already listed the store for unknown numbers, but that of
 **Limit.** A host whose credentials may not list still has the window.
 
 **Test.** `TestPackIsFoundUnderABaseThatTheReaderHasNotLearned`. The fault test then passed 84 of 84 runs with the same delays, and with [its checker repaired](checker-reports-undone-call.md).
+
+The LIST failed `TestUnmountOnADrainingHostChecksAllPacksInASlowStore`. Its fake store had delayed all 33 probes, so the check timed out, and then answered the cancelled requests with misses, on which the test passed.
+The fake now lets the probes miss at once, and returns no miss after a cancellation.

@@ -26,14 +26,16 @@ import (
 	"github.com/nuvola-labs/tine/internal/store/storetest"
 )
 
-// packReadInterceptor is a store whose reads of packs first call beforeRead, once that is set.
+// packReadInterceptor is a store whose reads of packs first call beforeRead, once that is set. The probes of a pack's
+// numbered keys do not.
 type packReadInterceptor struct {
 	store.Store
 	beforeRead atomic.Pointer[func(ctx context.Context) error]
 }
 
 func (s *packReadInterceptor) Get(ctx context.Context, key string, offset, length int64) ([]byte, error) {
-	if beforeRead := s.beforeRead.Load(); beforeRead != nil && strings.Contains(key, "/packs/") {
+	isPack := strings.Contains(key, "/packs/") && filepath.Ext(key) == ""
+	if beforeRead := s.beforeRead.Load(); beforeRead != nil && isPack {
 		if err := (*beforeRead)(ctx); err != nil {
 			return nil, err
 		}
@@ -69,8 +71,7 @@ func TestUnmountOnADrainingHostChecksAllPacksInASlowStore(t *testing.T) {
 	f := forkWithPacks(t, packCount, func(ctx context.Context) error {
 		slot <- struct{}{}
 		defer func() { <-slot }()
-		tick.Sleep(ctx, latency)
-		if readCount.Add(1) >= packCount {
+		if tick.Sleep(ctx, latency) && readCount.Add(1) >= packCount {
 			return errcode.NotFound.Errorf("injected loss of a pack")
 		}
 		return ctx.Err()
