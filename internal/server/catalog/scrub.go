@@ -115,7 +115,8 @@ func (t *transaction) updateDerivedChecksum(id pack.ID, row *catalogv1.Pack, che
 	return true
 }
 
-// setPackCondition queues a search if the pack's damage begins or ends. Each pass repeats it while the damage lasts.
+// setPackCondition queues a search if the pack's damage begins or ends. Each pass repeats it while the damage lasts,
+// unless it is still queued: a search that outlasts a pass would otherwise never end.
 func (t *transaction) setPackCondition(id pack.ID, condition catalogv1.PackCondition, isPass bool) {
 	previous := getRow[catalogv1.SuspectPack](t.Reader, newSuspectPackKey(id))
 	wasDamaged := isDamaged(previous.GetCondition())
@@ -134,7 +135,8 @@ func (t *transaction) setPackCondition(id pack.ID, condition catalogv1.PackCondi
 			t.cluster.SuspectPackCount++
 		}
 	}
-	if isDamaged(condition) != wasDamaged || (wasDamaged && isPass) {
+	isQueued := getRow[catalogv1.LossSearch](t.Reader, newKey(lossSearchTable, id.Workspace)).GetHasPackChange()
+	if isDamaged(condition) != wasDamaged || (wasDamaged && isPass && !isQueued) {
 		t.cluster.DamageIndex = t.index
 		t.queueLossSearch(&controlv1.CheckpointID{WorkspaceId: id.Workspace}, true)
 	}
