@@ -32,14 +32,20 @@ their first start. Never run it for a server that lost its disk or joins later: 
 }
 
 func newClusterRecoverCommand(a *application) *cobra.Command {
-	return a.bindRecoveryAction(&cobra.Command{
+	var acceptsLoss bool
+	command := a.bindRecoveryAction(&cobra.Command{
 		Use:   "recover",
 		Short: "Rebuild the cluster from this stopped server, when too few are left",
 		Long: "Makes this server's data the whole catalog. Checkpoints that only other servers held are lost.\n" +
-			"Stop all servers first, and run it on the one with the newest data.\n\n" + afterRecoveryHelp,
+			"Stop all servers first, and run it on the one with the newest data.\n" +
+			"It fails if the store shows changes that this server lacks.\n\n" + afterRecoveryHelp,
 	}, func(_ context.Context, settings server.Config, members []consensus.Member) error {
+		settings.AcceptsLoss = acceptsLoss
 		return server.Recover(settings, members)
 	})
+	command.Flags().BoolVar(&acceptsLoss, "accept-loss", false,
+		"recover although the store has later changes than this server, and lose those")
+	return command
 }
 
 func newClusterRestoreCommand(a *application) *cobra.Command {

@@ -64,6 +64,8 @@ type Config struct {
 	Store             store.Store
 	// AssumesStopped lets Recover and Restore proceed although a server of the old catalog is unreachable.
 	AssumesStopped bool
+	// AcceptsLoss lets Recover proceed although the store shows changes that this server lacks.
+	AcceptsLoss bool
 	// StopsAtGap lets Restore return the state before a segment of the backups' log that it cannot use.
 	StopsAtGap bool
 	// ReportRestore, if set, gets the state to which Restore or Recover has returned.

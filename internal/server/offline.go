@@ -43,11 +43,11 @@ func Recover(config Config, members []consensus.Member) (err error) {
 		return err
 	}
 	replica := config.buildConsensusConfig()
-	replica.CheckFormerState = func(former []consensus.Member, rows pebble.Reader) error {
+	replica.CheckFormerState = func(former []consensus.Member, version consensus.Version, rows pebble.Reader) error {
 		if err := config.requireFormerStopped(context.Background(), former, hasLeader); err != nil {
 			return err
 		}
-		return config.checkRecoveredState(rows)
+		return config.checkRecoveredState(version, rows)
 	}
 	var recovered RestoredState
 	replica.ResolveUncertain = func(command []byte, apply func([]byte) (any, error)) error {
@@ -79,18 +79,46 @@ func Recover(config Config, members []consensus.Member) (err error) {
 	return config.finishRestore(context.Background(), reservationKey, err)
 }
 
-// checkRecoveredState rejects an old copy of a disk, if it precedes the newest backup and the store has been full since
-// that backup. deletionRecorder may then have sent a DELETE without a record, for a pack that rows still need.
-// An outage of the store must not prevent a recovery, so its errors are ignored.
-func (c *Config) checkRecoveredState(rows pebble.Reader) error {
+// checkRecoveredState compares the state that a recovery continues with the store. An outage of the store must not
+// prevent a recovery, so its errors reject nothing.
+func (c *Config) checkRecoveredState(version consensus.Version, rows pebble.Reader) error {
 	cluster, err := catalog.NewReader(rows).GetCluster()
 	if err != nil || c.Store == nil {
 		return err
 	}
 	ctx, cancel := context.WithTimeout(context.Background(), recoveryListTimeout)
 	defer cancel()
+	if err := c.checkUnrecordedDeletions(ctx, cluster.GetBackupName()); err != nil || c.AcceptsLoss {
+		return err
+	}
+	return c.checkLaterChanges(ctx, version)
+}
+
+// checkLaterChanges rejects a state of which the store shows that it lacks committed changes.
+func (c *Config) checkLaterChanges(ctx context.Context, version consensus.Version) error {
+	const advice = "; run `tine cluster recover` on a server with newer data, or `tine cluster restore` on an empty " +
+		"data directory. If neither is possible, add --accept-loss"
+	owner, ownerErr := c.getBackups().FindOwner(ctx)
+	if owner.Generation > version.Generation {
+		return errcode.FailedPrecondition.Errorf("this server's data precedes an earlier restore or recovery of the " +
+			"catalog, so a recovery would lose all changes since" + advice)
+	}
+	backedUpIndex, err := c.getBackups().FindLastEntryIndex(ctx, version.Generation, version.EntryIndex)
+	if backedUpIndex > version.EntryIndex {
+		return errcode.FailedPrecondition.Errorf("this server's committed log ends at entry %d, and the store has "+
+			"entry %d, so a recovery would lose the changes between them"+advice, version.EntryIndex, backedUpIndex)
+	}
+	if err := errors.Join(ownerErr, err); err != nil {
+		c.Logger.Warn("the store fails, so it cannot show whether this disk is current", "error", err)
+	}
+	return nil
+}
+
+// checkUnrecordedDeletions rejects a state whose backup, backupName, is not the newest, if the store has been full
+// since that. deletionRecorder may then have sent a DELETE without a record, for a pack that the state still needs.
+func (c *Config) checkUnrecordedDeletions(ctx context.Context, backupName string) error {
 	names, _ := c.getBackups().ListNames(ctx)
-	if len(names) == 0 || names[len(names)-1] <= cluster.GetBackupName() {
+	if len(names) == 0 || names[len(names)-1] <= backupName {
 		return nil
 	}
 	if reserves, err := c.getBackups().ListReserves(ctx); err == nil && len(reserves) == 0 {
@@ -175,7 +203,7 @@ func Restore(ctx context.Context, config Config, backupName string, members []co
 	if err != nil {
 		return err
 	}
-	replica.CheckFormerState = func(former []consensus.Member, _ pebble.Reader) error {
+	replica.CheckFormerState = func(former []consensus.Member, _ consensus.Version, _ pebble.Reader) error {
 		return config.requireFormerStopped(ctx, former, config.newSharedStoreCheck(ctx))
 	}
 	config.Logger.Info(

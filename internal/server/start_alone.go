@@ -19,7 +19,7 @@ func (c *Config) checkStartAlone(ctx context.Context) error {
 	}
 	ctx, cancel := context.WithTimeout(ctx, recoveryListTimeout)
 	defer cancel()
-	backedUpIndex, err := c.getBackups().FindLastEntryIndex(ctx, disk.Generation)
+	backedUpIndex, err := c.getBackups().FindLastEntryIndex(ctx, disk.Generation, disk.LastIndex)
 	if err != nil {
 		c.Logger.Warn("the store fails, so it cannot show whether this disk is current", "error", err)
 	}

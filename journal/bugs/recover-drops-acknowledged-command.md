@@ -15,7 +15,7 @@ the other three overwrite the entry, and the caller is told `fenced`. The recove
 | The reply waits until a majority has synced the commit | It adds a round trip and a sync to every call, and the two followers outside that majority are as before |
 | The reply waits for all five | One stopped server then stops the service |
 | The recovery asks the hosts | They keep only the highest index that they have seen. An overwritten entry has that index too |
-| The recovery reads the backups' log | It has the entry only if the others ran on for seconds. `cluster restore` then loses less than this recovery |
+| The recovery reads the backups' log | It has the entry only if the others ran on for seconds. Such a recovery [is rejected](recover-ignores-newer-log.md), since `cluster restore` loses less |
 
 The same follower may also lack the command altogether, since a commit needs only three. So the runbook recovers where the data is newest: a majority's disks always include the command, and the leader's includes its commit.
 

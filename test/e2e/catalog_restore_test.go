@@ -25,7 +25,9 @@ func (h host) saveCatalog(method string) (rollBack func()) {
 		return func() { runStopped("rm -r data; tine cluster restore --config server.toml --backup " + name) }
 	}
 	runStopped("cp -a data lagging")
-	return func() { runStopped("rm -r data; mv lagging data; tine cluster recover --config server.toml") }
+	return func() {
+		runStopped("rm -r data; mv lagging data; tine cluster recover --config server.toml --accept-loss")
+	}
 }
 
 // collectPastBackupScript also deletes the garbage that the backup of saveCatalog has, which is then not the newest.

@@ -325,7 +325,7 @@ func TestLastEntryIndexIsThatOfTheLogsEnd(t *testing.T) {
 		f.startLeader()
 		f.shipCommands(3)
 		for generation, expected := range map[uint64]int{1: len(f.node.getCommands()), 2: 0} {
-			index, err := f.repository.FindLastEntryIndex(t.Context(), generation)
+			index, err := f.repository.FindLastEntryIndex(t.Context(), generation, 0)
 			require.NoError(t, err)
 			require.EqualValues(t, expected, index)
 		}

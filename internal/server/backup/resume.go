@@ -96,26 +96,28 @@ func (s *Shipper) resumeLog(ctx context.Context, generation uint64) (*openedLog,
 }
 
 // FindLastEntryIndex returns the last entry of generation that the newest backup or the newest base's log has, or 0.
-// After an error the result covers what could be read.
-func (r Repository) FindLastEntryIndex(ctx context.Context, generation uint64) (index uint64, err error) {
+// It lists no segment that ends before minIndex, so a result below that may be too low. After an error the result
+// covers what could be read.
+func (r Repository) FindLastEntryIndex(ctx context.Context, generation, minIndex uint64) (index uint64, err error) {
+	var errs []error
 	for _, listed := range []Repository{r.getBackups(), r.GetBases()} {
 		manifest, err := listed.ReadManifest(ctx, "")
 		if errors.Is(err, errcode.NotFound) || (err == nil && manifest.Generation != generation) {
 			continue
 		}
 		if err != nil {
-			return index, err
+			errs = append(errs, err)
+			continue
 		}
 		index = max(index, manifest.EntryIndex)
 		if manifest.Log != nil {
-			summary, err := r.summarizeLog(ctx, manifest.Log)
+			tail := &LogRange{ID: manifest.Log.ID, Start: Position{Index: max(index, minIndex)}}
+			summary, err := r.summarizeLog(ctx, tail)
 			index = max(index, summary.last.lastIndex)
-			if err != nil {
-				return index, err
-			}
+			errs = append(errs, err)
 		}
 	}
-	return index, nil
+	return index, errors.Join(errs...)
 }
 
 // inspectNewestBase fails with errcode.Corrupt unless the store lists the parts of that base, and its log has no gap.

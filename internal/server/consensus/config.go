@@ -95,9 +95,9 @@ type Config struct {
 	// ResolveUncertain, unless nil, gets each command of which Recover cannot tell whether it has committed, in place
 	// of its application. It may call apply once, which executes a command at an index of the new generation.
 	ResolveUncertain func(command []byte, apply func(command []byte) (any, error)) error
-	// CheckFormerState, unless nil, gets the members and the rows of the state that Recover or Restore continues.
+	// CheckFormerState, unless nil, gets the state that Recover or Restore continues, which has no uncertain command.
 	// An error ends that call.
-	CheckFormerState func(members []Member, rows pebble.Reader) error
+	CheckFormerState func(members []Member, version Version, rows pebble.Reader) error
 }
 
 var namePattern = lazyregexp.New(`^[0-9A-Za-z][0-9A-Za-z._-]{0,252}$`)

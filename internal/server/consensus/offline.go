@@ -204,7 +204,7 @@ func checkFormerState(config Config, state *storage.State) error {
 		members = append(members, Member{Name: server.Name, Address: server.Address})
 	}
 	rows := state.NewBatch()
-	return errors.Join(config.CheckFormerState(members, rows), rows.Close())
+	return errors.Join(config.CheckFormerState(members, getVersion(state), rows), rows.Close())
 }
 
 func requireEmpty(config Config, directory *storage.Directory) error {

@@ -12,6 +12,7 @@ import (
 
 	"github.com/nuvola-labs/tine/internal/base/errcode"
 	"github.com/nuvola-labs/tine/internal/server/consensus/replica"
+	"github.com/nuvola-labs/tine/internal/server/consensus/storage"
 )
 
 // View is an immutable image of this replica's state machine. It survives the installation of a snapshot.
@@ -57,10 +58,14 @@ func (n *Node) GetVersion() (Version, error) {
 	if err != nil {
 		return Version{}, err
 	}
+	return getVersion(state), state.Release()
+}
+
+func getVersion(state *storage.State) Version {
 	applied := state.GetApplied()
 	return Version{
 		Generation: applied.Cluster.Generation, CommandIndex: applied.CommandIndex, EntryIndex: applied.Position.Index,
-	}, state.Release()
+	}
 }
 
 type read struct {
