@@ -26,14 +26,15 @@ func newLogNeeds() logNeeds {
 }
 
 // PruneLog deletes all but the newest bases' manifests, and then the parts and segments that no manifest needs. It
-// spares the bases and logs that were begun after the newest base. It must not run while an incremental backup is made.
+// spares the bases that were begun after the second newest, and the logs that were begun after the newest. It must not
+// run while an incremental backup is made.
 func (r Repository) PruneLog(ctx context.Context) error {
 	bases := r.GetBases()
 	names, err := bases.ListNames(ctx)
 	if err != nil || len(names) == 0 {
 		return err
 	}
-	if err := bases.deleteManifests(ctx, names[:max(len(names)-keptBaseCount, 0)]); err != nil {
+	if _, err := bases.deleteOldManifests(ctx, names, keptBaseCount); err != nil {
 		return err
 	}
 	needs := newLogNeeds()
@@ -44,7 +45,9 @@ func (r Repository) PruneLog(ctx context.Context) error {
 	if !needs.baseNames[newestName] {
 		return nil // Its manifest is unreadable or gone, so it is unknown which log is in use.
 	}
-	err = bases.deleteParts(ctx, func(name string) bool { return name >= newestName || needs.baseNames[name] })
+	err = bases.deleteParts(ctx, func(name string) bool {
+		return isAfterSecondNewest(name, names) || needs.baseNames[name]
+	})
 	if err != nil {
 		return err
 	}
