@@ -16,16 +16,13 @@ import (
 	"github.com/nuvola-labs/tine/internal/linux/caller"
 )
 
-// endEarlierTries ends the claims of those tries of c that have no mount, so that c can take the workspace.
+// endEarlierTries ends those tries of c that have no mount, so that c can take their workspace and path. The record of
+// a try precedes its intent, so a recovered request can hold the path although c.MayHaveCommitted is false.
 func (g *Manager) endEarlierTries(ctx context.Context, c *call.Call) error {
-	if !c.MayHaveCommitted {
-		return nil
-	}
-	ctx, cancel := c.WithIdleTimeout(ctx)
-	defer cancel()
 	for _, value := range g.reconcilers.Range {
 		r := value.(*reconciler)
-		if saved := r.getState().record; saved == nil || saved.RequestID != c.RequestID {
+		state := r.getState()
+		if state.record == nil || state.record.RequestID != c.RequestID || !c.MayHaveCommitted && !state.isUnbuilt {
 			continue
 		}
 		if err := r.endTry(ctx, c); err != nil {
@@ -39,6 +36,8 @@ func (r *reconciler) endTry(ctx context.Context, c *call.Call) error {
 	if stage := r.getState().stage; stage == record.Mounted || stage == record.Unmounted {
 		return nil
 	}
+	ctx, cancel := c.WithIdleTimeout(ctx)
+	defer cancel()
 	if err := r.lock(ctx); err != nil { // This waits for the step lifecycle.Build.
 		return err
 	}
