@@ -7,6 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/nuvola-labs/tine/internal/base/errcode"
+	"github.com/nuvola-labs/tine/internal/dev/knownbug"
 	"github.com/nuvola-labs/tine/internal/format/bundle"
 	"github.com/nuvola-labs/tine/internal/format/pack"
 	"github.com/nuvola-labs/tine/internal/store"
@@ -77,6 +78,21 @@ func TestBundledPackIsFoundAfterEveryMove(t *testing.T) {
 	}
 	_, err := reader.Get(t.Context(), member.ID, 0, 1)
 	require.ErrorIs(t, err, errcode.NotFound)
+}
+
+func TestPackThatARecoveryHasFlushedCostsFewRequests(t *testing.T) {
+	const message = "the read tried every number of the bundle"
+	if knownbug.ExpectFailure(t, "flushed-pack-costs-many-requests", message) {
+		return
+	}
+	const flushBase = 1000
+	objects, getCount := newCountingStore()
+	reader := NewReader(objects, clusterID, nil)
+	reader.SetFlushBases([]uint64{flushBase})
+	member := newMember(1, "content")
+	require.NoError(t, objects.Put(t.Context(), member.ID.GetNumberedKey(clusterID, flushBase+1), member.Data))
+	requirePack(t, reader, member)
+	require.Less(t, int(getCount.Load()), pack.MaxFlushCount, message)
 }
 
 // The pack moves from number 4 to a higher number or to its own key, before each request of the read in turn.
