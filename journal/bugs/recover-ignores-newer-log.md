@@ -16,7 +16,7 @@
 | `--accept-loss` skips the check | A restore can be impossible, as with a corrupt base, and the operator would have to cut off the store to get past the check |
 | The recovery does not replay the missing entries | That is a restore, which exists and checks the log's digests |
 
-**Cost.** Up to six more requests in a recovery, within an existing timeout. A script that recovers an old disk on purpose needs the flag, as the end-to-end tests' `saveCatalog` does.
+**Cost.** About seven more requests in a recovery, within an existing timeout. A script that recovers an old disk on purpose needs the flag, as the end-to-end tests' `saveCatalog` does.
 
 **Wrong guess.** The test first waited until the log had the leader's `match_index`. A status is refreshed only at each tick, so under load that index preceded the fork, and the test failed once.
 

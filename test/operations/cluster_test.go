@@ -47,8 +47,9 @@ func TestAuthorityRotatesUnderLiveMount(t *testing.T) {
 }
 
 func TestCatalogIsRebuilt(t *testing.T) {
-	for command, keptCount := range map[string]int{"recover": 1, "restore": 0} {
-		t.Run(command, func(t *testing.T) {
+	// The kept server is killed first, so the others may commit and back up an entry that it lacks.
+	for command, keptCount := range map[string]int{"recover --accept-loss": 1, "restore": 0} {
+		t.Run(strings.Fields(command)[0], func(t *testing.T) {
 			f := newFixture(t)
 			f.writeFile("job/file", "saved")
 			digest := f.requireSuccess("checkpoint job")["digest"]
