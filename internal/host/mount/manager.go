@@ -26,6 +26,7 @@ import (
 	"github.com/nuvola-labs/tine/internal/host/read/profile"
 	"github.com/nuvola-labs/tine/internal/host/supervisor"
 	"github.com/nuvola-labs/tine/internal/host/verify"
+	"github.com/nuvola-labs/tine/internal/protocol/limits"
 	"github.com/nuvola-labs/tine/internal/snapshot"
 )
 
@@ -94,6 +95,10 @@ type Manager struct {
 	sweepSignal chan struct{}
 	// recordDeletions has one element for each running step lifecycle.DeleteRecord.
 	recordDeletions chan struct{}
+	// repeatedChecks has one element for each running repetition of the step lifecycle.Verify.
+	repeatedChecks chan struct{}
+	// maxUnmountedLayerCount is the number of layers without a path at which the host takes no new mount.
+	maxUnmountedLayerCount int
 	// releasedPaths maps the path of an earlier mount to the digest of its last files, or to "" after a discard.
 	releasedPaths *lru.Cache[string, string]
 	// recentUploads holds the checkpoints that other mounts may share data with.
@@ -122,7 +127,8 @@ func NewManager(lifetime context.Context, config Config) *Manager {
 		mounts:     mountTable{byID: map[string]*Mount{}, byPath: map[string]*Mount{}},
 		headSignal: make(chan struct{}, 1), recordDeletions: make(chan struct{}, maxRecordDeletionCount),
 		previews: checkpoint.NewPreviewBudget(), enforceSignal: make(chan struct{}, 1),
-		sweepSignal: make(chan struct{}, 1),
+		sweepSignal: make(chan struct{}, 1), repeatedChecks: make(chan struct{}, maxRepeatedCheckCount),
+		maxUnmountedLayerCount: limits.MaxClaimCount / 2, // Each has a claim, and a reconciliation must hold them all.
 	}
 	g.releasedPaths, _ = lru.New[string, string](maxReleasedPathCount) // It fails only for a size below 1.
 	g.mounts.jobPaths = g.newJobPathRegistry()

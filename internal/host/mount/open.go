@@ -165,6 +165,9 @@ func (g *Manager) newRecord(c *call.Call, options *tinev1.MountOptions) (*record
 			"host %s is draining and takes no new mounts: use another, or run `tine host resume`", g.HostName)
 	case ownerErr != nil:
 		return nil, ownerErr
+	case g.mounts.countUnmounted() >= g.maxUnmountedLayerCount:
+		return nil, errcode.LimitExceeded.Errorf("%s %d unmounted layers, which wait for the store or for `tine "+
+			"rescue`: repair the store, or use another host", errcode.MountLimitText, g.maxUnmountedLayerCount)
 	case options.GetMaxBytes() > uint64(g.MaxLayerBytes):
 		return nil, errcode.LimitExceeded.Errorf("max_bytes is %d; this host's limit is %d",
 			options.GetMaxBytes(), g.MaxLayerBytes)

@@ -202,7 +202,7 @@ func (r *reconciler) getBackgroundStep() lifecycle.Step {
 
 // start runs the steps in a goroutine after delay, unless there is no step, or already a goroutine.
 func (r *reconciler) start(delay time.Duration) {
-	if r.getBackgroundStep() == lifecycle.Wait || !r.isRunning.CompareAndSwap(false, true) {
+	if r.isRunning.Load() || r.getBackgroundStep() == lifecycle.Wait || !r.isRunning.CompareAndSwap(false, true) {
 		return
 	}
 	r.manager.background.Go(func() {
@@ -224,7 +224,7 @@ func (r *reconciler) run(ctx context.Context, delay time.Duration) {
 		case <-ctx.Done():
 			return
 		}
-		isDone, err := r.runNextStep(ctx, call.New(caller.Identity{}), r.getBackgroundStep)
+		isDone, err := r.runBackgroundStep(ctx)
 		if isDone {
 			return
 		} else if err == nil {
@@ -238,6 +238,29 @@ func (r *reconciler) run(ctx context.Context, delay time.Duration) {
 			r.manager.Logger.Warn("a step of a mount has failed, and is repeated", "mount_id", r.id, "error", err)
 		}
 	}
+}
+
+// runBackgroundStep lets the first check of a layer run at once. A repeated one waits for a slot, which also covers the
+// layer's deletion, because a store outage can leave thousands of layers that all repeat their checks.
+func (r *reconciler) runBackgroundStep(ctx context.Context) (isDone bool, err error) {
+	c := call.New(caller.Identity{})
+	m := r.manager.mounts.findByID(r.id)
+	if m == nil || r.getBackgroundStep() != lifecycle.Verify || m.lastCopy.IsPresumedSaved() {
+		return r.runNextStep(ctx, c, r.getBackgroundStep)
+	}
+	select {
+	case r.manager.repeatedChecks <- struct{}{}:
+		defer func() { <-r.manager.repeatedChecks }()
+	case <-r.stageSignal:
+		return false, nil
+	case <-ctx.Done():
+		return true, nil
+	}
+	isDone, err = r.runNextStep(ctx, c, r.getBackgroundStep)
+	if err == nil && r.getBackgroundStep() == lifecycle.Close {
+		return r.runNextStep(ctx, c, r.getBackgroundStep)
+	}
+	return isDone, err
 }
 
 // ReportLeaseChange reports that the state of some leases may have changed.

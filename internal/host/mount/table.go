@@ -70,6 +70,13 @@ func (t *mountTable) reserve(path string, maxCount int) error {
 	return nil
 }
 
+// countUnmounted returns the number of mounts without a path, less the number of reserved paths.
+func (t *mountTable) countUnmounted() int {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	return len(t.byID) - len(t.byPath)
+}
+
 // isReserved reports whether selector is a path that is reserved, or whose mount has just been added.
 func (t *mountTable) isReserved(selector string) bool {
 	t.mutex.Lock()

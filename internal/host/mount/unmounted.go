@@ -18,8 +18,12 @@ import (
 	"github.com/nuvola-labs/tine/internal/linux/caller"
 )
 
-// maxConcurrentVerificationCount bounds the goroutines of waitForVerifications.
-const maxConcurrentVerificationCount = 64
+const (
+	// maxConcurrentVerificationCount bounds the goroutines of waitForVerifications.
+	maxConcurrentVerificationCount = 64
+	// maxRepeatedCheckCount bounds the store reads, scans and deletions with which waiting layers compete with jobs.
+	maxRepeatedCheckCount = 8
+)
 
 // waitForVerifications runs the first try of lifecycle.Verify for each unmounted layer, or waits for it.
 func (g *Manager) waitForVerifications(ctx context.Context) {
