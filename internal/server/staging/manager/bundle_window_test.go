@@ -2,7 +2,6 @@ package manager
 
 import (
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/require"
@@ -42,39 +41,5 @@ func TestEarlyFailureOfAFollowerLeavesTheWindow(t *testing.T) {
 }
 
 func TestWritesOfAFailedServerTakeNoRoomInTheWindow(t *testing.T) {
-	require.True(t, new(writeWindow).hasRoom(map[string]writerLoad{"a": {byteCount: testObjectBytes, hasFailed: true}}))
-}
-
-// runWriteRound has b see a write that runs for duration, and then finishes writeCount of them.
-func runWriteRound(b *bundler, writeCount int, duration time.Duration) {
-	b.writes = map[*bundleWrite]struct{}{{startedAt: time.Now()}: {}}
-	time.Sleep(duration)
-	b.yieldToLog()
-	for range writeCount {
-		b.window.recordSuccess(testObjectBytes, duration)
-	}
-}
-
-func TestLateLogThrottlesOnlyTheWritesToASaturatedStore(t *testing.T) {
-	const fullCount, slowDuration = 2 * maxWriteCountPerServer, 3 * time.Second
-	for name, test := range map[string]struct {
-		isBackupLate                 bool
-		previousCount, expectedCount int
-		laterDuration                time.Duration
-	}{
-		"saturated store": {true, 1, 1, slowDuration},
-		"high latency":    {true, fullCount, fullCount, slowDuration},
-		"short stall":     {true, 1, fullCount, 100 * time.Millisecond},
-		"timely log":      {false, 1, fullCount, slowDuration},
-	} {
-		synctest.Test(t, func(t *testing.T) {
-			b := newBundler(&Manager{config: Config{IsBackupLate: func() bool { return test.isBackupLate }}})
-			runWriteRound(b, test.previousCount, time.Second)
-			runWriteRound(b, 1, slowDuration)
-			for range 6 {
-				runWriteRound(b, countAdmittedWrites(b.window), test.laterDuration)
-			}
-			require.Equal(t, test.expectedCount, countAdmittedWrites(b.window), name)
-		})
-	}
+	require.True(t, writeWindow{}.hasRoom(map[string]writerLoad{"a": {byteCount: testObjectBytes, hasFailed: true}}))
 }

@@ -86,7 +86,6 @@ func (b *bundler) run(ctx context.Context) {
 	for {
 		// A replica whose catalog cannot be read stops the server.
 		if b.queueNewPacks() == nil {
-			b.yieldToLog()
 			b.startWrites(ctx)
 			b.publishPlan()
 		}
@@ -153,16 +152,6 @@ func (m *Manager) getBundlePlan() *controlv1.BundlePlan {
 		plan.Time = time.Now().UnixNano()
 	}
 	return plan
-}
-
-// yieldToLog throttles the writes if the backups' log may be waiting behind them in the store.
-func (b *bundler) yieldToLog() {
-	for write := range b.writes {
-		if time.Since(write.startedAt) > queuedWriteDuration && b.config.IsBackupLate() {
-			b.window.throttleWrites()
-			return
-		}
-	}
 }
 
 func (b *bundler) startWrites(ctx context.Context) {
