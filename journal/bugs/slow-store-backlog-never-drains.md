@@ -13,10 +13,13 @@ A write that takes under 5 s adds its bytes, so the window doubles in each round
 
 The tester's backlog now drains in 91 s, and no object is written in vain.
 
+**A regression.** A model reviewer saw that with 1.25 s a request every write takes 5 s, so after an outage such a store needed 16 rounds to get a second write, and minutes to keep up.
+Now a write of under 10 s also adds its bytes if it took under 1.5 times the fastest one since the window fell. Concurrent writes do so only if the store does not queue them.
+
 **Rejected.** Shrinking after every slow write would throttle a store that has a high latency and works today. Without any growth after slow writes, such a store would stay at one write.
 Shrinking after every failure would slow a fast store whenever a follower dies. A longer timeout only moves the threshold, and keeps readers behind the queue.
 
-**Cost.** Nothing until a write times out or every server fails. After that a fast store needs four rounds of writes to get 16 at once. On a slow store the slow growth ends in another timeout every few minutes.
+**Cost.** Nothing until a write times out or every server fails. After that a healthy store needs four rounds of writes to get 16 at once. One whose single write takes 10 s or more still gets the slow growth. On a slow store the slow growth ends in another timeout every few minutes.
 A store that cannot take one object in 20 s, and queues it without reading the body slowly, still gets none.
 
-**Tests.** `TestBacklogDrainsIntoAStoreThatTimesOutUnderAFullWindow`, `TestWindowReopensQuicklyOnlyForAFastStore`. The serial probes have no test.
+**Tests.** `TestBacklogDrainsIntoAStoreThatTimesOutUnderAFullWindow`, `TestWindowReopensQuicklyUnlessTheStoreQueuesWrites`. The serial probes have no test.

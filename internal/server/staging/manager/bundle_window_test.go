@@ -18,17 +18,23 @@ func countAdmittedWrites(window writeWindow) (count int) {
 	return count
 }
 
-func TestWindowReopensQuicklyOnlyForAFastStore(t *testing.T) {
-	for duration, expectedCounts := range map[time.Duration][]int{
-		time.Second:         {1, 2, 4, 8, 16},
-		timelyWriteDuration: {1, 1, 1, 1, 1},
+func TestWindowReopensQuicklyUnlessTheStoreQueuesWrites(t *testing.T) {
+	for name, test := range map[string]struct {
+		latency, transferDuration time.Duration
+		expectedCounts            []int
+	}{
+		"fast store":         {latency: time.Second, expectedCounts: []int{1, 2, 4, 8, 16}},
+		"high latency":       {latency: 8 * time.Second, expectedCounts: []int{1, 2, 4, 8, 16}},
+		"low throughput":     {transferDuration: timelyWriteDuration, expectedCounts: []int{1, 2, 2, 2, 2}},
+		"two would time out": {transferDuration: requestTimeout / 2, expectedCounts: []int{1, 1, 1, 1, 1}},
 	} {
 		window := writeWindow{limitBytes: maxWindowBytes}
+		window.recordSuccess(testObjectBytes, time.Millisecond)
 		window.recordFailure(requestTimeout, false)
-		for _, expectedCount := range expectedCounts {
-			require.Equal(t, expectedCount, countAdmittedWrites(window), duration)
+		for _, expectedCount := range test.expectedCounts {
+			require.Equal(t, expectedCount, countAdmittedWrites(window), name)
 			for range expectedCount {
-				window.recordSuccess(testObjectBytes, duration)
+				window.recordSuccess(testObjectBytes, test.latency+time.Duration(expectedCount)*test.transferDuration)
 			}
 		}
 	}

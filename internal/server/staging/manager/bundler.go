@@ -68,6 +68,8 @@ type bundleWrite struct {
 	startedAt time.Time
 	// writerErr is the writer's own failure.
 	writerErr error
+	// isRecorded is false if the write has failed, or had no pack left to write.
+	isRecorded bool
 }
 
 func newBundler(m *Manager) *bundler {
@@ -213,6 +215,7 @@ func (b *bundler) writeObject(ctx context.Context, write *bundleWrite) (remainin
 		}
 		return packs
 	}
+	write.isRecorded = true
 	b.flushedCount.Add(uint64(len(content.GetMembers())))
 	if write.writer == b.config.ServerName {
 		b.ownWriteCount.Add(1)
@@ -281,6 +284,8 @@ func (b *bundler) finishWrite(ctx context.Context, write *bundleWrite, remaining
 	delete(b.writes, write)
 	if len(remaining) == 0 {
 		b.writtenAt = time.Now()
+	}
+	if write.isRecorded {
 		b.window.recordSuccess(write.byteCount, time.Since(write.startedAt))
 	}
 	for _, staged := range remaining {
