@@ -35,6 +35,7 @@ func (s *server) runLeaderTasks(ctx context.Context) {
 			tasks.Go(func() { s.runIndexing(termCtx) })
 			tasks.Go(func() { s.runRetention(termCtx) })
 			tasks.Go(func() { s.runCollection(termCtx) })
+			tasks.Go(func() { s.collector.RunFullStoreRetries(termCtx) })
 			tasks.Go(func() { s.runBackups(termCtx) })
 			tasks.Go(func() { s.runLogShipping(termCtx) })
 			tasks.Go(func() { s.runStoreBinding(termCtx) })

@@ -14,8 +14,12 @@ So the pause now outlasts a cycle that ends in a full store. MinIO also answers 
 
 With the directory store one `tine gc` now frees 20 MiB. With MinIO, 24 MiB were free after 280 s, when it emptied its trash, and a backup succeeded.
 
-**Cost.** 1 to 32 MiB of the store, and one listing in each scheduled cycle. After a full store is enlarged, staged packs wait for the next try, about a minute at the default interval, and for at most 12 minutes.
+**A regression.** A model reviewer saw that one 507 could pause the flushes for minutes on a store that had room again. The pause lasted through a page of up to 1,024 serial compactions.
+It ended only in a cycle, so the default schedule left it for up to 2 minutes, and a suspension for 12. Now it begins only after a serial compaction has failed too, and ends once the reserve fits again.
+The leader repeats the cycle by itself, after 1 s at first, and ends the pause if that cycle cannot run. A probe would be simpler, but on MinIO it would take the freed space that the compaction waits for.
+
+**Cost.** 1 to 32 MiB of the store, and one listing in each scheduled cycle. After a full store is enlarged, staged packs wait for the next try: about as long as it was full, and at most a minute, or until a running cycle ends.
 
 **Limits.** The hosts' own PUTs and the backups are not paused, so they can still take the reserve's space. A new leader does not continue the pause. With the schedule off there is no reserve.
 
-**Tests.** `TestFullStoreCompactsWithItsReserve`, `TestStagedPacksWaitForTheCompactionsOfAStoreThatFreesSpaceLate`.
+**Tests.** `TestFullStoreCompactsWithItsReserve`, `TestStagedPacksWaitForTheCompactionsOfAStoreThatFreesSpaceLate`, `TestFlushPauseEndsWithoutAScheduledCycle`, `TestFlushPauseEndsBeforeTheLastCompaction`.

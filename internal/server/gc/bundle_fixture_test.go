@@ -40,17 +40,18 @@ func (f *bundleFixture) addBundledJobs(count int) {
 	var requests []*controlv1.PublishRequest
 	var edits []contents
 	for index := range count {
-		f.job = parent.fork(fmt.Sprintf("bundled%d", index))
+		f.job = parent.fork(fmt.Sprintf("bundled%d", len(f.jobs)))
 		f.job.bundle = &f.id
 		f.jobs = append(f.jobs, f.job)
 		edits = append(edits, contents{"data": generateData(rand.New(rand.NewPCG(uint64(index), 0)), bundledFileBytes)})
 		requests = append(requests, f.stage(edits[index], 0))
 	}
-	for index, job := range f.jobs {
+	added := f.jobs[len(f.jobs)-count:]
+	for index, job := range added {
 		require.NoError(f.t, job.publish(requests[index], edits[index]))
 	}
 	f.waitForFlush()
-	for _, job := range f.jobs {
+	for _, job := range added {
 		job.release()
 	}
 }

@@ -103,6 +103,8 @@ type Collector struct {
 	moveCount            atomic.Uint64
 	// flushPause is nil unless a full store has made a cycle pause the flushes. cycleSlot guards it.
 	flushPause *flushPause
+	// pauseSignal tells RunFullStoreRetries that a flushPause has begun.
+	pauseSignal chan struct{}
 
 	mutex sync.Mutex
 	// cancelCycle and cycleDone belong to the last cycle that was no dry run. They are nil before the first.
@@ -121,7 +123,7 @@ func New(config Config) (*Collector, error) {
 	c := &Collector{
 		config: config, pacer: newPacer(config.Rate),
 		cycleSlot: make(chan struct{}, 1), largeSlots: make(chan struct{}, largeSlotCount),
-		corruptionTimes: map[uint64]time.Time{},
+		corruptionTimes: map[uint64]time.Time{}, pauseSignal: make(chan struct{}, 1),
 	}
 	c.pacer.isOverloaded = config.IsOverloaded
 	source, err := c.newTreeSource()

@@ -46,6 +46,8 @@ type cycle struct {
 	isStoreFull bool
 	// awaitsSpace leaves Collector.flushPause to the next cycle.
 	awaitsSpace bool
+	// isRetry is set in the cycles of RunFullStoreRetries.
+	isRetry bool
 
 	// stateMutex guards the fields below while a phase has several goroutines. Collector.mutex may be taken under it.
 	stateMutex             sync.Mutex

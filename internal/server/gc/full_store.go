@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"github.com/nuvola-labs/tine/internal/base/errcode"
+	"github.com/nuvola-labs/tine/internal/base/tick"
 	"github.com/nuvola-labs/tine/internal/format/pack"
 )
 
@@ -27,8 +28,11 @@ const (
 	reserveTimeout = 10 * time.Second
 	// maxFlushPause covers the 10 minutes after which Garage frees a deleted block.
 	maxFlushPause = 12 * time.Minute
-	// fullStoreRetryPause is between two scheduled tries in a flushPause, each of which uses up a number.
-	fullStoreRetryPause = time.Minute
+	// The delay between two tries in a flushPause doubles, since each uses up a number.
+	minFullStoreRetryDelay = time.Second
+	maxFullStoreRetryDelay = time.Minute
+	// reserveRestoreInterval is how long compactions succeed in a flushPause before the cycle tries to end it.
+	reserveRestoreInterval = 2 * time.Second
 )
 
 func (c *cycle) getReservePrefix() string {
@@ -47,11 +51,11 @@ func (c *cycle) listReserve(ctx context.Context) (keys []string, err error) {
 
 // fillReserve extends the reserve to at least minObjectCount objects, and to what the largest bundle needs.
 // The next scheduled cycle continues after a failure.
-func (c *cycle) fillReserve(ctx context.Context, minObjectCount int) {
+func (c *cycle) fillReserve(ctx context.Context, minObjectCount int) (isStoreFull bool) {
 	neededBytes := reserveFactor * int(c.config.GetLargestBundleBytes())
 	objectCount := max(minObjectCount, (neededBytes+reserveObjectBytes-1)/reserveObjectBytes)
 	if objectCount == 0 {
-		return
+		return false
 	}
 	ctx, cancel := context.WithTimeout(ctx, reserveTimeout)
 	defer cancel()
@@ -64,6 +68,7 @@ func (c *cycle) fillReserve(ctx context.Context, minObjectCount int) {
 	if err != nil {
 		c.config.Logger.Warn("cannot reserve space in the store for compactions", "error", err)
 	}
+	return isNoSpace(err)
 }
 
 // flushPause keeps staged packs from the space of a deleted reserve. It outlasts its cycle while the store is still
@@ -72,8 +77,10 @@ type flushPause struct {
 	// resume may be called repeatedly. expiryTimer calls it at expiresAt, even if no cycle runs.
 	resume             func()
 	expiryTimer        *time.Timer
-	expiresAt, triedAt time.Time
+	expiresAt          time.Time
 	reserveObjectCount int
+	// interval is that of the cycle which began the pause. It determines which objects are due in a retry.
+	interval time.Duration
 }
 
 // isNoSpace also recognizes MinIO's status 500 for a disk that fills during a PUT.
@@ -91,13 +98,22 @@ func (c *cycle) releaseReserve(ctx context.Context) error {
 	resume = sync.OnceFunc(resume)
 	c.flushPause = &flushPause{
 		resume: resume, expiryTimer: time.AfterFunc(maxFlushPause, resume), expiresAt: time.Now().Add(maxFlushPause),
+		interval: c.interval,
 	}
+	select {
+	case c.pauseSignal <- struct{}{}:
+	default:
+	}
+	return c.deleteReserve(ctx)
+}
+
+func (c *cycle) deleteReserve(ctx context.Context) error {
 	keys, err := c.listReserve(ctx)
 	if len(keys) == 0 {
 		return err
 	}
 	c.config.Logger.Warn("the store is full, so its reserve goes to compactions, and staged packs wait for them")
-	c.flushPause.reserveObjectCount = len(keys)
+	c.flushPause.reserveObjectCount = max(c.flushPause.reserveObjectCount, len(keys))
 	if err := c.config.Store.Delete(ctx, keys); err != nil {
 		return fmt.Errorf("delete the reserve for compactions: %w", err)
 	}
@@ -106,12 +122,56 @@ func (c *cycle) releaseReserve(ctx context.Context) error {
 
 // endFlushPause restores the reserve before the staged packs can take its space.
 func (c *cycle) endFlushPause(ctx context.Context) {
-	if pause := c.flushPause; pause != nil {
-		c.fillReserve(ctx, pause.reserveObjectCount)
-		pause.expiryTimer.Stop()
-		pause.resume()
-		c.flushPause = nil
+	if c.flushPause != nil {
+		c.fillReserve(ctx, c.flushPause.reserveObjectCount)
+		c.resumeFlushes()
 	}
+}
+
+// endFlushPauseIfReserveFits otherwise leaves the reserve's space to the compactions.
+func (c *cycle) endFlushPauseIfReserveFits(ctx context.Context) error {
+	if isStoreFull := c.fillReserve(ctx, c.flushPause.reserveObjectCount); isStoreFull {
+		return c.deleteReserve(ctx)
+	}
+	c.resumeFlushes()
+	return nil
+}
+
+func (c *cycle) resumeFlushes() {
+	c.flushPause.expiryTimer.Stop()
+	c.flushPause.resume()
+	c.flushPause = nil
+}
+
+// RunFullStoreRetries repeats the cycle for as long as a full store keeps the flushes paused, whatever the schedule.
+// It returns when ctx ends, which must be at the end of the leader's term.
+func (c *Collector) RunFullStoreRetries(ctx context.Context) {
+	for ctx.Err() == nil {
+		// A pause may remain from an earlier term, so the first try needs no signal.
+		for delay := minFullStoreRetryDelay; tick.Sleep(ctx, delay) && c.retryPausedCycle(ctx); {
+			delay = min(2*delay, maxFullStoreRetryDelay)
+		}
+		select {
+		case <-c.pauseSignal:
+		case <-ctx.Done():
+		}
+	}
+}
+
+// retryPausedCycle ends the pause if no cycle can run, as after a suspension.
+func (c *Collector) retryPausedCycle(ctx context.Context) (isPaused bool) {
+	if c.cycleSlot.acquire(ctx) != nil {
+		return false
+	}
+	defer c.cycleSlot.release()
+	if c.flushPause == nil {
+		return false
+	}
+	run := &cycle{target: liveTarget{c}, interval: c.flushPause.interval, isRetry: true}
+	if _, err := c.runCycle(markScheduled(ctx), run); err != nil && ctx.Err() == nil && !isNoSpace(err) {
+		run.endFlushPause(ctx)
+	}
+	return c.flushPause != nil
 }
 
 // compactInFullStore runs if compactObjects has found the store full.
@@ -120,20 +180,14 @@ func (c *cycle) compactInFullStore(ctx context.Context, page *bundlePage) error 
 		return nil
 	}
 	c.isStoreFull = false
-	if c.flushPause == nil {
-		if err := c.releaseReserve(ctx); err != nil {
-			c.endFlushPause(ctx)
-			return err
-		}
-	} else if c.interval > 0 && time.Since(c.flushPause.triedAt) < fullStoreRetryPause {
+	if c.flushPause != nil && c.interval > 0 && !c.isRetry { // The schedule leaves the tries to RunFullStoreRetries.
 		c.awaitsSpace = true
 		c.hasFailedCompaction = true
 		return nil
 	}
-	c.flushPause.triedAt = time.Now()
 	isStillFull, err := c.compactSerially(ctx, c.listDueObjects(page))
 	c.reportCompactions()
-	c.awaitsSpace = (isStillFull || err != nil) && c.flushPause.reserveObjectCount > 0
+	c.awaitsSpace = (isStillFull || err != nil) && c.flushPause != nil && c.flushPause.reserveObjectCount > 0
 	if !c.awaitsSpace {
 		c.endFlushPause(ctx)
 	}
@@ -141,14 +195,30 @@ func (c *cycle) compactInFullStore(ctx context.Context, page *bundlePage) error 
 }
 
 // compactSerially takes the object with the fewest live bytes first, and deletes each before it writes the next.
-// It continues past a few failures, unless the store is still full.
+// It pauses the flushes only while it needs the reserve, and continues past a few failures unless the store stays full.
 func (c *cycle) compactSerially(ctx context.Context, due []listedObject) (isStillFull bool, err error) {
 	slices.SortFunc(due, func(a, b listedObject) int {
 		return cmp.Compare(a.entry.GetLiveBytes(), b.entry.GetLiveBytes())
 	})
 	failureCount := 0
+	restoreAt := time.Now().Add(reserveRestoreInterval)
 	for _, object := range due {
-		if compactErr := c.compactDueObject(ctx, object, 0); compactErr != nil {
+		if c.flushPause != nil && time.Now().After(restoreAt) {
+			if err := c.endFlushPauseIfReserveFits(ctx); err != nil {
+				return false, err
+			}
+			restoreAt = time.Now().Add(reserveRestoreInterval)
+		}
+		compactErr := c.compactDueObject(ctx, object, 0)
+		if isNoSpace(compactErr) && c.flushPause == nil {
+			if err := c.releaseReserve(ctx); err != nil {
+				c.endFlushPause(ctx)
+				return false, err
+			}
+			restoreAt = time.Now().Add(reserveRestoreInterval)
+			compactErr = c.compactDueObject(ctx, object, 0)
+		}
+		if compactErr != nil {
 			failureCount++
 			isStillFull = isNoSpace(compactErr)
 			err := c.recordFailedCompaction(ctx, compactErr)
