@@ -15,7 +15,9 @@ func TestSearchEndsAlthoughAnotherPassFindsTheSameDamage(t *testing.T) {
 	mount.publish(request)
 	recordPass := func(condition catalogv1.PackCondition) []*catalogv1.LossSearch {
 		f.requireApplied("", &catalogv1.RecordScrub{
-			Checks:   []*catalogv1.PackCheck{{Id: request.GetPacks()[0].GetId(), Condition: condition}},
+			Checks: []*catalogv1.PackCheck{
+				{Id: request.GetPacks()[0].GetId(), Condition: condition, AreObjectsVerified: true},
+			},
 			Progress: &catalogv1.ScrubProgress{},
 		})
 		searches, err := f.newReader().ListLossSearches(0, 2)
