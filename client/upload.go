@@ -150,6 +150,9 @@ func (c *Client) uploadCommit(
 	var revisionErr, headErr, originErr, pathErr error
 	upload.RevisionRef, revisionErr = query("rev-parse", "--symbolic-full-name", "--verify", "--end-of-options",
 		revision)
+	if revisionErr == nil {
+		upload.RevisionRef, revisionErr = gitconfig.ResolveRemoteBranch(query, upload.GetRevisionRef())
+	}
 	upload.HeadBranch, headErr = query("branch", "--show-current")
 	upload.OriginUrl, originErr = gitconfig.ReadOriginURL(query)
 	upload.SourcePath, pathErr = filepath.Abs(path)

@@ -31,6 +31,11 @@ func TestUploadedCommitHasTheRepositoryAndBranchOfALocalImport(t *testing.T) {
 		require.Equal(t, expected, caller.runScript(work, "prefix="+prefix+"; "+script), prefix)
 		origin := caller.runScript(work, "tine cat "+prefix+"-head .git/config | git config -f - remote.origin.url")
 		require.Equal(t, work+"/other\n", origin, prefix)
+		heads := caller.runScript(work, "name="+prefix+`-ref; git -C source config remote.team/alice.url ../other
+			for ref in pull/17/merge team/alice/w; do git -C source update-ref refs/remotes/$ref HEAD
+				tine import --git source $name-${ref%%/*} --rev $ref &>/dev/null; tine cat $name-${ref%%/*} .git/HEAD
+			done`)
+		require.Equal(t, "ref: refs/heads/trunk\nref: refs/heads/w\n", heads, prefix)
 		for _, path := range []string{"/source/directory", "/bare/objects"} {
 			caller.requireError("not_found", "top of a worktree", "import", "--git", work+path, "rejected")
 		}

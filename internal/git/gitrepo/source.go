@@ -61,10 +61,9 @@ func inspectSource(ctx context.Context, request Request) (*source, error) {
 	query(&result.commit, "rev-parse", "--quiet", "--verify", revision+"^{commit}")
 	query(&result.revisionRef, "rev-parse", "--quiet", "--verify", "--symbolic-full-name", revision)
 	query(&result.headRef, "symbolic-ref", "--quiet", "HEAD")
+	runGit := func(arguments ...string) (string, error) { return result.git.run(ctx, "", arguments...) }
 	group.Go(func() (err error) {
-		result.originURL, err = gitconfig.ReadOriginURL(func(arguments ...string) (string, error) {
-			return result.git.run(ctx, "", arguments...)
-		})
+		result.originURL, err = gitconfig.ReadOriginURL(runGit)
 		return err
 	})
 	if err := group.Wait(); err != nil {
@@ -76,7 +75,8 @@ func inspectSource(ctx context.Context, request Request) (*source, error) {
 		)
 	}
 	result.originURL = chooseOrigin(result.originURL, path)
-	return result, nil
+	result.revisionRef, err = gitconfig.ResolveRemoteBranch(runGit, result.revisionRef)
+	return result, err
 }
 
 // openSource names gitDirectory, which is relative to path, because git's search could find an enclosing repository.
@@ -123,12 +123,10 @@ func (s *source) chooseBranch(previous string) string {
 }
 
 func getBranchName(ref string) string {
-	name, isBranch := strings.CutPrefix(ref, "refs/heads/")
-	if remoteBranch, isRemote := strings.CutPrefix(ref, "refs/remotes/"); isRemote {
-		_, name, isBranch = strings.Cut(remoteBranch, "/")
+	for _, prefix := range []string{"refs/heads/", "refs/remotes/origin/"} {
+		if name, found := strings.CutPrefix(ref, prefix); found && name != "HEAD" {
+			return name
+		}
 	}
-	if !isBranch || name == "HEAD" {
-		return ""
-	}
-	return name
+	return ""
 }

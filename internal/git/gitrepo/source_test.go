@@ -77,9 +77,14 @@ func TestBranchFollowsTheRevision(t *testing.T) {
 	require.Equal(t, `origin/team/"x";#`, trunk.shell.Run(t, trunk.verifyHead(), getUpstream))
 	trunk.importRevision(trunk.commit(""), false)
 	require.Equal(t, `origin/team/"x";#`, trunk.shell.Run(t, trunk.verifyHead(), getUpstream))
-	trunk.run("git update-ref refs/remotes/upstream/team/w " + trunk.commit(""))
-	trunk.importRevision("upstream/team/w", false)
-	require.Equal(t, "origin/team/w", trunk.shell.Run(t, trunk.verifyHead(), getUpstream))
+	trunk.run("for name in upstream team/alice; do git remote add $name ../other; done")
+	for _, step := range []struct{ revision, expected string }{
+		{"upstream/team/w", "origin/team/w"}, {"pull/17/merge", "origin/team/w"}, {"team/alice/v", "origin/v"},
+	} {
+		trunk.run("git update-ref refs/remotes/" + step.revision + " " + trunk.commit(""))
+		trunk.importRevision(step.revision, false)
+		require.Equal(t, step.expected, trunk.shell.Run(t, trunk.verifyHead(), getUpstream))
+	}
 }
 
 func TestGitRunsWithTheCallersRights(t *testing.T) {
