@@ -1,11 +1,13 @@
-# The follower stayed shallow after its remote was deepened
+# The follower stays shallow after its remote is deepened
 
-A model tester saw it once, and a test reproduced it: forks kept the depth that the remote had at the first fetch.
+Open. A model tester saw it once, and a test reproduced it: forks keep the depth that the remote had at the first fetch, as any shallow clone does.
 
 **Cause.** `git fetch --update-shallow` adds shallow boundaries, and never removes one.
 
-**Fix.** A shallow mirror fetches with `--unshallow`, which takes as much history as the remote has. The next commit's import has that history.
+**Attempt.** A shallow mirror fetched with `--unshallow`. That [cut the history of a mirror whose remote has a fixed depth](follower-cuts-shallow-history.md), which is worse, so it was undone.
 
-**Cost.** A shallow mirror negotiates with its remote in each round, also with no new commit. Other mirrors are not affected.
+**Not tried.** `--deepen` starts from the mirror's own boundaries, so by reading it cuts nothing. But git checks all objects after any deepening fetch, so it needs a cheap sign that the remote has deepened, and `git ls-remote` prints none.
 
-**Test.** `TestFollowerDeepensWithItsRemote`, with both versions of git. It fails without the fix.
+**Workaround.** Remove the mirror. The follower fetches it again, and the next commit's import has the remote's history.
+
+**Test.** `TestFollowerDeepensWithItsRemote`, marked as expected to fail.

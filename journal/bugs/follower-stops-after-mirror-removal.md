@@ -7,7 +7,7 @@ A model tester found it. After `rm -rf ~/.cache`, each round printed "lstat …:
 **Fix.** Each round compares the lock file's path with the open file. If they differ, the follower creates and locks the directory again, and initializes it.
 Unlike the start, it accepts a directory with other files, because a git that ran during the removal can leave some.
 
-**Not changed.** A removal of only some objects needs the removal of the whole mirror, which the follower then notices.
+A removal of only some objects has [its own fix](follower-keeps-half-removed-mirror.md).
 
 **Cost.** Two `stat` calls in each round.
 

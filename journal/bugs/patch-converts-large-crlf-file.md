@@ -9,6 +9,6 @@ A change of only the line ends gave no patch at all.
 
 **Rejected.** Leaving the new side of the binary patch as it is. By reading, `git apply --reverse` would then fail, and a conversion from CRLF to LF would still have two equal object IDs.
 
-**Cost.** The patch of such a file is not compressed, so it has the size of both versions. It takes fewer passes over the file than before.
+**Cost.** The patch of such a file is not compressed, so it has the size of both versions, and a file of 512 MiB reaches the 1 GiB at which `git apply` rejects a patch. It takes fewer passes over the file than before.
 
 **Test.** `TestPatchKeepsTheLineEndsOfAFileThatCountsAsBinary`, forwards and in reverse with both versions of git. It fails without the fix.

@@ -1,6 +1,12 @@
 package git_test
 
-import "testing"
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/nuvola-labs/tine/internal/dev/knownbug"
+)
 
 func TestImportNeverTakesAnEnclosingRepository(t *testing.T) {
 	t.Parallel()
@@ -42,21 +48,57 @@ func TestFollowerRecreatesARemovedMirror(t *testing.T) {
 		expect_error busy 'another follower' follow --once origin.git followed --mirror mirror`)
 }
 
-func TestFollowerDeepensWithItsRemote(t *testing.T) {
+func TestFollowerReplacesAMirrorThatLacksObjects(t *testing.T) {
 	t.Parallel()
 	runWithCluster(t, func(f fixture) {
 		f.runCommits(`
-			expect_depth() {
-				tine follow --once --mirror mirror remote followed; tine fork followed job$1
-				expect $(git -C remote rev-parse main) $(get_commit followed)
-				expect $1 $(git -C job$1 rev-list --count HEAD); git -C job$1 fsck --no-dangling; }
-			fetch() { push :; git -C remote fetch -q "$@" origin +main:main; }
-			push :; push :; push :; git clone -q --bare --depth 1 "file://$PWD/origin.git" remote; expect_depth 1
-			fetch; expect_depth 2
-			fetch --depth 4; expect_depth 4
-			fetch --depth 3; expect_depth 3
-			fetch --unshallow; expect_depth $(git -C author rev-list --count HEAD)`)
+			follow() { tine follow --once --mirror mirror origin.git $1; expect $head $(get_commit $1); }
+			head=$(push :); follow followed
+			rm -r mirror/objects/*; head=$(push 'echo 1 >new'); follow followed
+			head=$(push 'echo 2 >new'); follow followed
+			rm mirror/objects/$(git -C author rev-parse HEAD:new | sed 's|..|&/|'); follow other
+			git -C mirror fsck --no-dangling`)
 	})
+}
+
+func TestFollowerSavesItsImportedRefsInANewMirror(t *testing.T) {
+	t.Parallel()
+	newImportedFixture(t).runCommits(`
+		options="origin.git followed --mirror mirror --also refs/pull/*/head"; set -f
+		tine follow $options --interval 20ms >log 2>&1 & follower=$!
+		trap 'kill $follower' EXIT
+		wait_until 'test -e mirror/tine-imported-1'; mv mirror removed; wait_until 'test -e mirror/tine-imported-1'
+		trap - EXIT; kill $follower; wait $follower || true
+		old=$(GIT_COMMITTER_DATE=2020-01-01T00:00:00Z git -C origin.git commit-tree -p main -m old 'main^{tree}')
+		git -C origin.git update-ref refs/pull/1/head $old
+		tine follow $options --once; tine fork followed@git:$old job`)
+}
+
+func TestFollowerKeepsTheHistoryThatItsRemoteDrops(t *testing.T) {
+	t.Parallel()
+	runWithCluster(t, func(f fixture) {
+		f.runCommits(`
+			follow() { tine follow --once --mirror mirror remote followed; }
+			push :; push :; push :; git clone -q --bare --depth 3 "file://$PWD/origin.git" remote; follow
+			inner=$(push :)
+			for _ in 1 2 3; do push :; git -C remote fetch -q --depth 3 origin +main:main; follow; done
+			tine fork followed job; expect 7 $(git -C job rev-list --count HEAD); git -C job fsck --no-dangling
+			tine fork followed@git:$inner inner`)
+	})
+}
+
+func TestFollowerDeepensWithItsRemote(t *testing.T) {
+	t.Parallel()
+	if knownbug.ExpectFailure(t, "follower-stays-shallow", "the fork is still shallow") {
+		return
+	}
+	isShallow := newImportedFixture(t).runCommits(`
+		{ push :; git clone -q --bare --depth 1 "file://$PWD/origin.git" remote
+			tine follow --once --mirror mirror remote followed
+			push :; git -C remote fetch -q --unshallow origin +main:main
+			tine follow --once --mirror mirror remote followed; tine fork followed job; } >&2
+		git -C job rev-parse --is-shallow-repository`)
+	require.Equal(t, "false", isShallow, "the fork is still shallow")
 }
 
 func TestFollowerIgnoresAGlobalOrigin(t *testing.T) {

@@ -53,6 +53,8 @@ type Follower struct {
 	Config
 	mirror        *mirror
 	isInitialized bool
+	// isVerified is true if the mirror was found complete, and no round has succeeded since.
+	isVerified bool
 	// imported is the content of importedFileName, or nil before a mirror's first fetch.
 	imported map[string]bool
 	// failures counts the failed imports of each commit, which then waits behind the others.
@@ -189,24 +191,45 @@ func (f *Follower) Poll(ctx context.Context) error {
 	}
 }
 
-// pollBranch fetches all refs, and brings the workspace up to date.
+// pollBranch fetches all refs, and brings the workspace up to date. It replaces a mirror that has lost objects.
 func (f *Follower) pollBranch(ctx context.Context) ([]tip, error) {
-	wasRemoved, err := f.mirror.restoreLock()
-	f.isInitialized = f.isInitialized && !wasRemoved
-	if err != nil {
-		return nil, err
+	tips, mayLackObjects, err := f.tryPollBranch(ctx)
+	if mayLackObjects && !f.isVerified {
+		isCleared, clearErr := f.mirror.clearIfIncomplete(ctx)
+		if !isCleared {
+			f.isVerified = clearErr == nil
+			return nil, errors.Join(err, clearErr)
+		}
+		f.isInitialized = false
+		tips, _, err = f.tryPollBranch(ctx)
 	}
+	f.isVerified = f.isVerified && err != nil
+	return tips, err
+}
+
+// tryPollBranch sets mayLackObjects for a failure that no outage of the remote or the daemon explains.
+func (f *Follower) tryPollBranch(ctx context.Context) (_ []tip, mayLackObjects bool, _ error) {
+	wasRemoved, err := f.mirror.restoreLock()
+	if wasRemoved {
+		f.isInitialized = false
+		f.isVerified = false
+	}
+	if err != nil {
+		return nil, false, err
+	}
+	hasReachedRemote := !f.isInitialized
 	if !f.isInitialized {
 		if err := f.mirror.initialize(ctx, f.URL, f.getBranchRef(), f.IdleTimeout); err != nil {
-			return nil, err
+			return nil, false, err
 		}
 	}
 	tips, err := f.mirror.fetchTips(ctx, f.URL, append([]string{f.getBranchRef()}, f.Patterns...), f.IdleTimeout)
 	f.isInitialized = err == nil
 	if err != nil {
-		return nil, err
+		return nil, hasReachedRemote, err
 	}
-	return tips, f.importBranch(ctx, tips)
+	err = f.importBranch(ctx, tips)
+	return tips, err != nil && !errors.Is(err, client.Unavailable), err
 }
 
 // importBranch follows a forced push too, and repairs a workspace that something else has moved or deleted.
@@ -295,10 +318,12 @@ func (f *Follower) resetImported() error {
 
 // saveImported writes no file until there are patterns, so that maxInitialAge applies to their first fetch.
 func (f *Follower) saveImported(imported map[string]bool) error {
-	if len(f.Patterns) == 0 || (f.imported != nil && maps.Equal(imported, f.imported)) {
+	path := filepath.Join(f.MirrorDirectory, importedFileName)
+	_, statErr := os.Stat(path) // The mirror may have been removed.
+	if len(f.Patterns) == 0 || (statErr == nil && f.imported != nil && maps.Equal(imported, f.imported)) {
 		return nil
 	}
 	f.imported = imported
 	text := strings.Join(slices.Sorted(maps.Keys(imported)), "\n") + "\n"
-	return fd.WriteDurably(filepath.Join(f.MirrorDirectory, importedFileName), []byte(text))
+	return fd.WriteDurably(path, []byte(text))
 }

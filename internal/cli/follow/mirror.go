@@ -101,6 +101,21 @@ func (m *mirror) restoreLock() (wasRemoved bool, _ error) {
 	return true, lock.Close()
 }
 
+// clearIfIncomplete removes all refs and objects if a ref reaches a missing object, which no fetch would replace.
+// It reads the whole history.
+func (m *mirror) clearIfIncomplete(ctx context.Context) (isCleared bool, _ error) {
+	_, err := m.runGit(ctx, 0, "rev-list", "--objects", "--all", "--quiet")
+	if !errors.Is(err, errcode.Unavailable) || ctx.Err() != nil {
+		return false, err
+	}
+	for _, name := range []string{"packed-refs", "refs", "objects", "shallow"} {
+		if err := os.RemoveAll(filepath.Join(m.directory, name)); err != nil {
+			return false, err
+		}
+	}
+	return true, nil
+}
+
 // removeGitLocks deletes what a killed git has left, which would fail every later fetch. No git may be running.
 func (m *mirror) removeGitLocks() error {
 	return filepath.WalkDir(m.directory, func(path string, entry fs.DirEntry, err error) error {
@@ -146,10 +161,8 @@ func (m *mirror) fetchTips(
 	ctx context.Context, url string, patterns []string, idleTimeout time.Duration,
 ) ([]tip, error) {
 	// Without --update-shallow, git leaves the refs of a shallow remote as they were, and still exits with 0.
+	// --unshallow would cut the mirror's history whenever the remote moves its shallow boundary forward.
 	arguments := []string{"fetch", "--progress", "--prune", "--no-tags", "--no-auto-gc", "--update-shallow"}
-	if _, err := os.Stat(filepath.Join(m.directory, "shallow")); err == nil {
-		arguments = append(arguments, "--unshallow") // It takes as much history as the remote has by now.
-	}
 	// "origin" would mean the first remote.origin.url, which the user's global configuration may have.
 	arguments = append(arguments, "--", url)
 	for index, pattern := range patterns {
