@@ -242,11 +242,12 @@ func TestRecoverFromOneServer(t *testing.T) {
 	mount := createWorkspace(t, host, "main")
 	survivor := cluster.WaitForLeader()
 	for index := range cluster.Members {
-		cluster.Stop(index)
 		if index != survivor {
+			cluster.Stop(index)
 			cluster.Directories[index] = t.TempDir()
 		}
 	}
+	cluster.Stop(survivor) // The others would otherwise commit entries that it lacks.
 	require.NoError(t, server.Recover(cluster.BuildConfig(survivor), cluster.Members))
 	for index := range cluster.Members {
 		cluster.Restart(index)
