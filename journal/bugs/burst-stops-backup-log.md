@@ -16,7 +16,8 @@
 That still exceeded the promised 10 s: one object takes that store 2.7 s, and each request of a segment can wait for one.
 
 A model reviewer then saw that a store with 0.5 s a request meets the same condition in every round, however fast it is. The throughput was compared with that before the throttle, which is near 0 after a light load.
-So the throttle could last for ever, and the backlog grow without bound. Ending each throttle after 10 s would still keep checkpoints from a healthy store for the whole of the promised time.
+So the throttle could last for ever: with 0.6 s a request and 2 MB/s, the lag was 49 s after 80 s, and growing. Without the throttle the oldest staged pack stays at 3 s.
+Ending each throttle after 10 s would still keep checkpoints from a healthy store for the whole of the promised time.
 
 **Wrong guess.** The window alone seemed to fix this, since the tester's script passed once. That script looks at one moment, and a sample in each second showed the 38 s.
 

@@ -17,6 +17,7 @@ With the directory store one `tine gc` now frees 20 MiB. With MinIO, 24 MiB were
 **A regression.** A model reviewer saw that one 507 could pause the flushes for minutes on a store that had room again. The pause lasted through a page of up to 1,024 serial compactions.
 It ended only in a cycle, so the default schedule left it for up to 2 minutes, and a suspension for 12. Now it begins only after a serial compaction has failed too, and ends once the reserve fits again.
 The leader repeats the cycle by itself, after 1 s at first, and ends the pause if that cycle cannot run. A probe would be simpler, but on MinIO it would take the freed space that the compaction waits for.
+After a store was full for 0.6 s, checkpoints had stayed staged for about 2 minutes. Now they are stored at the first sample, after 10 s, also if collection is suspended. MinIO was not tried again.
 
 **Cost.** 1 to 32 MiB of the store, and one listing in each scheduled cycle. After a full store is enlarged, staged packs wait for the next try: about as long as it was full, and at most a minute, or until a running cycle ends.
 
