@@ -1,7 +1,7 @@
 # The follower kept a mirror that had lost objects
 
-A model tester found it by reading [the fix for a removed mirror](follower-stops-after-mirror-removal.md). If `rm -rf` removes the lock file first, a round locks the directory again and fetches into it while `rm` still deletes objects.
-Every later round fails, also after a restart.
+A model tester found it by reading [the fix for a removed mirror](follower-stops-after-mirror-removal.md). If `rm -rf` removes the lock file first, a round can lock the directory again and fetch into it while `rm` still deletes objects.
+That race did not repeat in the tester's trials, nor in 4 more. With one object removed by hand, the follower fails, and a restart does not help. A mirror with no object at all recovered by itself.
 
 **Cause.** git takes everything that a ref reaches as present, so no fetch replaces a missing object.
 

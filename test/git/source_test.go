@@ -53,10 +53,12 @@ func TestFollowerReplacesAMirrorThatLacksObjects(t *testing.T) {
 	runWithCluster(t, func(f fixture) {
 		f.runCommits(`
 			follow() { tine follow --once --mirror mirror origin.git $1; expect $head $(get_commit $1); }
+			remove_object() { rm mirror/objects/$(git -C author rev-parse $1 | sed 's|..|&/|'); }
 			head=$(push :); follow followed
-			rm -r mirror/objects/*; head=$(push 'echo 1 >new'); follow followed
-			head=$(push 'echo 2 >new'); follow followed
-			rm mirror/objects/$(git -C author rev-parse HEAD:new | sed 's|..|&/|'); follow other
+			head=$(push 'echo 1 >new'); follow followed
+			remove_object 'HEAD^{tree}'; head=$(push 'echo 2 >new'); follow followed
+			head=$(push 'echo 3 >new'); follow followed
+			remove_object HEAD:new; follow other
 			git -C mirror fsck --no-dangling`)
 	})
 }
