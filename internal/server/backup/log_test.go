@@ -331,3 +331,27 @@ func TestLastEntryIndexIsThatOfTheLogsEnd(t *testing.T) {
 		}
 	})
 }
+
+func TestSteadilySlowStoreTimesOutOnlyOneSegment(t *testing.T) {
+	runWithLog(t, func(t *testing.T, f *logFixture) {
+		f.startLeader()
+		var timeoutCount, writtenCount atomic.Int64
+		f.setInterceptor(func(ctx context.Context, operation store.Operation, key string, proceed func() error) error {
+			if operation != store.OperationPut || !strings.Contains(key, "segments/") {
+				return proceed()
+			}
+			select {
+			case <-time.After(minSegmentTimeout + time.Second):
+				writtenCount.Add(1)
+				return proceed()
+			case <-ctx.Done():
+				timeoutCount.Add(1)
+				return ctx.Err()
+			}
+		})
+		for start := time.Now(); writtenCount.Load() < 10; f.shipCommands(1) {
+			require.Less(t, time.Since(start), time.Hour)
+		}
+		require.EqualValues(t, 1, timeoutCount.Load())
+	})
+}

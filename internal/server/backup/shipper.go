@@ -22,7 +22,7 @@ const (
 	// maxMaintenanceBytes of entries that are only maintenance may wait for a later change.
 	maxMaintenanceBytes = 64 << 10
 	// The timeout of a segment doubles with each failure in a row, so that a lost request costs less than the promised
-	// ten seconds, and a slow store still gets the segment.
+	// ten seconds, and a slow store still gets the segment. It does not shrink below twice the last one's duration.
 	minSegmentTimeout = 3 * time.Second
 	maxSegmentTimeout = 30 * time.Second
 )
@@ -275,6 +275,7 @@ func (s *Shipper) writeSegment(ctx context.Context, log openedLog, entries []*ra
 	}
 	r := s.config.GetRepository()
 	key := r.generateSegmentKey(next)
+	startTime := time.Now()
 	putCtx, cancel := context.WithTimeout(store.WithClass(ctx, store.ClassSmallUpload), s.segmentTimeout)
 	defer cancel()
 	putCtx = store.WithMount(putCtx, "catalog log")
@@ -286,7 +287,7 @@ func (s *Shipper) writeSegment(ctx context.Context, log openedLog, entries []*ra
 		s.segmentTimeout = min(2*s.segmentTimeout, maxSegmentTimeout)
 		return err
 	}
-	s.segmentTimeout = max(s.segmentTimeout*3/4, minSegmentTimeout)
+	s.segmentTimeout = min(max(s.segmentTimeout*3/4, 2*time.Since(startTime), minSegmentTimeout), maxSegmentTimeout)
 	s.segmentCount.Add(1)
 	log.end = next.End
 	log.changedAt = next.ChangedAt
