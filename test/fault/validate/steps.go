@@ -1,6 +1,8 @@
 package validate
 
 import (
+	"strings"
+
 	"github.com/nuvola-labs/tine/client"
 	"github.com/nuvola-labs/tine/test/fault/history"
 	"github.com/nuvola-labs/tine/test/fault/model"
@@ -30,6 +32,9 @@ func (c *checker) getSteps(o *history.Operation) []model.Step {
 			// A fork that cannot be mounted deletes its workspace again.
 			addOptional(model.Create, 0)
 			addOptional(model.Delete, 0)
+		} else if strings.Contains(o.Result.Message, "the configured store is not this cluster's") {
+			// The host may learn that only after it has created the workspace, which must be gone at the reply.
+			return []model.Step{{Action: model.Create}, {Action: model.Delete}}
 		}
 	case history.Rescue:
 		if !isRejected {
