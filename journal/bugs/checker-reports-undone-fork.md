@@ -6,5 +6,6 @@
 The checker allowed that for `no_space` and for unknown outcomes, but took this code for a call that never had an effect.
 
 **Fix.** A fork that fails for a wrong store counts as a creation and a deletion, both within the call. A workspace that is seen after the reply is still a violation.
+So is the deletion of one that another mount holds or has saved to, which a second reviewer, a model, found missing from the first version.
 
 **Test.** `TestWorkspaceOfAForkOnAWrongStoreExistsOnlyDuringTheCall`.

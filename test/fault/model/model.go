@@ -18,6 +18,8 @@ const (
 	// Release ends the lease if Mount has it.
 	Release Action = "release"
 	Delete  Action = "delete"
+	// Undo deletes a workspace that has no holder and only its first checkpoint.
+	Undo Action = "undo"
 	// Read sees the head Sequence.
 	Read Action = "read"
 	// ReadAbsent sees no workspace.
@@ -71,6 +73,8 @@ func (s state) apply(step Step) (state, bool) {
 		return s, true
 	case Delete:
 		return state{phase: deleted}, exists
+	case Undo:
+		return state{phase: deleted}, exists && s.holder == "" && s.head == 0
 	case Read:
 		return s, exists && s.head == step.Sequence
 	case ReadAbsent:

@@ -12,12 +12,12 @@ import (
 
 func TestWorkspaceOfAForkOnAWrongStoreExistsOnlyDuringTheCall(t *testing.T) {
 	const wrongStore = "the configured store is not this cluster's"
-	getInstant := func(second time.Duration) history.Instant {
-		return history.Instant{Boot: "boot", SinceBoot: second * time.Second}
+	getInstant := func(second int) history.Instant {
+		return history.Instant{Boot: "boot", SinceBoot: time.Duration(second) * time.Second}
 	}
 	for name, test := range map[string]struct {
 		message   string
-		logSecond time.Duration
+		logSecond int
 		logCode   client.Code
 		isValid   bool
 	}{
@@ -40,5 +40,10 @@ func TestWorkspaceOfAForkOnAWrongStoreExistsOnlyDuringTheCall(t *testing.T) {
 		}
 		violation := (&checker{}).searchWorkspace([]*history.Operation{fork, log}, time.Now().Add(time.Hour))
 		require.Equal(t, test.isValid, violation == nil, name)
+		if test.logCode == "" {
+			log.Kind, log.MountID = history.Mount, "other"
+			violation = (&checker{}).searchWorkspace([]*history.Operation{fork, log}, time.Now().Add(time.Hour))
+			require.NotNil(t, violation, "%s: the fork has deleted a workspace that another mount holds", name)
+		}
 	}
 }

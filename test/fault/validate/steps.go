@@ -24,17 +24,18 @@ func (c *checker) getSteps(o *history.Operation) []model.Step {
 			return []model.Step{{Action: model.ReadAbsent}}
 		}
 	case history.Fork:
-		if o.HasFailedWith(client.LeaseHeld) {
+		switch {
+		case o.HasFailedWith(client.LeaseHeld):
 			// The client repeated a fork whose first try had created the workspace,
 			// and another mount has taken that since.
 			return []model.Step{{Action: model.Create}}
-		} else if !isRejected {
+		case !isRejected:
 			// A fork that cannot be mounted deletes its workspace again.
 			addOptional(model.Create, 0)
 			addOptional(model.Delete, 0)
-		} else if strings.Contains(o.Result.Message, "the configured store is not this cluster's") {
+		case strings.Contains(o.Result.Message, "the configured store is not this cluster's"):
 			// The host may learn that only after it has created the workspace, which must be gone at the reply.
-			return []model.Step{{Action: model.Create}, {Action: model.Delete}}
+			return []model.Step{{Action: model.Create}, {Action: model.Undo}}
 		}
 	case history.Rescue:
 		if !isRejected {
